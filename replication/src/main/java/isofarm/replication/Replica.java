@@ -1,0 +1,72 @@
+package isofarm.replication;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One member of a replica group. All methods are thread-safe.
+ *
+ * <p>Futures always complete within a bounded time, and fail with a {@link ReplicationException}.
+ * After a failure the command may still be applied, so commands must be idempotent. Dependent
+ * stages of a future must not block.
+ */
+public interface Replica extends AutoCloseable {
+  /** The maximum size of one command. Larger data belongs in blobs. */
+  int MAX_COMMAND_BYTES = 4 << 20;
+
+  /**
+   * Commits {@code command} and returns the result of {@link Application#applyCommand}. Concurrent
+   * commands share a log entry. Only the leader accepts commands.
+   */
+  CompletableFuture<byte[]> submitCommand(byte[] command);
+
+  /**
+   * Makes {@code blobs} durable on a majority and then commits {@code command}. Each blob must have
+   * been staged on this replica or be referenced already.
+   */
+  CompletableFuture<byte[]> submitCommand(byte[] command, List<BlobHash> blobs);
+
+  /**
+   * Commits an empty command. Afterwards the application's state includes every command that was
+   * acknowledged before this call, so a read is linearizable.
+   */
+  CompletableFuture<Void> submitReadBarrier();
+
+  /**
+   * Streams {@code content} to the local disk, for a later {@link #submitCommand(byte[], List)}.
+   * This is not an acknowledgement: a staged blob that no command references is deleted.
+   *
+   * @throws ReplicationException.DiskFull if the disk has no space
+   * @throws IOException if reading {@code content} fails
+   */
+  BlobHash stageBlob(InputStream content) throws IOException;
+
+  /**
+   * Returns the local, read-only file of a staged or referenced blob after verifying its hash. A
+   * missing or corrupt copy is first fetched from a peer.
+   *
+   * @throws ReplicationException.BlobNotFound if no reachable replica has an intact copy
+   */
+  Path fetchBlob(BlobHash hash) throws IOException;
+
+  /** Returns this replica's current status, without network or disk access. */
+  ReplicaStatus getStatus();
+
+  /**
+   * Changes the membership to {@code members}, on the leader. New members must be running; the
+   * future completes after they have caught up and the change is committed.
+   */
+  CompletableFuture<Void> changeMembership(List<Peer> members);
+
+  /**
+   * Lets this closed replica complete a cold start with the reachable majority instead of all
+   * members. Acknowledged commands are lost if a reachable replica has an old or empty disk.
+   */
+  void forceColdStart();
+
+  @Override
+  void close();
+}

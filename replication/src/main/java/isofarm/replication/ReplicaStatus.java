@@ -1,0 +1,49 @@
+package isofarm.replication;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's view of itself and its group.
+ *
+ * @param leaderId the leader known to this replica, or null
+ * @param waitingFor why the recovery gate is closed, as a sentence for operators; null once open
+ * @param missingBlobCount referenced blobs of which this replica has no intact copy
+ */
+public record ReplicaStatus(
+    String id,
+    Role role,
+    long term,
+    @Nullable String leaderId,
+    @Nullable String waitingFor,
+    long appliedIndex,
+    List<Peer> members,
+    int missingBlobCount,
+    DiskUsage disk) {
+
+  /** The Raft role. */
+  public enum Role {
+    LEADER,
+    FOLLOWER,
+    CANDIDATE
+  }
+
+  /**
+   * The use of the data directory, sampled every few seconds.
+   *
+   * @param logBytes the size of the log and the snapshots
+   * @param growthBytesPerHour the growth of log and blobs, extrapolated from up to the last hour
+   */
+  public record DiskUsage(
+      long logBytes, long blobBytes, long blobCount, long freeBytes, long growthBytesPerHour) {}
+
+  /** Returns whether the recovery gate is open. A closed replica must not answer clients. */
+  public boolean isOpen() {
+    return waitingFor == null;
+  }
+
+  /** Returns whether this replica is open and considers itself the leader. */
+  public boolean isOpenLeader() {
+    return isOpen() && role == Role.LEADER;
+  }
+}
