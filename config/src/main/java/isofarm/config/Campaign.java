@@ -1,0 +1,57 @@
+package isofarm.config;
+
+import java.time.Duration;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A campaign file with its defaults applied.
+ *
+ * @param duration the bound on fuzzing
+ * @param drainTimeout the bound on confirming and shrinking after fuzzing ends
+ * @param deadline when the report is due; fuzzing ends early enough for shrinking to finish
+ * @param webhook a URL that is notified of each new group
+ */
+public record Campaign(
+    String name,
+    TargetSpec target,
+    IsolationLevel isolation,
+    ConsistencyModel model,
+    SearchSettings search,
+    Duration duration,
+    Duration drainTimeout,
+    @Nullable Instant deadline,
+    @Nullable String webhook) {
+  public static final Duration DEFAULT_DURATION = Duration.ofMinutes(10);
+  public static final Duration DEFAULT_DRAIN_TIMEOUT = Duration.ofMinutes(30);
+
+  /** Returns a campaign with default settings. */
+  public static Campaign forTarget(
+      String name, TargetSpec target, IsolationLevel isolation, ConsistencyModel model) {
+    return new Campaign(
+        name,
+        target,
+        isolation,
+        model,
+        SearchSettings.DEFAULT,
+        DEFAULT_DURATION,
+        DEFAULT_DRAIN_TIMEOUT,
+        null,
+        null);
+  }
+
+  public Campaign withTarget(TargetSpec newTarget) {
+    return new Campaign(
+        name, newTarget, isolation, model, search, duration, drainTimeout, deadline, webhook);
+  }
+
+  public Campaign withSearch(SearchSettings newSearch) {
+    return new Campaign(
+        name, target, isolation, model, newSearch, duration, drainTimeout, deadline, webhook);
+  }
+
+  public Campaign withDuration(Duration newDuration) {
+    return new Campaign(
+        name, target, isolation, model, search, newDuration, drainTimeout, deadline, webhook);
+  }
+}

@@ -1,0 +1,23 @@
+package isofarm.config;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+
+/** The level that transactions request. {@link #REPEATABLE_READ} exists only on SQL targets. */
+public enum IsolationLevel {
+  READ_COMMITTED,
+  REPEATABLE_READ,
+  SNAPSHOT_ISOLATION,
+  SERIALIZABLE;
+
+  @JsonCreator
+  public static IsolationLevel parseName(String name) {
+    return EnumNames.parseName(IsolationLevel.class, "isolation level", name);
+  }
+
+  @JsonValue
+  @Override
+  public String toString() {
+    return EnumNames.formatName(this);
+  }
+}

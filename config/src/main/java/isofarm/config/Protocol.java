@@ -1,0 +1,24 @@
+package isofarm.config;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+
+/** The wire protocol of a target. */
+public enum Protocol {
+  RESP,
+  POSTGRESQL,
+  MYSQL,
+  MARIADB,
+  H2;
+
+  @JsonCreator
+  public static Protocol parseName(String name) {
+    return EnumNames.parseName(Protocol.class, "protocol", name);
+  }
+
+  @JsonValue
+  @Override
+  public String toString() {
+    return EnumNames.formatName(this);
+  }
+}

@@ -1,0 +1,26 @@
+package isofarm.config;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The campaign keys that shape runs.
+ *
+ * @param strategy {@code portfolio}, {@code free} or one strategy's name
+ * @param raceShare the share of runs that release several statements at once; 0 by default because
+ *     a seed then no longer fixes the interleaving
+ * @param operations the number of operations in each run; null lets the search choose
+ * @param disabledFeatures optional target features that workloads must not use
+ * @param clientCommand an external client program that replaces the generated workload; empty for
+ *     none
+ */
+public record SearchSettings(
+    SessionRange sessions,
+    String strategy,
+    double raceShare,
+    @Nullable Integer operations,
+    List<String> disabledFeatures,
+    List<String> clientCommand) {
+  public static final SearchSettings DEFAULT =
+      new SearchSettings(SessionRange.DEFAULT, "portfolio", 0, null, List.of(), List.of());
+}

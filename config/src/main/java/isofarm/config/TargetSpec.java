@@ -1,0 +1,66 @@
+package isofarm.config;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to start the database under test.
+ *
+ * @param command the command line with its placeholders; empty for SQL targets
+ * @param directory the absolute working directory, against which relative paths resolve: the
+ *     campaign file's directory, or the unpacked bundle
+ * @param binDir the directory of a SQL server's programs; null means PATH
+ * @param settings server settings of a SQL target
+ * @param maxInstances the limit on simultaneous instances per worker; null means no limit
+ * @param bundle the directory or archive that {@code submit} ships to the workers
+ */
+public record TargetSpec(
+    Protocol protocol,
+    List<String> command,
+    String directory,
+    Map<String, String> env,
+    @Nullable String binDir,
+    Map<String, String> settings,
+    Duration startTimeout,
+    Duration statementTimeout,
+    Duration stopTimeout,
+    @Nullable Integer maxInstances,
+    @Nullable String bundle) {
+  public static final Duration DEFAULT_START_TIMEOUT = Duration.ofSeconds(60);
+  public static final Duration DEFAULT_STATEMENT_TIMEOUT = Duration.ofSeconds(10);
+  public static final Duration DEFAULT_STOP_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Returns a RESP target with default settings that starts in the current directory. */
+  public static TargetSpec forCommand(List<String> command) {
+    return new TargetSpec(
+        Protocol.RESP,
+        command,
+        Path.of("").toAbsolutePath().toString(),
+        Map.of(),
+        null,
+        Map.of(),
+        DEFAULT_START_TIMEOUT,
+        DEFAULT_STATEMENT_TIMEOUT,
+        DEFAULT_STOP_TIMEOUT,
+        null,
+        null);
+  }
+
+  public TargetSpec withDirectory(Path newDirectory) {
+    return new TargetSpec(
+        protocol,
+        command,
+        newDirectory.toAbsolutePath().toString(),
+        env,
+        binDir,
+        settings,
+        startTimeout,
+        statementTimeout,
+        stopTimeout,
+        maxInstances,
+        bundle);
+  }
+}

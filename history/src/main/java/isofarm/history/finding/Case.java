@@ -1,0 +1,20 @@
+package isofarm.history.finding;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A finding after shrinking.
+ *
+ * @param minimality null if the schedule is not known to be 1-minimal
+ * @param targetLog the end of the target's log from a replay of this schedule
+ */
+public record Case(
+    String id,
+    String group,
+    RunOrigin origin,
+    Counterexample counterexample,
+    Label label,
+    ReplayCounts replays,
+    @Nullable Minimality minimality,
+    double publishedAfterSeconds,
+    String targetLog) {}

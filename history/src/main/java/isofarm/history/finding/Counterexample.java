@@ -1,0 +1,17 @@
+package isofarm.history.finding;
+
+import isofarm.history.proof.Anomaly;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import java.util.List;
+
+/** A recorded schedule and the anomaly that its replies prove. */
+public record Counterexample(List<Step> steps, Anomaly anomaly) {
+  public int countOperations() {
+    return (int) steps.stream().filter(step -> step.request().verb().isOperation()).count();
+  }
+
+  public int countTransactions() {
+    return (int) steps.stream().filter(step -> step.request().verb() == Verb.BEGIN).count();
+  }
+}

@@ -1,0 +1,20 @@
+package isofarm.history.finding;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import isofarm.config.ConsistencyModel;
+import isofarm.config.IsolationLevel;
+import isofarm.config.TargetSpec;
+
+/**
+ * The run that a schedule came from, and the configuration that replays it.
+ *
+ * @param parameters the stored run parameters, which fix the run together with {@code seed}
+ * @param build the target's reply to BUILD
+ */
+public record RunOrigin(
+    long seed,
+    JsonNode parameters,
+    String build,
+    TargetSpec target,
+    IsolationLevel isolation,
+    ConsistencyModel model) {}

@@ -1,0 +1,5 @@
+/** Anomalies and the evidence that proves them. */
+@NullMarked
+package isofarm.history.proof;
+
+import org.jspecify.annotations.NullMarked;

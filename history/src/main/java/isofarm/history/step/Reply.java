@@ -1,0 +1,37 @@
+package isofarm.history.step;
+
+import java.util.List;
+
+/** The reply to one request. */
+public sealed interface Reply {
+  Reply OK = new Status("OK");
+  Reply NIL = new Nil();
+
+  /** The connection was lost or closed before the reply. The session number is not used again. */
+  Reply CLOSED = new Failure("CLOSED");
+
+  /** A status reply, without its {@code +}. */
+  record Status(String text) implements Reply {}
+
+  /** An error reply, without its {@code -}. */
+  record Failure(String text) implements Reply {}
+
+  /** An absent key. */
+  record Nil() implements Reply {}
+
+  /** A bulk string. */
+  record Value(String text) implements Reply {}
+
+  /** A scan result: key, value, key, value. */
+  record Rows(List<String> keysAndValues) implements Reply {}
+
+  /** Returns whether the statement is paused; its result is the reply to a later RESUME. */
+  static boolean isYield(Reply reply) {
+    return reply instanceof Status status && status.text().startsWith("YIELD");
+  }
+
+  /** Returns whether the target has already rolled the transaction back. */
+  static boolean isAborted(Reply reply) {
+    return reply instanceof Failure failure && failure.text().startsWith("ABORTED");
+  }
+}

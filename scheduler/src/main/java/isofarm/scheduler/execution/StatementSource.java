@@ -1,0 +1,22 @@
+package isofarm.scheduler.execution;
+
+import isofarm.history.step.Reply;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the statements of a run. The executor alternates between {@link #chooseRelease} and, at
+ * quiescence, one {@link #acceptReply} for each statement that has replied, in session order. A
+ * released statement with no reply by the next {@link #chooseRelease} is blocked.
+ *
+ * <p>Sessions are numbered from 1 and connect on first use. The source sends ROLLBACK after an
+ * error other than ABORTED, RESUME after YIELD, and never reuses a session after CLOSED.
+ */
+public interface StatementSource {
+  /**
+   * Returns the next statement, or null if there is none now. After null the executor waits for an
+   * outstanding reply, or ends the run if no statement is outstanding.
+   */
+  @Nullable Release chooseRelease();
+
+  void acceptReply(int session, Reply reply);
+}
