@@ -1,0 +1,35 @@
+package isofarm.standin;
+
+import java.net.URISyntaxException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Builds the command line that starts the stand-in, for a campaign's {@code target.command}. */
+public final class StandinCommand {
+  private StandinCommand() {}
+
+  /**
+   * Returns this JVM's binary, the tuned JVM options, the main class, {@code --port {port}
+   * --data-dir {data_dir}} and then {@code arguments}.
+   */
+  public static List<String> build(String... arguments) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(Resources.readText("jvm.options").lines().toList());
+    Collections.addAll(command, "-cp", findClassPath(), StandinMain.class.getName());
+    Collections.addAll(command, "--port", "{port}", "--data-dir", "{data_dir}");
+    Collections.addAll(command, arguments);
+    return List.copyOf(command);
+  }
+
+  private static String findClassPath() {
+    try {
+      return Path.of(StandinMain.class.getProtectionDomain().getCodeSource().getLocation().toURI())
+          .toString();
+    } catch (URISyntaxException e) {
+      throw new IllegalStateException("the stand-in's code source is not a valid URI", e);
+    }
+  }
+}

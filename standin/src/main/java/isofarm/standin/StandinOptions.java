@@ -1,0 +1,87 @@
+package isofarm.standin;
+
+import static isofarm.standin.OptionValues.parseDurationNanos;
+import static isofarm.standin.OptionValues.parsePercentage;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import isofarm.standin.engine.Bug;
+import isofarm.standin.engine.EngineKind;
+import isofarm.standin.server.Feature;
+import isofarm.standin.server.Noise;
+import java.io.File;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.Queue;
+import java.util.Set;
+import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
+
+/** The parsed command line. usage.txt describes each option. */
+final class StandinOptions {
+  final Set<Bug> bugs = EnumSet.noneOf(Bug.class);
+  final Noise noise = new Noise();
+  EngineKind engine = EngineKind.SERIALIZABLE;
+  Set<Feature> features = EnumSet.complementOf(EnumSet.noneOf(Feature.class));
+  int port;
+  @Nullable File dataDirectory;
+
+  /** Parses options in the forms {@code --name value} and {@code --name=value}. */
+  static StandinOptions parseArguments(String... arguments) throws UsageException {
+    StandinOptions options = new StandinOptions();
+    Queue<String> remaining = new ArrayDeque<>(arguments.length);
+    Collections.addAll(remaining, arguments);
+    while (!remaining.isEmpty()) {
+      String[] parts = remaining.remove().split("=", 2);
+      String value = parts.length == 2 ? parts[1] : remaining.poll();
+      options.applyOption(parts[0], value == null ? "" : value);
+    }
+    for (Bug bug : options.bugs) {
+      if (!options.engine.supportsBug(bug)) {
+        throw new UsageException(
+            "--bug "
+                + bug.getOptionName()
+                + " needs --engine "
+                + bug.getEngine().getOptionName()
+                + ", not "
+                + options.engine.getOptionName());
+      }
+    }
+    return options;
+  }
+
+  private void applyOption(String option, String value) throws UsageException {
+    switch (option) {
+      case "--port" -> port = OptionValues.parsePort(value);
+      case "--data-dir" -> dataDirectory = new File(value);
+      case "--engine" -> engine = OptionValues.parseEngine(value);
+      case "--bug" -> bugs.addAll(OptionValues.parseBugs(value));
+      case "--features" -> features = OptionValues.parseFeatures(value);
+      case "--drift" -> noise.calibrateDrift(parsePercentage(option, value));
+      case "--timer-aborts" -> noise.timerAbortProbability = parsePercentage(option, value);
+      case "--jitter" -> noise.jitterProbability = parsePercentage(option, value);
+      case "--max-jitter" -> noise.maxJitterNanos = parseDurationNanos(option, value);
+      case "--unknown-commits" -> noise.unknownCommitProbability = parsePercentage(option, value);
+      case "--dropped-connections" ->
+          noise.droppedConnectionProbability = parsePercentage(option, value);
+      case "--slow-statements" -> noise.slowStatementProbability = parsePercentage(option, value);
+      case "--slow-delay" -> noise.slowDelayNanos = parseDurationNanos(option, value);
+      case "--crashes" -> noise.crashProbability = parsePercentage(option, value);
+      case "--hangs" -> noise.hangProbability = parsePercentage(option, value);
+      case "--background-gc" -> noise.backgroundGcNanos = parseDurationNanos(option, value);
+      case "--statement-delay" -> noise.statementDelayNanos = parseDurationNanos(option, value);
+      case "--start-delay" -> noise.startDelayNanos = parseDurationNanos(option, value);
+      case "--transaction-lifetime" ->
+          noise.transactionLifetimeNanos = parseDurationNanos(option, value);
+      default ->
+          throw new UsageException("unknown option '" + option + "'; --help lists the options");
+    }
+  }
+
+  /** Returns a hash of everything that affects replies, from which no bug name can be read. */
+  String computeBuildIdentifier() {
+    CRC32 hash = new CRC32();
+    hash.update((engine.name() + bugs + features + noise.formatSettings()).getBytes(UTF_8));
+    return "standin-" + Long.toHexString(hash.getValue());
+  }
+}

@@ -1,0 +1,90 @@
+package isofarm.standin.engine;
+
+import static isofarm.standin.engine.EngineKind.LOCKING;
+import static isofarm.standin.engine.EngineKind.SERIALIZABLE;
+import static isofarm.standin.engine.EngineKind.SNAPSHOT;
+
+/**
+ * The switchable faults. All are off by default because each makes its engine violate isolation;
+ * turn one on to test or measure the farm (journal/standin-bug-set.md).
+ *
+ * <p>The set is frozen, because search measurements are comparable only on the same bugs. Reserved
+ * bugs have opaque option names and are for final measurements only: whoever tunes the search must
+ * not read this module. docs/standin.md and docs/standin-reserved-bugs.md describe each fault.
+ */
+public enum Bug {
+  LOST_UPDATE("lost-update", SNAPSHOT, 4, 2),
+  READ_SKEW("read-skew", SNAPSHOT, 4, 2),
+  DELETE_ERASES_STAMP("delete-erases-stamp", SNAPSHOT, 5, 3),
+  ABORT_ERASES_STAMP("abort-erases-stamp", SNAPSHOT, 5, 3),
+  LAST_COMMIT_ONLY("last-commit-only", SNAPSHOT, 5, 3),
+  TIMESTAMP_WRAPAROUND("timestamp-wraparound", SNAPSHOT, 259, 257),
+  LAST_SHARD_UNCHECKED("last-shard-unchecked", SNAPSHOT, 4, 2),
+  COIN_TOSS("coin-toss", SNAPSHOT, 4, 2),
+  PROCESS_COIN_TOSS("process-coin-toss", SNAPSHOT, 4, 2),
+  PAIR_COMMON("pair-common", SNAPSHOT, 4, 2),
+  PAIR_RARE("pair-rare", SNAPSHOT, 9, 2),
+  GC_IGNORES_READERS("gc-ignores-readers", SNAPSHOT, 3, 2),
+  PUBLISH_BEFORE_INSTALL("publish-before-install", SNAPSHOT, 3, 2),
+  LOCKING_READ_LATEST("locking-read-latest", SNAPSHOT, 3, 2),
+  SCAN_PAGE_REFRESH("scan-page-refresh", SNAPSHOT, 7, 2),
+  WRITE_SKEW("write-skew", SERIALIZABLE, 4, 2),
+  READ_ONLY_UNCERTIFIED("read-only-uncertified", SERIALIZABLE, 5, 3),
+  PHANTOM("phantom", SERIALIZABLE, 4, 2),
+  NEWEST_WRITER_ONLY("newest-writer-only", SERIALIZABLE, 5, 3),
+  PROMOTION_DROPS_LAST_KEY("promotion-drops-last-key", SERIALIZABLE, 20, 2),
+  TRUNCATED_READ_MARKER("truncated-read-marker", SERIALIZABLE, 4, 2),
+  EARLY_LOCK_RELEASE("early-lock-release", LOCKING, 3, 2),
+  GROUP_GRANT_OVERRUN("group-grant-overrun", LOCKING, 4, 3),
+  VICTIM_CLEARS_HOLDERS("victim-clears-holders", LOCKING, 6, 3),
+  EMPTY_RANGE_UNLOCKED("empty-range-unlocked", LOCKING, 3, 2),
+  UNLOCK_BEFORE_UNDO("unlock-before-undo", LOCKING, 2, 2),
+
+  LARGE_VALUE_OVERWRITE("reserved-1", SNAPSHOT, 4, 3),
+  COLLATED_STAMP_LOOKUP("reserved-2", SNAPSHOT, 4, 2),
+  FLUSH_DROPS_STAMPS("reserved-3", SNAPSHOT, 4, 2),
+  BOUNDED_CHAIN_WALK("reserved-4", SNAPSHOT, 10, 9),
+  UNLOCK_AFTER_VALIDATION("reserved-5", SNAPSHOT, 4, 2),
+  SUMMARY_DROPS_CONFLICT("reserved-6", SERIALIZABLE, 13, 11),
+  LOCKING_READ_UNMARKED("reserved-7", SERIALIZABLE, 4, 2),
+  DELETE_COUNTS_AS_READ_ONLY("reserved-8", SERIALIZABLE, 6, 3),
+  READ_ONLY_SKIPS_LATCH("reserved-9", SERIALIZABLE, 5, 3),
+  UPGRADE_ON_ANY_RELEASE("reserved-10", LOCKING, 5, 3),
+  REHASH_DROPS_SHARERS("reserved-11", LOCKING, 4, 3),
+  READ_BEFORE_LOCK("reserved-12", LOCKING, 3, 2),
+  VICTIM_RESETS_LEVEL("reserved-13", LOCKING, 7, 4);
+
+  private final String optionName;
+  private final EngineKind engine;
+  private final int operationCount;
+  private final int transactionCount;
+
+  Bug(String optionName, EngineKind engine, int operationCount, int transactionCount) {
+    this.optionName = optionName;
+    this.engine = engine;
+    this.operationCount = operationCount;
+    this.transactionCount = transactionCount;
+  }
+
+  public String getOptionName() {
+    return optionName;
+  }
+
+  public EngineKind getEngine() {
+    return engine;
+  }
+
+  /** Returns the number of data statements in the smallest known case. */
+  public int getOperationCount() {
+    return operationCount;
+  }
+
+  /** Returns the number of transactions in the smallest known case. */
+  public int getTransactionCount() {
+    return transactionCount;
+  }
+
+  public boolean isReserved() {
+    return optionName.startsWith("reserved-");
+  }
+}

@@ -1,0 +1,48 @@
+package isofarm.standin.engine;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/** A RESP reply. */
+public sealed interface Reply extends Outcome {
+  /** A status ({@code +}), error ({@code -}) or integer ({@code :}) line, with its type prefix. */
+  record Line(String text) implements Reply {
+    public static final Line OK = new Line("+OK");
+
+    public static Line ofError(String reason) {
+      return new Line("-ERR " + reason);
+    }
+
+    public static Line ofInteger(int value) {
+      return new Line(":" + value);
+    }
+  }
+
+  /** A bulk string, or nil if {@code value} is null. */
+  record Bulk(@Nullable String value) implements Reply {}
+
+  /** An array of replies. */
+  record Array(List<Reply> elements) implements Reply {
+    public static Array ofStrings(Collection<String> strings) {
+      List<Reply> elements = new ArrayList<>(strings.size());
+      for (String string : strings) {
+        elements.add(new Bulk(string));
+      }
+      return new Array(elements);
+    }
+
+    /** Returns the flat array key, value, key, value of {@code rows}. */
+    public static Array ofRows(SortedMap<String, String> rows) {
+      List<Reply> elements = new ArrayList<>(2 * rows.size());
+      for (Map.Entry<String, String> row : rows.entrySet()) {
+        elements.add(new Bulk(row.getKey()));
+        elements.add(new Bulk(row.getValue()));
+      }
+      return new Array(elements);
+    }
+  }
+}

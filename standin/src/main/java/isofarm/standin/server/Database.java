@@ -1,0 +1,104 @@
+package isofarm.standin.server;
+
+import isofarm.standin.engine.Bug;
+import isofarm.standin.engine.Engine;
+import isofarm.standin.engine.EngineKind;
+import isofarm.standin.engine.Reply;
+import isofarm.standin.engine.Transaction;
+import isofarm.standin.locking.LockingEngine;
+import isofarm.standin.mvcc.MvccEngine;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/** An engine with its sessions. Its replies are a function of the order of requests. */
+public final class Database {
+  final EngineKind engineKind;
+  final Engine engine;
+  final Set<Feature> features;
+  final String buildIdentifier;
+
+  private final Map<Integer, Session> sessions = new LinkedHashMap<>();
+  private int lastSessionId;
+
+  /** {@code random} is used only by the coin-toss bugs. */
+  public Database(
+      EngineKind engineKind,
+      Set<Bug> bugs,
+      Set<Feature> features,
+      String buildIdentifier,
+      SplittableRandom random) {
+    this.engineKind = engineKind;
+    this.engine =
+        engineKind == EngineKind.LOCKING ? new LockingEngine(bugs) : new MvccEngine(bugs, random);
+    this.features = features;
+    this.buildIdentifier = buildIdentifier;
+  }
+
+  public Session openSession(ReplySink replySink) {
+    Session session = new Session(this, ++lastSessionId, replySink);
+    sessions.put(lastSessionId, session);
+    return session;
+  }
+
+  void removeSession(int sessionId) {
+    sessions.remove(sessionId);
+  }
+
+  /** Continues each statement whose lock wait has ended, until none is runnable. */
+  void continueRunnableStatements() {
+    Transaction transaction;
+    while ((transaction = engine.getLockTable().pollRunnable()) != null) {
+      Session session = sessions.get(transaction.getSessionId());
+      if (session != null) {
+        session.continueStatement();
+      }
+    }
+  }
+
+  Reply listFeatures() {
+    List<String> names = new ArrayList<>();
+    for (Feature feature : features) {
+      names.add(feature.getProtocolName());
+    }
+    return Reply.Array.ofStrings(names);
+  }
+
+  Reply listWaits() {
+    List<Reply> pairs = new ArrayList<>();
+    for (Session session : sessions.values()) {
+      Transaction waiter = session.getTransaction();
+      if (waiter != null) {
+        for (Transaction blocker : engine.getLockTable().findBlockers(waiter)) {
+          pairs.add(Reply.Line.ofInteger(waiter.getSessionId()));
+          pairs.add(Reply.Line.ofInteger(blocker.getSessionId()));
+        }
+      }
+    }
+    return new Reply.Array(pairs);
+  }
+
+  Reply removeAllKeys() {
+    for (Session session : sessions.values()) {
+      Transaction transaction = session.getTransaction();
+      if (transaction != null && !transaction.isFinished()) {
+        return Reply.Line.ofError(
+            "RESET while session " + transaction.getSessionId() + " has an open transaction");
+      }
+    }
+    engine.removeAllKeys();
+    return Reply.Line.OK;
+  }
+
+  Reply runTask(String taskName) {
+    if (!engine.getTaskNames().contains(taskName)) {
+      return Reply.Line.ofError(
+          "unknown task '" + taskName + "'; expected one of " + engine.getTaskNames());
+    }
+    engine.runTask(taskName);
+    return Reply.Line.OK;
+  }
+}

@@ -1,0 +1,19 @@
+package isofarm.standin.server;
+
+import java.util.Locale;
+
+/** The optional features of the target protocol. */
+public enum Feature {
+  APPEND,
+  DELETE,
+  SCAN,
+  LOCK,
+  WAITS,
+  RESET,
+  MAINTAIN,
+  YIELD;
+
+  public String getProtocolName() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}
