@@ -1,0 +1,15 @@
+package isofarm.scheduler.search;
+
+import java.time.Duration;
+
+/**
+ * What one run tells the {@link SearchGuide}.
+ *
+ * @param startTime how long the instance took to start
+ * @param runTime how long the run took, including its checks
+ * @param spanLimit the lifetime limit that the run inferred, in steps; 0 for none
+ */
+public record RunFeedback(Duration startTime, Duration runTime, int operationCount, int spanLimit) {
+  /** The feedback of a run that says nothing about the search, such as an external client's. */
+  public static final RunFeedback EMPTY = new RunFeedback(Duration.ZERO, Duration.ZERO, 0, 0);
+}
