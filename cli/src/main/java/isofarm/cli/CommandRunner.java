@@ -1,0 +1,70 @@
+package isofarm.cli;
+
+import java.util.concurrent.CompletionException;
+import isofarm.config.ConsistencyModel;
+import java.time.Duration;
+import isofarm.config.Durations;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
+import java.io.IOException;
+import isofarm.config.InconclusiveException;
+import isofarm.config.InvalidInputException;
+import isofarm.config.IsolationLevel;
+import java.io.UncheckedIOException;
+import picocli.CommandLine;
+/** Runs a picocli command with the shared value converters and the mapping of failures to exit codes. */
+public final class CommandRunner {
+  private CommandRunner() {}
+
+  /** Returns the exit code. No failure of the program itself is reported as an anomaly. */
+  public static int executeCommand(CommandLine commandLine, String[] arguments) {
+    commandLine
+        .registerConverter(Duration.class, adaptParser(Durations::parseDuration))
+        .registerConverter(ConsistencyModel.class, adaptParser(ConsistencyModel::parseName))
+        .registerConverter(IsolationLevel.class, adaptParser(IsolationLevel::parseName))
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler((exception, unusedArguments) -> reportUsageError(exception))
+        .setExecutionExceptionHandler((exception, unusedCommand, unusedResult) -> reportFailure(exception));
+    try {
+      return commandLine.execute(arguments);
+    } catch (Error e) {
+      return reportFailure(e);
+    }
+  }
+
+  private static <T> CommandLine.ITypeConverter<T> adaptParser(Function<String, T> parser) {
+    return text -> {
+      try {
+        return parser.apply(text);
+      } catch (InvalidInputException e) {
+        throw new CommandLine.TypeConversionException(e.getMessage());
+      }
+    };
+  }
+
+  private static int reportUsageError(CommandLine.ParameterException exception) {
+    System.err.println("isofarm: " + exception.getMessage());
+    CommandLine.UnmatchedArgumentException.printSuggestions(exception, System.err);
+    System.err.println("See '" + exception.getCommandLine().getCommandSpec().qualifiedName() + " --help'.");
+    return ExitCodes.INVALID_INPUT;
+  }
+
+  private static int reportFailure(Throwable failure) {
+    Throwable cause = failure.getCause();
+    if (cause != null && (failure instanceof CompletionException || failure instanceof ExecutionException || failure instanceof UncheckedIOException)) {
+      return reportFailure(cause);
+    }
+    if (failure instanceof InvalidInputException || failure instanceof InconclusiveException) {
+      System.err.println("isofarm: " + failure.getMessage());
+    } else if (failure instanceof IOException) {
+      System.err.println("isofarm: I/O error: " + failure);
+    } else if (failure instanceof OutOfMemoryError) {
+      System.err.println("isofarm: out of memory; raise the limit, as in ISOFARM_JAVA_OPTS=-Xmx4g");
+    } else {
+      System.err.print("isofarm: internal error: ");
+      failure.printStackTrace(System.err);
+    }
+    return failure instanceof InvalidInputException ? ExitCodes.INVALID_INPUT : ExitCodes.INCONCLUSIVE;
+  }
+}
