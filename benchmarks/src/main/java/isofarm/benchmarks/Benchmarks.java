@@ -5,13 +5,16 @@ import java.nio.file.Path;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
+
 /** The registry and entry point of the benchmarks. */
 @Command(name = "benchmarks/run", scope = ScopeType.INHERIT, mixinStandardHelpOptions = true)
 public final class Benchmarks {
   private Benchmarks() {}
 
   /** Returns the launcher of the packaged product. */
-  public static Path getLauncher() { return Path.of(System.getProperty("isofarm.home"), "bin", "isofarm"); }
+  public static Path getLauncher() {
+    return Path.of(System.getProperty("isofarm.home"), "bin", "isofarm");
+  }
 
   public static void main(String[] arguments) {
     CommandLine commandLine = new CommandLine(new Benchmarks());

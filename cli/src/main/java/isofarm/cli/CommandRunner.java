@@ -1,18 +1,22 @@
 package isofarm.cli;
 
-import java.util.concurrent.CompletionException;
 import isofarm.config.ConsistencyModel;
-import java.time.Duration;
 import isofarm.config.Durations;
-import java.util.concurrent.ExecutionException;
-import java.util.function.Function;
-import java.io.IOException;
 import isofarm.config.InconclusiveException;
 import isofarm.config.InvalidInputException;
 import isofarm.config.IsolationLevel;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
 import picocli.CommandLine;
-/** Runs a picocli command with the shared value converters and the mapping of failures to exit codes. */
+
+/**
+ * Runs a picocli command with the shared value converters and the mapping of failures to exit
+ * codes.
+ */
 public final class CommandRunner {
   private CommandRunner() {}
 
@@ -25,7 +29,8 @@ public final class CommandRunner {
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setParameterExceptionHandler((exception, unusedArguments) -> reportUsageError(exception))
-        .setExecutionExceptionHandler((exception, unusedCommand, unusedResult) -> reportFailure(exception));
+        .setExecutionExceptionHandler(
+            (exception, unusedCommand, unusedResult) -> reportFailure(exception));
     try {
       return commandLine.execute(arguments);
     } catch (Error e) {
@@ -46,13 +51,17 @@ public final class CommandRunner {
   private static int reportUsageError(CommandLine.ParameterException exception) {
     System.err.println("isofarm: " + exception.getMessage());
     CommandLine.UnmatchedArgumentException.printSuggestions(exception, System.err);
-    System.err.println("See '" + exception.getCommandLine().getCommandSpec().qualifiedName() + " --help'.");
+    System.err.println(
+        "See '" + exception.getCommandLine().getCommandSpec().qualifiedName() + " --help'.");
     return ExitCodes.INVALID_INPUT;
   }
 
   private static int reportFailure(Throwable failure) {
     Throwable cause = failure.getCause();
-    if (cause != null && (failure instanceof CompletionException || failure instanceof ExecutionException || failure instanceof UncheckedIOException)) {
+    if (cause != null
+        && (failure instanceof CompletionException
+            || failure instanceof ExecutionException
+            || failure instanceof UncheckedIOException)) {
       return reportFailure(cause);
     }
     if (failure instanceof InvalidInputException || failure instanceof InconclusiveException) {
@@ -65,6 +74,8 @@ public final class CommandRunner {
       System.err.print("isofarm: internal error: ");
       failure.printStackTrace(System.err);
     }
-    return failure instanceof InvalidInputException ? ExitCodes.INVALID_INPUT : ExitCodes.INCONCLUSIVE;
+    return failure instanceof InvalidInputException
+        ? ExitCodes.INVALID_INPUT
+        : ExitCodes.INCONCLUSIVE;
   }
 }

@@ -1,17 +1,24 @@
 package isofarm.cli;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import picocli.CommandLine.Option;
-import java.io.OutputStream;
 import java.util.Set;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
+
 /** The {@code isofarm} program. */
-@Command(name = "isofarm", version = "isofarm 0.1.0", scope = ScopeType.INHERIT, mixinStandardHelpOptions = true, sortOptions = false, usageHelpAutoWidth = true,
+@Command(
+    name = "isofarm",
+    version = "isofarm 0.1.0",
+    scope = ScopeType.INHERIT,
+    mixinStandardHelpOptions = true,
+    sortOptions = false,
+    usageHelpAutoWidth = true,
     description = "Finds, proves and shrinks isolation bugs in transactional databases.")
 public final class Main {
   private Main() {}
@@ -32,29 +39,41 @@ public final class Main {
     CommandLine commandLine = new CommandLine(new Main());
     Map<String, Class<?>> commands = listSubcommands();
     // Building a subcommand's model takes reflection, so omit the ones that cannot be needed.
-    if (arguments.length > 0 && commands.containsKey(arguments[0]) && !arguments[0].equals("completion")) {
+    if (arguments.length > 0
+        && commands.containsKey(arguments[0])
+        && !arguments[0].equals("completion")) {
       commands.keySet().retainAll(Set.of(arguments[0]));
     }
     commands.forEach(commandLine::addSubcommand);
-    System.exit(CommandRunner.executeCommand(commandLine, arguments.length == 0 ? new String[] {"--help"} : arguments));
+    System.exit(
+        CommandRunner.executeCommand(
+            commandLine, arguments.length == 0 ? new String[] {"--help"} : arguments));
   }
 
   /** Lists {@code standin} in the help text. The launcher script runs it without this class. */
   @Command(description = "Run the stand-in database, whose bugs can be switched on.")
   static final class StandinHelpCommand {}
 
-  /** Ties this process to a parent that holds the other end of standard input, even if the parent is killed. */
+  /**
+   * Ties this process to a parent that holds the other end of standard input, even if the parent is
+   * killed.
+   */
   @Option(names = "--exit-on-stdin-close", hidden = true, scope = ScopeType.INHERIT)
   void watchStandardInput(boolean isEnabled) {
-    if (!isEnabled) { return; }
-    Thread watcher = new Thread(() -> {
-      try {
-        System.in.transferTo(OutputStream.nullOutputStream());
-      } catch (IOException e) {
-        System.err.println("isofarm: standard input failed: " + e.getMessage());
-      }
-      System.exit(ExitCodes.INCONCLUSIVE);
-    }, "stdin-watcher");
+    if (!isEnabled) {
+      return;
+    }
+    Thread watcher =
+        new Thread(
+            () -> {
+              try {
+                System.in.transferTo(OutputStream.nullOutputStream());
+              } catch (IOException e) {
+                System.err.println("isofarm: standard input failed: " + e.getMessage());
+              }
+              System.exit(ExitCodes.INCONCLUSIVE);
+            },
+            "stdin-watcher");
     watcher.setDaemon(true);
     watcher.start();
   }

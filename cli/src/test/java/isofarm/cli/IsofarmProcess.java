@@ -1,25 +1,29 @@
 package isofarm.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import isofarm.config.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import isofarm.config.Json;
-import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
-import java.nio.file.Path;
-import java.util.stream.Stream;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
 /** A process of the packaged product, with its output captured in files. */
 public final class IsofarmProcess implements AutoCloseable {
-  public static final Path ROOT = Path.of(System.getProperty("isofarm.root", "..")).toAbsolutePath().normalize();
+  public static final Path ROOT =
+      Path.of(System.getProperty("isofarm.root", "..")).toAbsolutePath().normalize();
   public static final Path LAUNCHER = ROOT.resolve("cli/build/isofarm/bin/isofarm");
   private static final Duration TIMEOUT = Duration.ofMinutes(8);
 
   /** The exit code and output of a finished process. */
   public record Result(int exitCode, String stdout, String stderr) {
-    public JsonNode parseJson() throws IOException { return Json.MAPPER.readTree(stdout); }
+    public JsonNode parseJson() throws IOException {
+      return Json.MAPPER.readTree(stdout);
+    }
   }
 
   private final Process process;
@@ -29,30 +33,60 @@ public final class IsofarmProcess implements AutoCloseable {
   private IsofarmProcess(Path directory, Object... arguments) throws IOException {
     stdout = Files.createTempFile(directory, "stdout", ".txt");
     stderr = Files.createTempFile(directory, "stderr", ".txt");
-    List<String> command = Stream.concat(Stream.of(LAUNCHER), Arrays.stream(arguments)).map(Object::toString).toList();
-    process = new ProcessBuilder(command).directory(directory.toFile()).redirectOutput(stdout.toFile()).redirectError(stderr.toFile()).start();
+    List<String> command =
+        Stream.concat(Stream.of(LAUNCHER), Arrays.stream(arguments)).map(Object::toString).toList();
+    process =
+        new ProcessBuilder(command)
+            .directory(directory.toFile())
+            .redirectOutput(stdout.toFile())
+            .redirectError(stderr.toFile())
+            .start();
     process.getOutputStream().close();
   }
 
-  public static IsofarmProcess startIsofarm(Path directory, Object... arguments) throws IOException { return new IsofarmProcess(directory, arguments); }
+  public static IsofarmProcess startIsofarm(Path directory, Object... arguments)
+      throws IOException {
+    return new IsofarmProcess(directory, arguments);
+  }
 
-  public static Result runIsofarm(Path directory, Object... arguments) throws IOException, InterruptedException {
-    try (IsofarmProcess isofarm = startIsofarm(directory, arguments)) { return isofarm.waitForExit(); }
+  public static Result runIsofarm(Path directory, Object... arguments)
+      throws IOException, InterruptedException {
+    try (IsofarmProcess isofarm = startIsofarm(directory, arguments)) {
+      return isofarm.waitForExit();
+    }
   }
 
   /** Writes a campaign on the stand-in. {@code standinArguments} are separated by spaces. */
-  public static Path writeStandinCampaign(Path directory, String standinArguments, String isolation, String... extraLines) throws IOException {
-    List<String> command = new ArrayList<>(List.of(LAUNCHER.toString(), "standin", "--port", "{port}", "--data-dir", "{data_dir}"));
+  public static Path writeStandinCampaign(
+      Path directory, String standinArguments, String isolation, String... extraLines)
+      throws IOException {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                LAUNCHER.toString(), "standin", "--port", "{port}", "--data-dir", "{data_dir}"));
     command.addAll(Arrays.asList(standinArguments.split(" +")));
-    String text = "name: test\ntarget:\n  command: " + Json.MAPPER.writeValueAsString(command) + "\nisolation: " + isolation + "\n" + String.join("\n", extraLines) + "\n";
+    String text =
+        "name: test\ntarget:\n  command: "
+            + Json.MAPPER.writeValueAsString(command)
+            + "\nisolation: "
+            + isolation
+            + "\n"
+            + String.join("\n", extraLines)
+            + "\n";
     return Files.writeString(Files.createTempFile(directory, "campaign", ".yaml"), text);
   }
 
-  public ProcessHandle getHandle() { return process.toHandle(); }
+  public ProcessHandle getHandle() {
+    return process.toHandle();
+  }
 
-  public String readStdout() throws IOException { return Files.readString(stdout); }
+  public String readStdout() throws IOException {
+    return Files.readString(stdout);
+  }
 
-  public String readStderr() throws IOException { return Files.readString(stderr); }
+  public String readStderr() throws IOException {
+    return Files.readString(stderr);
+  }
 
   public Result waitForExit() throws IOException, InterruptedException {
     if (!process.waitFor(TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {

@@ -1,42 +1,73 @@
 package isofarm.config;
 
 import static java.util.Objects.requireNonNull;
+
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.nio.file.Path;
-import java.time.ZoneId;
-import java.time.ZonedDateTime;
+
 /** Reads a campaign file. */
 public final class CampaignFile {
-  private static final List<String> KEYS = List.of("name", "target", "isolation", "model", "sessions", "duration", "drain_timeout", "deadline",
-      "strategy", "race_share", "operations", "disabled_features", "client_command", "webhook");
+  private static final List<String> KEYS =
+      List.of(
+          "name",
+          "target",
+          "isolation",
+          "model",
+          "sessions",
+          "duration",
+          "drain_timeout",
+          "deadline",
+          "strategy",
+          "race_share",
+          "operations",
+          "disabled_features",
+          "client_command",
+          "webhook");
 
   private CampaignFile() {}
 
-  /** Returns the campaign, or throws {@link InvalidInputException} with the file, line and cause. */
-  public static Campaign readCampaign(Path file) { return readCampaign(file, ZonedDateTime.now(ZoneId.systemDefault())); }
+  /**
+   * Returns the campaign, or throws {@link InvalidInputException} with the file, line and cause.
+   */
+  public static Campaign readCampaign(Path file) {
+    return readCampaign(file, ZonedDateTime.now(ZoneId.systemDefault()));
+  }
 
   static Campaign readCampaign(Path file, ZonedDateTime now) {
     YamlSection root = YamlSection.readFile(file, KEYS);
     Path directory = requireNonNull(file.toAbsolutePath().normalize().getParent());
-    TargetSpec target = TargetSection.readTarget(root.requireSection("target", TargetSection.KEYS), directory);
+    TargetSpec target =
+        TargetSection.readTarget(root.requireSection("target", TargetSection.KEYS), directory);
     IsolationLevel isolation = root.requireValue("isolation", IsolationLevel::parseName);
     if (isolation == IsolationLevel.REPEATABLE_READ && target.protocol() == Protocol.RESP) {
-      throw root.describeKeyError("isolation", "protocol resp has the levels read-committed, snapshot-isolation and serializable, got repeatable-read");
+      throw root.describeKeyError(
+          "isolation",
+          "protocol resp has the levels read-committed, snapshot-isolation and serializable, got repeatable-read");
     }
-    Optional<Instant> deadline = root.findValue("deadline", text -> ScalarParsers.parseDeadline(text, now));
-    Duration defaultDuration = deadline.map(time -> Duration.between(now.toInstant(), time)).filter(remaining -> !remaining.isNegative()).orElse(Campaign.DEFAULT_DURATION);
+    Optional<Instant> deadline =
+        root.findValue("deadline", text -> ScalarParsers.parseDeadline(text, now));
+    Duration defaultDuration =
+        deadline
+            .map(time -> Duration.between(now.toInstant(), time))
+            .filter(remaining -> !remaining.isNegative())
+            .orElse(Campaign.DEFAULT_DURATION);
     return new Campaign(
-        root.findValue("name", ScalarParsers::parseCampaignName).orElse(String.valueOf(file.getFileName()).replaceFirst("(?<=.)\\.[^.]*$", "")),
+        root.findValue("name", ScalarParsers::parseCampaignName)
+            .orElse(String.valueOf(file.getFileName()).replaceFirst("(?<=.)\\.[^.]*$", "")),
         target,
         isolation,
-        root.findValue("model", ConsistencyModel::parseName).orElse(PromisedModels.getPromisedModel(target, isolation)),
+        root.findValue("model", ConsistencyModel::parseName)
+            .orElse(PromisedModels.getPromisedModel(target, isolation)),
         readSearchSettings(root),
         root.findValue("duration", Durations::parseDuration).orElse(defaultDuration),
-        root.findValue("drain_timeout", Durations::parseDuration).orElse(Campaign.DEFAULT_DRAIN_TIMEOUT),
+        root.findValue("drain_timeout", Durations::parseDuration)
+            .orElse(Campaign.DEFAULT_DRAIN_TIMEOUT),
         deadline.orElse(null),
         root.findValue("webhook", ScalarParsers::parseWebhook).orElse(null));
   }
@@ -45,7 +76,8 @@ public final class CampaignFile {
     SearchSettings defaults = SearchSettings.DEFAULT;
     return new SearchSettings(
         root.findValue("sessions", SessionRange::parseRange).orElse(defaults.sessions()),
-        root.findValue("strategy", text -> text.toLowerCase(Locale.ROOT).replace('_', '-')).orElse(defaults.strategy()),
+        root.findValue("strategy", text -> text.toLowerCase(Locale.ROOT).replace('_', '-'))
+            .orElse(defaults.strategy()),
         root.findValue("race_share", ScalarParsers::parseShare).orElse(defaults.raceShare()),
         root.findValue("operations", ScalarParsers::parseCount).orElse(null),
         root.readList("disabled_features", ScalarParsers::parseFeature),

@@ -2,54 +2,74 @@ package isofarm.config;
 
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
-import java.util.Locale;
-import java.util.regex.Pattern;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
 /** Parsers of the campaign file's scalar values. Each throws {@link InvalidInputException}. */
 final class ScalarParsers {
   private static final Pattern NAME = Pattern.compile("[^\\p{Cntrl}]{1,100}");
   private static final Pattern COUNT = Pattern.compile("[1-9]\\d{0,8}");
   private static final Pattern SHARE = Pattern.compile("0|1|0?\\.\\d+|1\\.0+");
   private static final Pattern WEBHOOK = Pattern.compile("https?://[^\\s/]+\\S*");
-  private static final List<String> FEATURES = List.of("append", "delete", "scan", "lock", "waits", "reset", "maintain", "yield");
+  private static final List<String> FEATURES =
+      List.of("append", "delete", "scan", "lock", "waits", "reset", "maintain", "yield");
 
   private ScalarParsers() {}
 
-  static String parseCampaignName(String text) { return requireMatch(NAME, text, "a name of 1 to 100 printable characters"); }
+  static String parseCampaignName(String text) {
+    return requireMatch(NAME, text, "a name of 1 to 100 printable characters");
+  }
 
-  static int parseCount(String text) { return Integer.parseInt(requireMatch(COUNT, text, "a positive integer")); }
+  static int parseCount(String text) {
+    return Integer.parseInt(requireMatch(COUNT, text, "a positive integer"));
+  }
 
-  static double parseShare(String text) { return Double.parseDouble(requireMatch(SHARE, text, "a number from 0 to 1")); }
+  static double parseShare(String text) {
+    return Double.parseDouble(requireMatch(SHARE, text, "a number from 0 to 1"));
+  }
 
-  static String parseWebhook(String text) { return requireMatch(WEBHOOK, text, "an http or https URL"); }
+  static String parseWebhook(String text) {
+    return requireMatch(WEBHOOK, text, "an http or https URL");
+  }
 
   static String parseFeature(String text) {
     String feature = text.toLowerCase(Locale.ROOT);
     if (!FEATURES.contains(feature)) {
-      throw new InvalidInputException("unknown feature '" + text + "'; expected one of: " + String.join(", ", FEATURES));
+      throw new InvalidInputException(
+          "unknown feature '" + text + "'; expected one of: " + String.join(", ", FEATURES));
     }
     return feature;
   }
 
   static Duration parseTimeout(String text) {
     Duration timeout = Durations.parseDuration(text);
-    if (timeout.isZero()) { throw new InvalidInputException("expected a duration above 0"); }
+    if (timeout.isZero()) {
+      throw new InvalidInputException("expected a duration above 0");
+    }
     return timeout;
   }
 
   /** Parses a time of day, which means its next occurrence after {@code now}, or a timestamp. */
   static Instant parseDeadline(String text, ZonedDateTime now) {
     try {
-      if (text.length() > "00:00".length()) { return OffsetDateTime.parse(text).toInstant(); }
-      ZonedDateTime today = now.with(LocalTime.parse(text, DateTimeFormatter.ofPattern("H:mm", Locale.ROOT)));
+      if (text.length() > "00:00".length()) {
+        return OffsetDateTime.parse(text).toInstant();
+      }
+      ZonedDateTime today =
+          now.with(LocalTime.parse(text, DateTimeFormatter.ofPattern("H:mm", Locale.ROOT)));
       return (today.isAfter(now) ? today : today.plusDays(1)).toInstant();
     } catch (DateTimeParseException e) {
-      throw new InvalidInputException("expected a time of day such as 07:00 or a timestamp such as 2027-01-07T07:00:00+01:00, got '" + text + "'", e);
+      throw new InvalidInputException(
+          "expected a time of day such as 07:00 or a timestamp such as 2027-01-07T07:00:00+01:00, got '"
+              + text
+              + "'",
+          e);
     }
   }
 

@@ -1,31 +1,53 @@
 package isofarm.config;
 
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.nio.file.Path;
 import java.util.stream.Stream;
+
 /** Reads the {@code target} section of a campaign file. */
 final class TargetSection {
-  static final List<String> KEYS = List.of("protocol", "command", "env", "bin_dir", "settings", "start_timeout", "statement_timeout", "stop_timeout", "max_instances", "bundle");
+  static final List<String> KEYS =
+      List.of(
+          "protocol",
+          "command",
+          "env",
+          "bin_dir",
+          "settings",
+          "start_timeout",
+          "statement_timeout",
+          "stop_timeout",
+          "max_instances",
+          "bundle");
 
   private TargetSection() {}
 
   static TargetSpec readTarget(YamlSection section, Path fileDirectory) {
-    Optional<Path> bundle = section.findValue("bundle", text -> resolveExistingPath(fileDirectory, text));
+    Optional<Path> bundle =
+        section.findValue("bundle", text -> resolveExistingPath(fileDirectory, text));
     Path directory = bundle.filter(Files::isDirectory).orElse(fileDirectory);
-    TargetSpec target = new TargetSpec(
-        section.findValue("protocol", Protocol::parseName).orElse(Protocol.RESP),
-        section.readList("command", word -> relocatePath(word, fileDirectory, directory)),
-        directory.toString(),
-        section.readMap("env"),
-        section.findValue("bin_dir", word -> relocatePath(word, fileDirectory, directory)).orElse(null),
-        section.readMap("settings"),
-        section.findValue("start_timeout", ScalarParsers::parseTimeout).orElse(TargetSpec.DEFAULT_START_TIMEOUT),
-        section.findValue("statement_timeout", ScalarParsers::parseTimeout).orElse(TargetSpec.DEFAULT_STATEMENT_TIMEOUT),
-        section.findValue("stop_timeout", ScalarParsers::parseTimeout).orElse(TargetSpec.DEFAULT_STOP_TIMEOUT),
-        section.findValue("max_instances", ScalarParsers::parseCount).orElse(null),
-        bundle.map(Path::toString).orElse(null));
+    TargetSpec target =
+        new TargetSpec(
+            section.findValue("protocol", Protocol::parseName).orElse(Protocol.RESP),
+            section.readList("command", word -> relocatePath(word, fileDirectory, directory)),
+            directory.toString(),
+            section.readMap("env"),
+            section
+                .findValue("bin_dir", word -> relocatePath(word, fileDirectory, directory))
+                .orElse(null),
+            section.readMap("settings"),
+            section
+                .findValue("start_timeout", ScalarParsers::parseTimeout)
+                .orElse(TargetSpec.DEFAULT_START_TIMEOUT),
+            section
+                .findValue("statement_timeout", ScalarParsers::parseTimeout)
+                .orElse(TargetSpec.DEFAULT_STATEMENT_TIMEOUT),
+            section
+                .findValue("stop_timeout", ScalarParsers::parseTimeout)
+                .orElse(TargetSpec.DEFAULT_STOP_TIMEOUT),
+            section.findValue("max_instances", ScalarParsers::parseCount).orElse(null),
+            bundle.map(Path::toString).orElse(null));
     validateTarget(section, target);
     return target;
   }
@@ -33,34 +55,45 @@ final class TargetSection {
   private static void validateTarget(YamlSection section, TargetSpec target) {
     if (target.protocol() != Protocol.RESP) {
       if (!target.command().isEmpty()) {
-        throw section.describeKeyError("command", "protocol " + target.protocol() + " takes bin_dir instead of command");
+        throw section.describeKeyError(
+            "command", "protocol " + target.protocol() + " takes bin_dir instead of command");
       }
       return;
     }
     if (target.command().isEmpty()) {
       throw section.describeKeyError("command", "required, as in [./server, --port, \"{port}\"]");
     }
-    if (Stream.concat(target.command().stream(), target.env().values().stream()).noneMatch(word -> word.contains("{port}"))) {
-      throw section.describeKeyError("command", "neither command nor env contains \"{port}\", so the target cannot learn its port");
+    if (Stream.concat(target.command().stream(), target.env().values().stream())
+        .noneMatch(word -> word.contains("{port}"))) {
+      throw section.describeKeyError(
+          "command",
+          "neither command nor env contains \"{port}\", so the target cannot learn its port");
     }
     if (target.binDir() != null || !target.settings().isEmpty()) {
-      throw section.describeKeyError(target.binDir() != null ? "bin_dir" : "settings", "applies only to SQL protocols");
+      throw section.describeKeyError(
+          target.binDir() != null ? "bin_dir" : "settings", "applies only to SQL protocols");
     }
   }
 
   private static Path resolveExistingPath(Path directory, String text) {
     Path path = directory.resolve(text).normalize();
-    if (!Files.exists(path)) { throw new InvalidInputException("no such file or directory: " + path); }
+    if (!Files.exists(path)) {
+      throw new InvalidInputException("no such file or directory: " + path);
+    }
     return path;
   }
 
   /**
-   * Rewrites a path that is relative to the campaign file and lies inside the bundle as a path relative to the bundle, which is the working directory on every worker.
+   * Rewrites a path that is relative to the campaign file and lies inside the bundle as a path
+   * relative to the bundle, which is the working directory on every worker.
    */
   private static String relocatePath(String word, Path fileDirectory, Path workingDirectory) {
-    if (workingDirectory.equals(fileDirectory) || word.indexOf('\0') >= 0) { return word; }
+    if (workingDirectory.equals(fileDirectory) || word.indexOf('\0') >= 0) {
+      return word;
+    }
     Path path = fileDirectory.resolve(word).normalize();
-    boolean isInBundle = word.contains("/") && path.startsWith(workingDirectory) && Files.exists(path);
+    boolean isInBundle =
+        word.contains("/") && path.startsWith(workingDirectory) && Files.exists(path);
     return isInBundle ? "./" + workingDirectory.relativize(path) : word;
   }
 }

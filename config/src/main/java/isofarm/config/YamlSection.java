@@ -1,18 +1,18 @@
 package isofarm.config;
 
-import java.util.Collections;
-import java.nio.file.Files;
-import java.util.function.Function;
-import java.util.HashMap;
 import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.nio.file.NoSuchFileException;
 import java.util.Optional;
-import java.nio.file.Path;
-import java.io.Reader;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.Yaml;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
@@ -24,8 +24,10 @@ import org.yaml.snakeyaml.nodes.ScalarNode;
 import org.yaml.snakeyaml.nodes.SequenceNode;
 import org.yaml.snakeyaml.nodes.Tag;
 import org.yaml.snakeyaml.reader.UnicodeReader;
+
 /**
- * A YAML mapping with a fixed set of keys. Scalars are read as their source text, so YAML's implicit typing never changes a value, and every error names the file, line and key.
+ * A YAML mapping with a fixed set of keys. Scalars are read as their source text, so YAML's
+ * implicit typing never changes a value, and every error names the file, line and key.
  */
 final class YamlSection {
   private final Path file;
@@ -41,7 +43,13 @@ final class YamlSection {
       String spelling = readScalar(entry.getKeyNode());
       String key = spelling.toLowerCase(Locale.ROOT).replace('-', '_');
       if (!validKeys.contains(key)) {
-        throw describeError(entry.getKeyNode(), "unknown key '" + prefix + spelling + "'; expected one of: " + String.join(", ", validKeys));
+        throw describeError(
+            entry.getKeyNode(),
+            "unknown key '"
+                + prefix
+                + spelling
+                + "'; expected one of: "
+                + String.join(", ", validKeys));
       }
       if (values.put(key, entry.getValueNode()) != null) {
         throw describeError(entry.getKeyNode(), "duplicate key '" + prefix + spelling + "'");
@@ -52,19 +60,33 @@ final class YamlSection {
   static YamlSection readFile(Path file, List<String> validKeys) {
     try (Reader reader = new UnicodeReader(Files.newInputStream(file))) {
       Node root = new Yaml(new LoaderOptions()).compose(reader);
-      if (root == null) { throw new InvalidInputException(file + ": the file is empty"); }
+      if (root == null) {
+        throw new InvalidInputException(file + ": the file is empty");
+      }
       return new YamlSection(file, "", root, validKeys);
     } catch (NoSuchFileException e) {
       throw new InvalidInputException(file + ": no such file", e);
     } catch (MarkedYAMLException e) {
-      throw new InvalidInputException(file + ":" + (e.getProblemMark().getLine() + 1) + ": invalid YAML: " + (e.getContext() == null ? "" : e.getContext() + ", ") + e.getProblem(), e);
+      throw new InvalidInputException(
+          file
+              + ":"
+              + (e.getProblemMark().getLine() + 1)
+              + ": invalid YAML: "
+              + (e.getContext() == null ? "" : e.getContext() + ", ")
+              + e.getProblem(),
+          e);
     } catch (IOException | YAMLException e) {
-      throw new InvalidInputException(file + ": cannot be read as UTF-8 YAML: " + e.getMessage(), e);
+      throw new InvalidInputException(
+          file + ": cannot be read as UTF-8 YAML: " + e.getMessage(), e);
     }
   }
 
   YamlSection requireSection(String key, List<String> validKeys) {
-    return new YamlSection(file, prefix + key + ".", findNode(key).orElseThrow(() -> describeMissingKey(key)), validKeys);
+    return new YamlSection(
+        file,
+        prefix + key + ".",
+        findNode(key).orElseThrow(() -> describeMissingKey(key)),
+        validKeys);
   }
 
   <T> T requireValue(String key, Function<String, T> parser) {
@@ -79,7 +101,9 @@ final class YamlSection {
   /** Parses each element of a list; an absent key is an empty list. */
   <T> List<T> readList(String key, Function<String, T> parser) {
     Optional<Node> value = findNode(key);
-    if (value.isEmpty()) { return List.of(); }
+    if (value.isEmpty()) {
+      return List.of();
+    }
     if (!(value.get() instanceof SequenceNode sequence)) {
       throw describeKeyError(key, "expected a list such as [first, second]");
     }
@@ -92,7 +116,8 @@ final class YamlSection {
     for (NodeTuple entry : findNode(key).map(this::listEntries).orElse(List.of())) {
       String name = readScalar(entry.getKeyNode());
       if (map.put(name, readScalar(entry.getValueNode())) != null) {
-        throw describeError(entry.getKeyNode(), "duplicate key '" + prefix + key + "." + name + "'");
+        throw describeError(
+            entry.getKeyNode(), "duplicate key '" + prefix + key + "." + name + "'");
       }
     }
     return Collections.unmodifiableMap(map);
@@ -116,20 +141,27 @@ final class YamlSection {
   }
 
   private List<NodeTuple> listEntries(Node value) {
-    if (value instanceof MappingNode mapping) { return mapping.getValue(); }
+    if (value instanceof MappingNode mapping) {
+      return mapping.getValue();
+    }
     throw describeError(value, "expected 'key: value' entries");
   }
 
   private String readScalar(Node value) {
-    if (value instanceof ScalarNode scalar) { return scalar.getValue(); }
-    throw describeError(value, "expected a single value; write a placeholder in quotes, as in \"{port}\"");
+    if (value instanceof ScalarNode scalar) {
+      return scalar.getValue();
+    }
+    throw describeError(
+        value, "expected a single value; write a placeholder in quotes, as in \"{port}\"");
   }
 
   private InvalidInputException describeMissingKey(String key) {
-    return describeError(values.getOrDefault(key, node), "missing required key '" + prefix + key + "'");
+    return describeError(
+        values.getOrDefault(key, node), "missing required key '" + prefix + key + "'");
   }
 
   private InvalidInputException describeError(Node location, String cause) {
-    return new InvalidInputException(file + ":" + (location.getStartMark().getLine() + 1) + ": " + cause);
+    return new InvalidInputException(
+        file + ":" + (location.getStartMark().getLine() + 1) + ": " + cause);
   }
 }

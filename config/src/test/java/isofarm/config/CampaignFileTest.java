@@ -1,27 +1,31 @@
 package isofarm.config;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Duration;
-import java.nio.file.Files;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.io.IOException;
-import java.time.Instant;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
+import java.time.Duration;
+import java.time.Instant;
 import java.time.ZonedDateTime;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
 class CampaignFileTest {
-  private static final String MINIMAL = "target:\n  command: [./server, --port, \"{port}\"]\nisolation: serializable\n";
+  private static final String MINIMAL =
+      "target:\n  command: [./server, --port, \"{port}\"]\nisolation: serializable\n";
   private static final ZonedDateTime NOW = ZonedDateTime.parse("2027-01-06T22:00:00+01:00");
 
   @TempDir Path directory;
 
   private Campaign readText(String text) throws IOException {
-    return CampaignFile.readCampaign(Files.writeString(directory.resolve("nightly.yaml"), text), NOW);
+    return CampaignFile.readCampaign(
+        Files.writeString(directory.resolve("nightly.yaml"), text), NOW);
   }
 
   @Test
@@ -35,13 +39,19 @@ class CampaignFileTest {
 
   @Test
   void readsWindowsFileLikeCleanFile() throws IOException {
-    String windowsText = "\uFEFF# nightly\r\n\r\n" + MINIMAL.replace("isolation: serializable", "Isolation: SERIALIZABLE # strictest").replace("\n", "\r\n");
+    String windowsText =
+        "\uFEFF# nightly\r\n\r\n"
+            + MINIMAL
+                .replace("isolation: serializable", "Isolation: SERIALIZABLE # strictest")
+                .replace("\n", "\r\n");
     assertThat(readText(windowsText)).isEqualTo(readText(MINIMAL));
   }
 
   @Test
   void keepsScalarsAsTyped() throws IOException {
-    Campaign campaign = readText("target:\n  command: [./server, 010, no, 1.10]\n  env: {Port: \"{port}\", SYNC: off}\nisolation: serializable\n");
+    Campaign campaign =
+        readText(
+            "target:\n  command: [./server, 010, no, 1.10]\n  env: {Port: \"{port}\", SYNC: off}\nisolation: serializable\n");
     assertThat(campaign.target().command()).containsExactly("./server", "010", "no", "1.10");
     assertThat(campaign.target().env()).isEqualTo(Map.of("Port", "{port}", "SYNC", "off"));
   }
@@ -51,29 +61,52 @@ class CampaignFileTest {
     Campaign campaign = readText(MINIMAL + "deadline: 7:00\nsessions: 4 - 6\n");
     assertThat(campaign.deadline()).isEqualTo(Instant.parse("2027-01-07T06:00:00Z"));
     assertThat(campaign.duration()).isEqualTo(Duration.ofHours(9));
-    assertThat(Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(campaign), Campaign.class)).isEqualTo(campaign);
+    assertThat(Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(campaign), Campaign.class))
+        .isEqualTo(campaign);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"./server", "./out/server"})
   void resolvesCommandInsideBundle(String program) throws IOException {
     Files.createFile(Files.createDirectory(directory.resolve("out")).resolve("server"));
-    TargetSpec target = readText("target:\n  bundle: out\n  command: [" + program + ", \"{port}\"]\nisolation: serializable\n").target();
+    TargetSpec target =
+        readText(
+                "target:\n  bundle: out\n  command: ["
+                    + program
+                    + ", \"{port}\"]\nisolation: serializable\n")
+            .target();
     assertThat(target.command()).containsExactly("./server", "{port}");
     assertThat(target.directory()).isEqualTo(directory.resolve("out").toString());
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '"', value = {
-    "durtion: 8h | unknown key 'durtion'", "duration: 90 | duration: expected a duration with a unit", "duration: 1,5h | duration: expected a duration",
-    "Isolation: read-committed | duplicate key", "sessions: 32-8 | sessions: expected an ascending range", "model: linearizable | model: unknown model",
-    "race_share: 2 | race_share: expected a number from 0 to 1", "name: a: b | invalid YAML"})
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "durtion: 8h | unknown key 'durtion'",
+            "duration: 90 | duration: expected a duration with a unit",
+            "duration: 1,5h | duration: expected a duration",
+        "Isolation: read-committed | duplicate key",
+            "sessions: 32-8 | sessions: expected an ascending range",
+            "model: linearizable | model: unknown model",
+        "race_share: 2 | race_share: expected a number from 0 to 1", "name: a: b | invalid YAML"
+      })
   void namesLineAndCause(String line, String expectedMessage) {
-    assertThatThrownBy(() -> readText(MINIMAL + line + "\n")).isInstanceOf(InvalidInputException.class).hasMessageContaining("nightly.yaml:4: " + expectedMessage);
+    assertThatThrownBy(() -> readText(MINIMAL + line + "\n"))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("nightly.yaml:4: " + expectedMessage);
   }
 
   @ParameterizedTest
-  @CsvSource({"90s, 90000", "1.5h, 5400000", "1h 30m, 5400000", "2 Minutes, 120000", "250ms, 250", "0, 0"})
+  @CsvSource({
+    "90s, 90000",
+    "1.5h, 5400000",
+    "1h 30m, 5400000",
+    "2 Minutes, 120000",
+    "250ms, 250",
+    "0, 0"
+  })
   void parsesDurations(String text, long expectedMilliseconds) {
     assertThat(Durations.parseDuration(text)).isEqualTo(Duration.ofMillis(expectedMilliseconds));
   }

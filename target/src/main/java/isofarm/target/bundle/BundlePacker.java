@@ -1,0 +1,78 @@
+package isofarm.target.bundle;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.luben.zstd.ZstdOutputStream;
+import isofarm.config.InvalidInputException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
+import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
+import org.apache.commons.compress.archivers.tar.TarConstants;
+
+/**
+ * Writes a directory as a tar.zst archive whose bytes depend only on names, contents and execute
+ * bits.
+ */
+public final class BundlePacker {
+  private BundlePacker() {}
+
+  public static void packDirectory(Path directory, Path archive) throws IOException {
+    Path root = directory.toRealPath();
+    try (Stream<Path> paths = Files.walk(root);
+        TarArchiveOutputStream tar =
+            new TarArchiveOutputStream(
+                new ZstdOutputStream(Files.newOutputStream(archive)), "UTF-8")) {
+      tar.setLongFileMode(TarArchiveOutputStream.LONGFILE_POSIX);
+      tar.setBigNumberMode(TarArchiveOutputStream.BIGNUMBER_POSIX);
+      for (Path path : paths.skip(1).sorted().toList()) {
+        Optional<TarArchiveEntry> entry = describeEntry(root, path);
+        if (entry.isPresent()) {
+          entry.get().setModTime(0);
+          tar.putArchiveEntry(entry.get());
+          if (entry.get().getSize() > 0) {
+            Files.copy(path, tar);
+          }
+          tar.closeArchiveEntry();
+        }
+      }
+    }
+  }
+
+  /**
+   * Returns no entry for a socket, a pipe or a device. A link to a file outside {@code root}
+   * becomes a copy.
+   */
+  private static Optional<TarArchiveEntry> describeEntry(Path root, Path path) throws IOException {
+    String name = root.relativize(path).toString();
+    if (Files.isSymbolicLink(path)) {
+      if (Files.exists(path) && path.toRealPath().startsWith(root)) {
+        TarArchiveEntry link = new TarArchiveEntry(name, TarConstants.LF_SYMLINK);
+        link.setLinkName("./" + requireNonNull(path.getParent()).relativize(path.toRealPath()));
+        return Optional.of(link);
+      }
+      if (!Files.isRegularFile(path)) {
+        throw new InvalidInputException(
+            "bundle "
+                + root
+                + ": the symbolic link "
+                + name
+                + " is dangling or points to a directory outside the bundle");
+      }
+    }
+    if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+      return Optional.of(new TarArchiveEntry(name + "/"));
+    }
+    if (!Files.isRegularFile(path)) {
+      return Optional.empty();
+    }
+    TarArchiveEntry file = new TarArchiveEntry(name);
+    file.setSize(Files.size(path));
+    file.setMode(Files.isExecutable(path) ? 0755 : 0644);
+    return Optional.of(file);
+  }
+}

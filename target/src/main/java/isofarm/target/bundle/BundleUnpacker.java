@@ -1,0 +1,154 @@
+package isofarm.target.bundle;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.luben.zstd.ZstdInputStream;
+import isofarm.config.InvalidInputException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
+import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
+import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
+import org.apache.commons.compress.archivers.zip.ZipFile;
+import org.apache.commons.io.input.BoundedInputStream;
+
+/**
+ * Unpacks a tar, tar.gz, tar.zst or zip archive. Symbolic links are created after all files, so no
+ * file is written through one, and each must resolve inside the directory.
+ */
+public final class BundleUnpacker {
+  private static final long BYTE_LIMIT = 16L << 30;
+  private static final int ENTRY_LIMIT = 1_000_000;
+  private static final int OWNER_EXECUTE = 0100;
+
+  private final Path archive;
+  private final Path root;
+  private final Map<Path, String> symbolicLinks = new LinkedHashMap<>();
+  private final long byteLimit;
+  private long byteCount;
+  private int entryCount;
+
+  private BundleUnpacker(Path archive, Path root, long byteLimit) {
+    this.archive = archive;
+    this.root = root;
+    this.byteLimit = byteLimit;
+  }
+
+  /**
+   * Unpacks into {@code directory}, which must be empty or absent. The file name gives the format.
+   */
+  public static void unpackArchive(Path archive, Path directory) throws IOException {
+    unpackArchive(archive, directory, BYTE_LIMIT);
+  }
+
+  static void unpackArchive(Path archive, Path directory, long byteLimit) throws IOException {
+    BundleUnpacker unpacker =
+        new BundleUnpacker(archive, Files.createDirectories(directory).toRealPath(), byteLimit);
+    String name = archive.toString().toLowerCase(Locale.ROOT);
+    if (name.endsWith(".zip")) {
+      unpacker.unpackZip();
+    } else if (name.endsWith(".tar.gz") || name.endsWith(".tgz")) {
+      unpacker.unpackTar(new GZIPInputStream(Files.newInputStream(archive), 1 << 16));
+    } else if (name.endsWith(".tar.zst")) {
+      unpacker.unpackTar(new ZstdInputStream(Files.newInputStream(archive)));
+    } else if (name.endsWith(".tar")) {
+      unpacker.unpackTar(Files.newInputStream(archive));
+    } else {
+      throw unpacker.describeError(
+          "expected a directory or a .tar, .tar.gz, .tgz, .tar.zst or .zip file");
+    }
+    unpacker.createSymbolicLinks();
+  }
+
+  private void unpackTar(InputStream input) throws IOException {
+    try (TarArchiveInputStream tar = new TarArchiveInputStream(input, "UTF-8")) {
+      for (TarArchiveEntry entry = tar.getNextEntry(); entry != null; entry = tar.getNextEntry()) {
+        Path path = prepareEntry(entry.getName());
+        if (entry.isDirectory()) {
+          Files.createDirectories(path);
+        } else if (entry.isSymbolicLink()) {
+          symbolicLinks.put(path, entry.getLinkName());
+        } else if (entry.isLink()) {
+          Files.createLink(path, prepareEntry(entry.getLinkName()));
+        } else {
+          writeFile(path, tar, entry.getMode());
+        }
+      }
+    }
+  }
+
+  private void unpackZip() throws IOException {
+    try (ZipFile zip = ZipFile.builder().setPath(archive).get()) {
+      for (ZipArchiveEntry entry : Collections.list(zip.getEntries())) {
+        Path path = prepareEntry(entry.getName());
+        if (entry.isDirectory()) {
+          Files.createDirectories(path);
+        } else if (entry.isUnixSymlink()) {
+          symbolicLinks.put(path, zip.getUnixSymlink(entry));
+        } else {
+          try (InputStream content = zip.getInputStream(entry)) {
+            // An archive made on Windows has no modes, so any of its files may be the program.
+            writeFile(
+                path, content, entry.getUnixMode() == 0 ? OWNER_EXECUTE : entry.getUnixMode());
+          }
+        }
+      }
+    }
+  }
+
+  /** Returns the entry's path and creates its parent directory. */
+  private Path prepareEntry(String name) throws IOException {
+    Path path = root.resolve(name).normalize();
+    if (!path.startsWith(root)) {
+      throw describeError("the entry " + name + " lies outside the bundle");
+    }
+    if (++entryCount > ENTRY_LIMIT) {
+      throw describeError("more than the limit of " + ENTRY_LIMIT + " entries");
+    }
+    Files.createDirectories(requireNonNull(path.getParent()));
+    return path;
+  }
+
+  private void writeFile(Path path, InputStream content, int mode) throws IOException {
+    byteCount +=
+        Files.copy(
+            BoundedInputStream.builder()
+                .setInputStream(content)
+                .setMaxCount(byteLimit - byteCount + 1)
+                .get(),
+            path,
+            StandardCopyOption.REPLACE_EXISTING);
+    if (byteCount > byteLimit) {
+      throw describeError("unpacks to more than the limit of " + byteLimit + " bytes");
+    }
+    Files.setPosixFilePermissions(
+        path,
+        PosixFilePermissions.fromString((mode & OWNER_EXECUTE) != 0 ? "rwxr-xr-x" : "rw-r--r--"));
+  }
+
+  private void createSymbolicLinks() throws IOException {
+    // prepareEntry made every parent a real directory, so no link is created through another.
+    for (Map.Entry<Path, String> link : symbolicLinks.entrySet()) {
+      Files.createSymbolicLink(link.getKey(), Path.of(link.getValue()));
+    }
+    for (Path link : symbolicLinks.keySet()) {
+      if (!Files.exists(link) || !link.toRealPath().startsWith(root)) {
+        throw describeError(
+            "the symbolic link " + root.relativize(link) + " does not resolve inside the bundle");
+      }
+    }
+  }
+
+  private InvalidInputException describeError(String cause) {
+    return new InvalidInputException("bundle " + archive + ": " + cause);
+  }
+}
