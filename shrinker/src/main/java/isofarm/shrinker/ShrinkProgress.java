@@ -1,0 +1,27 @@
+package isofarm.shrinker;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import isofarm.config.EnumNames;
+
+/**
+ * The state of a running shrink.
+ *
+ * @param operationCount the size of the smallest schedule that has reproduced the anomaly
+ */
+public record ShrinkProgress(Stage stage, int operationCount, ReplayCost cost) {
+  /** The stages in their usual order; a shrink can return to an earlier one. */
+  public enum Stage {
+    CUTTING,
+    REDUCING,
+    SIMPLIFYING,
+    CONFIRMING,
+    CHECKING_MINIMALITY,
+    GROUPING;
+
+    @JsonValue
+    @Override
+    public String toString() {
+      return EnumNames.formatName(this);
+    }
+  }
+}
