@@ -9,6 +9,7 @@ public final class Retest {
   private Retest() {}
 
   /** Replays {@code storedCase} and its neighbors on {@code newBuild}, then on {@code control}. */
+  @SuppressWarnings("DoNotCallSuggester")
   public static RetestResult retestCase(
       Case storedCase, Replayer newBuild, @Nullable Replayer control) throws InterruptedException {
     throw new UnsupportedOperationException("retestCase is not implemented");

@@ -10,6 +10,7 @@ public final class Shrinker {
   private Shrinker() {}
 
   /** Shrinks {@code finding}, resuming from {@code checkpoint} if that still reproduces. */
+  @SuppressWarnings("DoNotCallSuggester")
   public static ShrinkResult shrinkFinding(
       Finding finding,
       @Nullable Counterexample checkpoint,
