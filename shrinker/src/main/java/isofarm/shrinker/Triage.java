@@ -20,6 +20,7 @@ public final class Triage {
   }
 
   /** Triages at least one of {@code sightings}, and more until {@code budget} has elapsed. */
+  @SuppressWarnings("DoNotCallSuggester")
   public TriageResult triageSightings(
       List<Step> steps, List<Anomaly> sightings, Replayer replayer, Duration budget)
       throws InterruptedException {
