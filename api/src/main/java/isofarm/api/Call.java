@@ -1,0 +1,39 @@
+package isofarm.api;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import isofarm.config.Json;
+import java.io.UncheckedIOException;
+import java.net.http.HttpRequest;
+import java.time.Duration;
+
+/**
+ * One HTTP request, independent of the replica that receives it.
+ *
+ * @param maxWait how long the server may hold the request on purpose
+ */
+record Call(String method, String path, HttpRequest.BodyPublisher body, Duration maxWait) {
+  private static final Duration BASE_TIMEOUT = Duration.ofSeconds(30);
+  private static final long MIN_BYTES_PER_SECOND = 100_000;
+
+  static Call withoutBody(String method, String path) {
+    return new Call(method, path, HttpRequest.BodyPublishers.noBody(), Duration.ZERO);
+  }
+
+  static Call postJson(String path, Object body) {
+    return postJson(path, body, Duration.ZERO);
+  }
+
+  static Call postJson(String path, Object body, Duration maxWait) {
+    try {
+      byte[] json = Json.MAPPER.writeValueAsBytes(body);
+      return new Call("POST", path, HttpRequest.BodyPublishers.ofByteArray(json), maxWait);
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns the bound on the time until the reply's headers arrive. */
+  Duration computeTimeout() {
+    return BASE_TIMEOUT.plus(maxWait).plusSeconds(body.contentLength() / MIN_BYTES_PER_SECOND);
+  }
+}

@@ -1,0 +1,290 @@
+package isofarm.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import isofarm.api.campaign.CampaignDefinition;
+import isofarm.api.campaign.GroupEdit;
+import isofarm.api.campaign.Identifier;
+import isofarm.api.campaign.Submission;
+import isofarm.api.finding.Checkpoint;
+import isofarm.api.finding.FindingUpload;
+import isofarm.api.finding.Offer;
+import isofarm.api.finding.OfferReply;
+import isofarm.api.finding.ScheduleSize;
+import isofarm.api.report.CampaignReport;
+import isofarm.api.report.CampaignSummary;
+import isofarm.api.report.FindingSummary;
+import isofarm.api.report.SeedLedgerReport;
+import isofarm.api.status.ClusterStatus;
+import isofarm.api.status.Member;
+import isofarm.api.status.ReplicaSummary;
+import isofarm.api.trial.Trial;
+import isofarm.api.trial.TrialBatch;
+import isofarm.api.trial.TrialBatchReply;
+import isofarm.api.trial.TrialClaim;
+import isofarm.api.trial.TrialClaimReply;
+import isofarm.api.trial.TrialPoll;
+import isofarm.api.trial.TrialPollReply;
+import isofarm.api.work.Heartbeat;
+import isofarm.api.work.HeartbeatReply;
+import isofarm.api.work.LeaseReply;
+import isofarm.api.work.LeaseRequest;
+import isofarm.api.work.OfflineResult;
+import isofarm.api.work.ResultStatus;
+import isofarm.api.work.TaskReport;
+import isofarm.config.Json;
+import isofarm.history.finding.Case;
+import isofarm.history.finding.Counterexample;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpRequest;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A thread-safe client of a coordinator cluster. Concurrent calls use separate connections, so a
+ * heartbeat never queues behind an upload.
+ *
+ * <p>A method blocks until the leader answers. It throws {@link CoordinatorUnavailableException}
+ * after the retry timeout, and {@link ApiException} if the leader refuses the request.
+ */
+public final class CoordinatorClient {
+  private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(30);
+
+  private final LeaderTransport transport;
+  private final Duration retryTimeout;
+
+  /**
+   * Creates a client without contacting the cluster.
+   *
+   * @param endpoints the base URLs of one or more replicas
+   * @param tls trusts the cluster's certificate authority; null for loopback HTTP
+   */
+  public CoordinatorClient(List<URI> endpoints, String token, @Nullable SSLContext tls) {
+    this(new LeaderTransport(endpoints, token, tls), DEFAULT_RETRY_TIMEOUT);
+  }
+
+  private CoordinatorClient(LeaderTransport transport, Duration retryTimeout) {
+    this.transport = transport;
+    this.retryTimeout = retryTimeout;
+  }
+
+  /** Returns a client that shares this one's connections and its knowledge of the leader. */
+  public CoordinatorClient withRetryTimeout(Duration newRetryTimeout) {
+    return new CoordinatorClient(transport, newRetryTimeout);
+  }
+
+  // Worker token.
+
+  public HeartbeatReply sendHeartbeat(Heartbeat heartbeat) throws InterruptedException {
+    return post("/v1/heartbeats", heartbeat, HeartbeatReply.class);
+  }
+
+  public LeaseReply leaseTask(LeaseRequest request) throws InterruptedException {
+    return send(Call.postJson("/v1/leases", request, request.maxWait()), LeaseReply.class);
+  }
+
+  public ResultStatus reportResult(TaskReport report) throws InterruptedException {
+    return post("/v1/results", report, ResultStatus.class);
+  }
+
+  public void reportOfflineResult(String campaignId, OfflineResult result)
+      throws InterruptedException {
+    post(formatPath("campaigns", campaignId, "/offline-results"), result, ResultStatus.class);
+  }
+
+  /** Releases the worker's leases and removes it from the status. */
+  public void deregisterWorker(String workerId) throws InterruptedException {
+    send(Call.withoutBody("DELETE", formatPath("workers", workerId, "")), Identifier.class);
+  }
+
+  public CampaignDefinition getDefinition(String campaignId) throws InterruptedException {
+    return get(formatPath("campaigns", campaignId, "/definition"), CampaignDefinition.class);
+  }
+
+  /** Writes a bundle to {@code file}. The caller verifies the hash. */
+  public void downloadBundle(String hash, Path file) throws InterruptedException {
+    Call call = Call.withoutBody("GET", formatPath("bundles", hash, "/content"));
+    transport.sendToLeader(call, BodyReader.forFile(file), retryTimeout);
+  }
+
+  public OfferReply offerShapes(String campaignId, Offer offer) throws InterruptedException {
+    return post(formatPath("campaigns", campaignId, "/offers"), offer, OfferReply.class);
+  }
+
+  /** Returns the finding's id once the finding is durable on a majority of the replicas. */
+  public String uploadFinding(String campaignId, FindingUpload upload) throws InterruptedException {
+    return post(formatPath("campaigns", campaignId, "/findings"), upload, Identifier.class).id();
+  }
+
+  /** Returns the size of the finding's best schedule, which may be smaller than the given one. */
+  public ScheduleSize saveCheckpoint(String findingId, Checkpoint checkpoint)
+      throws InterruptedException {
+    return post(formatPath("findings", findingId, "/checkpoints"), checkpoint, ScheduleSize.class);
+  }
+
+  public TrialBatchReply postTrials(TrialBatch batch) throws InterruptedException {
+    return post("/v1/trials", batch, TrialBatchReply.class);
+  }
+
+  public TrialPollReply pollTrials(TrialPoll poll) throws InterruptedException {
+    return send(Call.postJson("/v1/trials/polls", poll, poll.maxWait()), TrialPollReply.class);
+  }
+
+  public Optional<Trial> claimTrial(TrialClaim claim) throws InterruptedException {
+    Call call = Call.postJson("/v1/trials/claims", claim, claim.maxWait());
+    return Optional.ofNullable(send(call, TrialClaimReply.class).trial());
+  }
+
+  // Worker or read token.
+
+  /** Returns the finding as it was uploaded, in {@code FindingFormat} form. */
+  public byte[] downloadFinding(String findingId) throws InterruptedException {
+    return download(formatPath("findings", findingId, "/history"));
+  }
+
+  /** Returns the finding's best checkpoint, or its full history if it has none. */
+  public Counterexample getBestSchedule(String findingId) throws InterruptedException {
+    return get(formatPath("findings", findingId, "/best"), Counterexample.class);
+  }
+
+  public Case getCase(String caseId) throws InterruptedException {
+    return get(formatPath("cases", caseId, ""), Case.class);
+  }
+
+  /** Returns the smallest confirmed schedule of a case that has a {@code confirmedSize}. */
+  public Case getConfirmedCase(String caseId) throws InterruptedException {
+    return get(formatPath("cases", caseId, "/confirmed"), Case.class);
+  }
+
+  // Read token.
+
+  public ClusterStatus getStatus() throws InterruptedException {
+    return get("/v1/status", ClusterStatus.class);
+  }
+
+  /** Asks each known replica for its own status. This needs no leader. */
+  public List<ReplicaSummary> probeReplicas() {
+    return askReplicas(Call.withoutBody("GET", "/v1/replica"));
+  }
+
+  /** Returns every campaign, newest first. */
+  public List<CampaignSummary> listCampaigns() throws InterruptedException {
+    return List.of(get("/v1/campaigns", CampaignSummary[].class));
+  }
+
+  /** Returns the report of the campaign with this id, or of the newest one with this name. */
+  public CampaignReport getReport(String campaignId) throws InterruptedException {
+    return get(formatPath("campaigns", campaignId, "/report"), CampaignReport.class);
+  }
+
+  public SeedLedgerReport getSeeds(String campaignId) throws InterruptedException {
+    return get(formatPath("campaigns", campaignId, "/seeds"), SeedLedgerReport.class);
+  }
+
+  /** Returns every acknowledged finding of a campaign. */
+  public List<FindingSummary> listFindings(String campaignId) throws InterruptedException {
+    return List.of(get(formatPath("campaigns", campaignId, "/findings"), FindingSummary[].class));
+  }
+
+  /** Returns the schedule of a {@link TargetFailureSummary}, in {@code StepCodec} form. */
+  public byte[] downloadTargetFailure(String campaignId, int index) throws InterruptedException {
+    return download(formatPath("campaigns", campaignId, "/target-failures/" + index));
+  }
+
+  // Admin token.
+
+  /** Uploads {@code file}, whose SHA-256 is {@code hash}, unless the cluster already has it. */
+  public void uploadBundle(String hash, Path file) throws IOException, InterruptedException {
+    String path = formatPath("bundles", hash, "");
+    try {
+      get(path, Identifier.class);
+    } catch (ApiException e) {
+      if (e.getCode() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+      Call call = new Call("PUT", path, HttpRequest.BodyPublishers.ofFile(file), Duration.ZERO);
+      send(call, Identifier.class);
+    }
+  }
+
+  /** Returns the campaign's id. */
+  public String submitCampaign(Submission submission) throws InterruptedException {
+    return post("/v1/campaigns", submission, Identifier.class).id();
+  }
+
+  public void cancelCampaign(String campaignId) throws InterruptedException {
+    send(
+        Call.withoutBody("POST", formatPath("campaigns", campaignId, "/cancel")), Identifier.class);
+  }
+
+  /** Returns the id of the resulting group. */
+  public String editGroup(String groupId, GroupEdit edit) throws InterruptedException {
+    return post(formatPath("groups", groupId, "/edits"), edit, Identifier.class).id();
+  }
+
+  /** Deletes a finding with its history and its case. */
+  public void deleteFinding(String findingId) throws InterruptedException {
+    send(Call.withoutBody("DELETE", formatPath("findings", findingId, "")), Identifier.class);
+  }
+
+  /** Changes the replica group to {@code members}. New members must be running. */
+  public void changeMembers(List<Member> members) throws InterruptedException {
+    send(Call.postJson("/v1/members", members, Duration.ofMinutes(10)), Member[].class);
+  }
+
+  /** Lets the reachable closed replicas start without the others, at the risk of losing data. */
+  public List<ReplicaSummary> forceColdStart() {
+    return askReplicas(Call.withoutBody("POST", "/v1/replica/cold-start"));
+  }
+
+  /** Writes a consistent archive of the state and of every history and bundle to {@code file}. */
+  public void downloadBackup(Path file) throws InterruptedException {
+    Call call = Call.withoutBody("GET", "/v1/backup");
+    transport.sendToLeader(call, BodyReader.forFile(file), retryTimeout);
+  }
+
+  private List<ReplicaSummary> askReplicas(Call call) {
+    List<CompletableFuture<ReplicaSummary>> replies = new ArrayList<>();
+    for (URI endpoint : transport.listEndpoints()) {
+      replies.add(
+          transport
+              .sendToReplica(endpoint, call, ReplicaSummary.class)
+              .exceptionally(
+                  failure ->
+                      ReplicaSummary.describeUnreachable(
+                          endpoint.getAuthority(),
+                          endpoint,
+                          LeaderTransport.describeFailure(failure))));
+    }
+    return replies.stream().map(CompletableFuture::join).toList();
+  }
+
+  private byte[] download(String path) throws InterruptedException {
+    return transport.sendToLeader(Call.withoutBody("GET", path), body -> body, retryTimeout);
+  }
+
+  private <T> T get(String path, Class<T> replyType) throws InterruptedException {
+    return send(Call.withoutBody("GET", path), replyType);
+  }
+
+  private <T> T post(String path, Object body, Class<T> replyType) throws InterruptedException {
+    return send(Call.postJson(path, body), replyType);
+  }
+
+  private <T> T send(Call call, Class<T> replyType) throws InterruptedException {
+    return transport.sendToLeader(
+        call, body -> Json.MAPPER.readValue(body, replyType), retryTimeout);
+  }
+
+  private static String formatPath(String collection, String id, String suffix) {
+    return "/v1/" + collection + "/" + URLEncoder.encode(id, UTF_8).replace("+", "%20") + suffix;
+  }
+}

@@ -1,0 +1,181 @@
+package isofarm.api;
+
+import static java.util.Objects.requireNonNull;
+
+import isofarm.api.status.ReplicaSummary;
+import isofarm.config.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/** Sends calls to the leader: follows hints, retries with jitter and abandons a silent replica. */
+final class LeaderTransport {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(400);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+  private static final long POLL_MILLIS = 100;
+
+  private final List<URI> endpoints;
+  private final String authorization;
+  private final HttpClient http;
+  private final AtomicReference<URI> current;
+  private final AtomicLong lastProbeNanos = new AtomicLong(System.nanoTime());
+
+  LeaderTransport(List<URI> endpoints, String token, @Nullable SSLContext tls) {
+    this.endpoints = new CopyOnWriteArrayList<>(endpoints);
+    this.authorization = "Bearer " + token;
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(CONNECT_TIMEOUT);
+    this.http = (tls == null ? builder : builder.sslContext(tls)).build();
+    this.current = new AtomicReference<>(endpoints.get(0));
+  }
+
+  List<URI> listEndpoints() {
+    return List.copyOf(endpoints);
+  }
+
+  /** Returns the body of the leader's successful reply. */
+  <T> T sendToLeader(Call call, BodyReader<T> reader, Duration retryTimeout)
+      throws InterruptedException {
+    Backoff backoff = new Backoff(retryTimeout, endpoints.size());
+    Map<URI, String> failures = new TreeMap<>();
+    while (true) {
+      URI endpoint = requireNonNull(current.get());
+      ApiError error;
+      try {
+        HttpResponse<byte[]> response = awaitResponse(endpoint, call, reader.getBodyHandler());
+        if (response.statusCode() == 200) {
+          return reader.readBody(response.body());
+        }
+        error = Json.MAPPER.readValue(response.body(), ApiError.class);
+      } catch (IOException e) {
+        error = new ApiError(ErrorCode.UNAVAILABLE, describeFailure(e), null);
+      }
+      if (!error.code().isRetryable()) {
+        throw new ApiException(error.code(), error.message());
+      }
+      failures.put(endpoint, endpoint + ": " + error.message());
+      if (error.code() != ErrorCode.OVERLOADED) {
+        switchEndpoint(endpoint, error.leader());
+      }
+      if (!backoff.awaitRetry(error.code() == ErrorCode.OVERLOADED)) {
+        throw new CoordinatorUnavailableException(
+            "no coordinator leader answered (" + String.join("; ", failures.values()) + ")");
+      }
+    }
+  }
+
+  /** Sends a call to one replica, once. */
+  <T> CompletableFuture<T> sendToReplica(URI endpoint, Call call, Class<T> replyType) {
+    HttpRequest request = buildRequest(endpoint, call, PROBE_TIMEOUT);
+    return http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
+        .thenApply(response -> parseReply(response, replyType));
+  }
+
+  static String describeFailure(Throwable failure) {
+    if (failure instanceof CompletionException && failure.getCause() != null) {
+      return describeFailure(failure.getCause());
+    }
+    return failure instanceof java.net.ConnectException
+        ? "cannot connect"
+        : Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+  }
+
+  private static <T> T parseReply(HttpResponse<byte[]> response, Class<T> replyType) {
+    try {
+      if (response.statusCode() == 200) {
+        return Json.MAPPER.readValue(response.body(), replyType);
+      }
+      ApiError error = Json.MAPPER.readValue(response.body(), ApiError.class);
+      throw new ApiException(error.code(), error.message());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Waits for the reply. A leader that lost power or is paused never closes the connection, so a
+   * late reply triggers probes of the other replicas, and the wait ends if they have a new leader.
+   */
+  private HttpResponse<byte[]> awaitResponse(
+      URI endpoint, Call call, HttpResponse.BodyHandler<byte[]> handler)
+      throws IOException, InterruptedException {
+    long probeStartNanos = System.nanoTime() + call.maxWait().plus(PROBE_INTERVAL).toNanos();
+    CompletableFuture<HttpResponse<byte[]>> response =
+        http.sendAsync(buildRequest(endpoint, call, call.computeTimeout()), handler);
+    try {
+      while (endpoint.equals(current.get()) || response.isDone()) {
+        try {
+          return response.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
+        } catch (TimeoutException e) {
+          if (System.nanoTime() - probeStartNanos > 0) {
+            probeForLeader(endpoint);
+          }
+        }
+      }
+      throw new IOException("no reply before the leader changed");
+    } catch (ExecutionException e) {
+      throw new IOException(describeFailure(requireNonNull(e.getCause())), e);
+    } finally {
+      response.cancel(true);
+    }
+  }
+
+  private void probeForLeader(URI silentEndpoint) {
+    long last = lastProbeNanos.get();
+    long now = System.nanoTime();
+    if (now - last < PROBE_INTERVAL.toNanos() || !lastProbeNanos.compareAndSet(last, now)) {
+      return;
+    }
+    for (URI endpoint : endpoints) {
+      if (!endpoint.equals(silentEndpoint)) {
+        CompletableFuture<?> unused =
+            sendToReplica(endpoint, Call.withoutBody("GET", "/v1/replica"), ReplicaSummary.class)
+                .thenAccept(
+                    replica -> {
+                      if (replica.state() == ReplicaSummary.State.LEADER) {
+                        current.compareAndSet(silentEndpoint, endpoint);
+                      }
+                    });
+      }
+    }
+  }
+
+  private synchronized void switchEndpoint(URI failedEndpoint, @Nullable URI leader) {
+    if (leader != null && !endpoints.contains(leader)) {
+      endpoints.add(leader);
+    }
+    URI next = endpoints.get((endpoints.indexOf(failedEndpoint) + 1) % endpoints.size());
+    if (failedEndpoint.equals(current.get())) {
+      current.set(leader == null ? next : leader);
+    }
+  }
+
+  private HttpRequest buildRequest(URI endpoint, Call call, Duration timeout) {
+    return HttpRequest.newBuilder(endpoint.resolve(call.path()))
+        .header("Authorization", authorization)
+        .timeout(timeout)
+        .method(call.method(), call.body())
+        .build();
+  }
+}

@@ -1,0 +1,28 @@
+package isofarm.api.campaign;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import isofarm.config.EnumNames;
+
+/** The phase of a campaign. */
+public enum CampaignState {
+  /** No task has been leased yet, and the campaign's clock has not started. */
+  QUEUED,
+  FUZZING,
+  /** No new seed is issued; outstanding seeds, shrinks, confirmations and retests finish. */
+  DRAINING,
+  /** All work is done, or the drain timeout or the deadline has passed. */
+  FINISHED,
+  CANCELLED,
+  /** The target could not be set up on any worker. */
+  FAILED;
+
+  public boolean hasEnded() {
+    return this == FINISHED || this == CANCELLED || this == FAILED;
+  }
+
+  @JsonValue
+  @Override
+  public String toString() {
+    return EnumNames.formatName(this);
+  }
+}

@@ -1,0 +1,22 @@
+package isofarm.api.campaign;
+
+import isofarm.config.Campaign;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request to run a campaign.
+ *
+ * @param idempotencyKey a second submission with this key returns the first one's campaign
+ * @param baseSeed the first seed; later seeds are consecutive
+ * @param bundleHash the SHA-256 of an uploaded bundle, in lowercase hexadecimal
+ * @param queued whether to wait until all earlier campaigns end instead of sharing the workers
+ * @param resume whether an existing campaign with this key revokes its leases and, if it ended with
+ *     unfinished work, drains again
+ */
+public record Submission(
+    String idempotencyKey,
+    Campaign campaign,
+    long baseSeed,
+    @Nullable String bundleHash,
+    boolean queued,
+    boolean resume) {}

@@ -1,0 +1,20 @@
+package isofarm.api.report;
+
+import java.util.List;
+
+/**
+ * Everything known about one campaign.
+ *
+ * @param groups the groups of this campaign's cases, and the earlier groups that it retests
+ * @param cases the cases that this campaign published, in order of publication
+ * @param pending this campaign's findings that have no published case
+ * @param targetFailures crashes and hangs, grouped by cause; a bounded list
+ * @param progress a bounded series that covers the whole campaign
+ */
+public record CampaignReport(
+    CampaignSummary summary,
+    List<GroupSummary> groups,
+    List<CaseSummary> cases,
+    List<FindingSummary> pending,
+    List<TargetFailureSummary> targetFailures,
+    List<ProgressSample> progress) {}

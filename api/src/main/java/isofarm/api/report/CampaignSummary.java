@@ -1,0 +1,41 @@
+package isofarm.api.report;
+
+import isofarm.api.campaign.CampaignState;
+import isofarm.api.work.TaskResult;
+import isofarm.config.ConsistencyModel;
+import isofarm.config.IsolationLevel;
+import java.time.Duration;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state and the counts of a campaign.
+ *
+ * @param build the target's reply to BUILD; empty until a seed has a result
+ * @param elapsedSeconds the time since the first lease, draining included
+ * @param fuzzingSlotCount the slots that hold a fuzz task
+ * @param unfinishedTaskCount the shrinks, confirmations and retests that are queued or leased; in
+ *     an ended campaign, those that resuming it would run
+ * @param failure why the campaign's state is {@code FAILED}
+ */
+public record CampaignSummary(
+    String id,
+    String name,
+    CampaignState state,
+    String build,
+    @Nullable String bundleHash,
+    IsolationLevel isolation,
+    ConsistencyModel model,
+    Instant submittedAt,
+    @Nullable Instant startedAt,
+    @Nullable Instant endedAt,
+    Duration duration,
+    @Nullable Instant deadline,
+    double elapsedSeconds,
+    CampaignTotals totals,
+    SeedCounts seeds,
+    int findingCount,
+    int caseCount,
+    int fuzzingSlotCount,
+    int unfinishedTaskCount,
+    TaskResult.@Nullable Failed failure) {}

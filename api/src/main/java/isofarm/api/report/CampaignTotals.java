@@ -1,0 +1,21 @@
+package isofarm.api.report;
+
+import isofarm.scheduler.search.RunStatistics;
+
+/**
+ * Sums over the recorded seed results, leased and offline.
+ *
+ * @param seedCount the completed leased seeds plus {@code offlineSeedCount}
+ * @param offlineSeedCount the seeds that workers issued to themselves during coordinator outages
+ * @param uploadedBytes the size of the campaign's findings
+ * @param fuzzSeconds the wall time of the fuzzing phase
+ */
+public record CampaignTotals(
+    long seedCount,
+    long offlineSeedCount,
+    RunStatistics statistics,
+    long sightingCount,
+    long skippedSightingCount,
+    long targetFailureCount,
+    long uploadedBytes,
+    double fuzzSeconds) {}

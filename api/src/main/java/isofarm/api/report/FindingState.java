@@ -1,0 +1,23 @@
+package isofarm.api.report;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import isofarm.config.EnumNames;
+
+/** How far a finding has been shrunk. */
+public enum FindingState {
+  QUEUED,
+  SHRINKING,
+  PUBLISHED,
+  /** The proof holds, but replays do not show the anomaly, so the finding is flaky. */
+  NOT_REPRODUCED,
+  /** Saved but not shrunk, because enough findings of its shape are. Reports omit it. */
+  DUPLICATE,
+  /** Every attempt to shrink the finding failed. */
+  FAILED;
+
+  @JsonValue
+  @Override
+  public String toString() {
+    return EnumNames.formatName(this);
+  }
+}

@@ -1,0 +1,25 @@
+package isofarm.api.report;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import isofarm.config.EnumNames;
+
+/** A group's state on one campaign's build. Reports list groups in this order. */
+public enum GroupStatus {
+  NEW,
+  /** Fixed in an earlier campaign, and failing again. */
+  REGRESSED,
+  STILL_FAILING,
+  /** A retest diverged, lacks its control, or has not finished. */
+  INCONCLUSIVE,
+  FIXED;
+
+  public boolean isFailing() {
+    return this == NEW || this == REGRESSED || this == STILL_FAILING;
+  }
+
+  @JsonValue
+  @Override
+  public String toString() {
+    return EnumNames.formatName(this);
+  }
+}

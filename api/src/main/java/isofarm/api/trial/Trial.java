@@ -1,0 +1,11 @@
+package isofarm.api.trial;
+
+import isofarm.scheduler.replay.ReplayMode;
+
+/**
+ * One replay for another slot to run.
+ *
+ * @param id unique in the cluster, for example the worker id and a counter
+ * @param schedule the steps in {@code StepCodec} form
+ */
+public record Trial(String id, String campaignId, byte[] schedule, ReplayMode mode) {}

@@ -1,0 +1,21 @@
+package isofarm.api.work;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import isofarm.config.EnumNames;
+
+/** The result of replaying an earlier case on a new build. */
+public enum CaseVerdict {
+  REPRODUCED,
+  /** Absent on the new build, and reproduced on the control. */
+  FIXED,
+  /** Absent on the new build; there was no control. */
+  ABSENT,
+  /** Replays diverged, or the control did not reproduce the case. */
+  INCONCLUSIVE;
+
+  @JsonValue
+  @Override
+  public String toString() {
+    return EnumNames.formatName(this);
+  }
+}

@@ -1,0 +1,20 @@
+package isofarm.api.work;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import isofarm.config.EnumNames;
+
+/** Why a task could not be run. */
+public enum FailureKind {
+  /** The campaign is invalid for this target (exit code 2). */
+  INVALID_SETUP,
+  /** The target or its bundle could not be started (exit code 3). */
+  FAILED_SETUP,
+  /** Any other error, which may be particular to the task. */
+  ERROR;
+
+  @JsonValue
+  @Override
+  public String toString() {
+    return EnumNames.formatName(this);
+  }
+}

@@ -1,0 +1,18 @@
+package isofarm.api.work;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The coordinator's instructions to a worker.
+ *
+ * @param droppedTaskIds tasks whose lease has ended: stop them; their findings are still accepted
+ * @param expiringTaskIds fuzz tasks whose campaign stopped fuzzing: end the run and report it
+ * @param fuzzingCampaignIds the campaigns that the worker may fuzz during a coordinator outage
+ * @param interval the time until the next heartbeat
+ */
+public record HeartbeatReply(
+    List<Long> droppedTaskIds,
+    List<Long> expiringTaskIds,
+    List<String> fuzzingCampaignIds,
+    Duration interval) {}
