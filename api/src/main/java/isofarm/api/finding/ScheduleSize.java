@@ -1,21 +1,26 @@
 package isofarm.api.finding;
 
 import isofarm.history.finding.Counterexample;
+import isofarm.history.step.Verb;
 import java.util.Comparator;
 
-/** The size of a schedule. A checkpoint replaces the stored one only if its size is smaller. */
-public record ScheduleSize(int operationCount, int transactionCount, int stepCount)
+/** The size of a schedule. A checkpoint replaces the stored one only if it is smaller. */
+public record ScheduleSize(int operationCount, int transactionCount, int maintenanceCount)
     implements Comparable<ScheduleSize> {
   private static final Comparator<ScheduleSize> ORDER =
       Comparator.comparingInt(ScheduleSize::operationCount)
           .thenComparingInt(ScheduleSize::transactionCount)
-          .thenComparingInt(ScheduleSize::stepCount);
+          .thenComparingInt(ScheduleSize::maintenanceCount);
 
   public static ScheduleSize measureSchedule(Counterexample counterexample) {
+    long maintenanceCount =
+        counterexample.steps().stream()
+            .filter(step -> step.request().verb() == Verb.MAINTAIN)
+            .count();
     return new ScheduleSize(
         counterexample.countOperations(),
         counterexample.countTransactions(),
-        counterexample.steps().size());
+        (int) maintenanceCount);
   }
 
   public boolean isSmallerThan(ScheduleSize other) {

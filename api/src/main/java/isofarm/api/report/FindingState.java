@@ -10,6 +10,8 @@ public enum FindingState {
   PUBLISHED,
   /** The proof holds, but replays do not show the anomaly, so the finding is flaky. */
   NOT_REPRODUCED,
+  /** Shrunk, but replays diverged too often to show that the best schedule is 1-minimal. */
+  NOT_MINIMAL,
   /** Saved but not shrunk, because enough findings of its shape are. Reports omit it. */
   DUPLICATE,
   /** Every attempt to shrink the finding failed. */

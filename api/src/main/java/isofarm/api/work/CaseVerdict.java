@@ -5,7 +5,7 @@ import isofarm.config.EnumNames;
 
 /** The result of replaying an earlier case on a new build. */
 public enum CaseVerdict {
-  REPRODUCED,
+  STILL_FAILING,
   /** Absent on the new build, and reproduced on the control. */
   FIXED,
   /** Absent on the new build; there was no control. */

@@ -53,9 +53,14 @@ public sealed interface TaskResult {
   /**
    * The result of a retest task.
    *
+   * @param reason one sentence that justifies {@code verdict}
    * @param controlReplays null if there was no control or it was not needed
    */
-  record Retested(CaseVerdict verdict, ReplayCounts replays, @Nullable ReplayCounts controlReplays)
+  record Retested(
+      CaseVerdict verdict,
+      String reason,
+      ReplayCounts replays,
+      @Nullable ReplayCounts controlReplays)
       implements TaskResult {}
 
   /** The worker returns the task unfinished, for example because it is shutting down. */

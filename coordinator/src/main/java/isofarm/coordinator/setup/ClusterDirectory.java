@@ -1,0 +1,89 @@
+package isofarm.coordinator.setup;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import isofarm.api.CoordinatorClient;
+import isofarm.config.InvalidInputException;
+import isofarm.config.Json;
+import isofarm.replication.tls.TlsFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+
+/**
+ * A configuration directory. It holds {@code cluster.json}, {@code ca.pem}, and the tokens and
+ * replica keys that its holder needs: {@code ROLE.token}, {@code ID.pem} and {@code ID.key}.
+ */
+public record ClusterDirectory(Path path) {
+  static final String CONFIG_FILE = "cluster.json";
+  static final String AUTHORITY_FILE = "ca.pem";
+
+  private static final Pattern TOKEN_FORMAT = Pattern.compile("[!-~]{16,512}");
+
+  public boolean isInitialized() {
+    return Files.exists(path.resolve(CONFIG_FILE));
+  }
+
+  public ClusterConfig readConfig() throws IOException {
+    Path file = path.resolve(CONFIG_FILE);
+    if (!isInitialized()) {
+      throw new InvalidInputException(
+          file + " does not exist; pass --config with a directory that `isofarm init` created");
+    }
+    try {
+      return Json.MAPPER
+          .readerFor(ClusterConfig.class)
+          .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+          .readValue(Files.readAllBytes(file));
+    } catch (JsonProcessingException e) {
+      String cause =
+          e.getCause() instanceof InvalidInputException invalid
+              ? invalid.getMessage()
+              : e.getOriginalMessage();
+      int line = e.getLocation() == null ? 1 : e.getLocation().getLineNr();
+      throw new InvalidInputException(file + ":" + line + ": " + cause, e);
+    }
+  }
+
+  public Path getAuthorityFile() {
+    return path.resolve(AUTHORITY_FILE);
+  }
+
+  public Path getTokenFile(Role role) {
+    return path.resolve(role + ".token");
+  }
+
+  /** Returns the token file of {@code role}, or the admin's if the directory has only that one. */
+  public Path findTokenFile(Role role) {
+    boolean needsAdmin =
+        !Files.exists(getTokenFile(role)) && Files.exists(getTokenFile(Role.ADMIN));
+    return getTokenFile(needsAdmin ? Role.ADMIN : role);
+  }
+
+  public TlsFiles getTlsFiles(String replicaId) {
+    return new TlsFiles(
+        getAuthorityFile(), path.resolve(replicaId + ".pem"), path.resolve(replicaId + ".key"));
+  }
+
+  /** Returns a client of the configured members with the token of {@code role}. */
+  public CoordinatorClient openClient(Role role) throws IOException {
+    ClusterConfig config = readConfig();
+    return new CoordinatorClient(
+        config.listEndpoints(),
+        readToken(findTokenFile(role)),
+        config.tls() ? TlsFiles.loadClientContext(getAuthorityFile()) : null);
+  }
+
+  public static String readToken(Path file) throws IOException {
+    if (!Files.exists(file)) {
+      throw new InvalidInputException("token file " + file + " does not exist");
+    }
+    String token = Files.readString(file).replace("\ufeff", "").strip();
+    if (!TOKEN_FORMAT.matcher(token).matches()) {
+      throw new InvalidInputException(
+          file + ": expected one token of 16 to 512 printable ASCII characters");
+    }
+    return token;
+  }
+}
