@@ -3,6 +3,7 @@ package isofarm.standin;
 import isofarm.standin.engine.Bug;
 import isofarm.standin.engine.EngineKind;
 import isofarm.standin.server.Feature;
+import java.io.File;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -22,6 +23,13 @@ final class OptionValues {
           "--port must be an integer from 0 to " + MAX_PORT + ", not '" + text + "'");
     }
     return (int) port;
+  }
+
+  static File parseDataDirectory(String text) throws UsageException {
+    if (text.isEmpty()) {
+      throw new UsageException("--data-dir must name a directory");
+    }
+    return new File(text);
   }
 
   /** Returns the probability for a percentage such as {@code 3}, {@code 0.01} or {@code 10%}. */

@@ -3,6 +3,7 @@ package isofarm.standin;
 import isofarm.standin.engine.Bug;
 import isofarm.standin.server.Database;
 import isofarm.standin.server.EventLoop;
+import isofarm.standin.server.StatisticsWriter;
 import java.io.File;
 import java.io.IOException;
 import java.util.Arrays;
@@ -74,6 +75,9 @@ public final class StandinMain {
       EventLoop eventLoop = new EventLoop(database, options.noise, options.port);
       if (options.port == 0) {
         System.out.println(eventLoop.getPort());
+      }
+      if (dataDirectory != null) {
+        StatisticsWriter.startThread(database, dataDirectory);
       }
       eventLoop.serveForever();
     } catch (IOException e) {

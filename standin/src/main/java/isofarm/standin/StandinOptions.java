@@ -53,7 +53,7 @@ final class StandinOptions {
   private void applyOption(String option, String value) throws UsageException {
     switch (option) {
       case "--port" -> port = OptionValues.parsePort(value);
-      case "--data-dir" -> dataDirectory = new File(value);
+      case "--data-dir" -> dataDirectory = OptionValues.parseDataDirectory(value);
       case "--engine" -> engine = OptionValues.parseEngine(value);
       case "--bug" -> bugs.addAll(OptionValues.parseBugs(value));
       case "--features" -> features = OptionValues.parseFeatures(value);

@@ -22,12 +22,12 @@ public enum Bug {
   LAST_SHARD_UNCHECKED("last-shard-unchecked", SNAPSHOT, 4, 2),
   COIN_TOSS("coin-toss", SNAPSHOT, 4, 2),
   PROCESS_COIN_TOSS("process-coin-toss", SNAPSHOT, 4, 2),
-  PAIR_COMMON("pair-common", SNAPSHOT, 4, 2),
-  PAIR_RARE("pair-rare", SNAPSHOT, 9, 2),
+  PAIR_COMMON("pair-common", SNAPSHOT, 5, 2),
+  PAIR_RARE("pair-rare", SNAPSHOT, 4, 2),
   GC_IGNORES_READERS("gc-ignores-readers", SNAPSHOT, 3, 2),
-  PUBLISH_BEFORE_INSTALL("publish-before-install", SNAPSHOT, 3, 2),
+  PUBLISH_BEFORE_INSTALL("publish-before-install", SNAPSHOT, 4, 2),
   LOCKING_READ_LATEST("locking-read-latest", SNAPSHOT, 3, 2),
-  SCAN_PAGE_REFRESH("scan-page-refresh", SNAPSHOT, 7, 2),
+  SCAN_PAGE_REFRESH("scan-page-refresh", SNAPSHOT, 7, 3),
   WRITE_SKEW("write-skew", SERIALIZABLE, 4, 2),
   READ_ONLY_UNCERTIFIED("read-only-uncertified", SERIALIZABLE, 5, 3),
   PHANTOM("phantom", SERIALIZABLE, 4, 2),
@@ -45,14 +45,14 @@ public enum Bug {
   FLUSH_DROPS_STAMPS("reserved-3", SNAPSHOT, 4, 2),
   BOUNDED_CHAIN_WALK("reserved-4", SNAPSHOT, 10, 9),
   UNLOCK_AFTER_VALIDATION("reserved-5", SNAPSHOT, 4, 2),
-  SUMMARY_DROPS_CONFLICT("reserved-6", SERIALIZABLE, 13, 11),
+  SUMMARY_DROPS_CONFLICT("reserved-6", SERIALIZABLE, 5, 11),
   LOCKING_READ_UNMARKED("reserved-7", SERIALIZABLE, 4, 2),
   DELETE_COUNTS_AS_READ_ONLY("reserved-8", SERIALIZABLE, 6, 3),
   READ_ONLY_SKIPS_LATCH("reserved-9", SERIALIZABLE, 5, 3),
   UPGRADE_ON_ANY_RELEASE("reserved-10", LOCKING, 5, 3),
-  REHASH_DROPS_SHARERS("reserved-11", LOCKING, 4, 3),
-  READ_BEFORE_LOCK("reserved-12", LOCKING, 3, 2),
-  VICTIM_RESETS_LEVEL("reserved-13", LOCKING, 7, 4);
+  REHASH_DROPS_SHARERS("reserved-11", LOCKING, 4, 2),
+  READ_BEFORE_LOCK("reserved-12", LOCKING, 4, 3),
+  VICTIM_RESETS_LEVEL("reserved-13", LOCKING, 7, 3);
 
   private final String optionName;
   private final EngineKind engine;

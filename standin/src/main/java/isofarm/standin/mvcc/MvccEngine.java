@@ -39,7 +39,7 @@ public final class MvccEngine implements Engine {
   public MvccEngine(Set<Bug> bugs, SplittableRandom random) {
     this.bugs = bugs;
     this.store = new VersionStore(bugs);
-    this.writeConflicts = new WriteConflictDetector(bugs, random);
+    this.writeConflicts = new WriteConflictDetector(bugs, store, random);
     this.certifier = new Certifier(bugs);
     this.lockTable = new LockTable(bugs);
   }

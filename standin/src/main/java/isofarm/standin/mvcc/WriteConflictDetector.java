@@ -16,9 +16,10 @@ import java.util.SplittableRandom;
 final class WriteConflictDetector {
   private static final int SHARD_COUNT = 64;
   private static final int NARROW_TIMESTAMP_MASK = 0xFF;
-  private static final int VALIDATION_BATCH_SIZE = 5;
+  private static final int CHECKSUM_RANGE = 1024;
 
   private final Set<Bug> bugs;
+  private final VersionStore store;
   private final SplittableRandom random;
   private final boolean isUninitializedFlagSet;
   private final Map<String, Long> recentStamps = new HashMap<>();
@@ -26,7 +27,8 @@ final class WriteConflictDetector {
   private long lastStamp;
 
   /** {@code random} is used only by the coin-toss bugs. */
-  WriteConflictDetector(Set<Bug> bugs, SplittableRandom random) {
+  WriteConflictDetector(Set<Bug> bugs, VersionStore store, SplittableRandom random) {
+    this.store = store;
     this.bugs = bugs;
     this.random = random;
     this.isUninitializedFlagSet = random.nextBoolean();
@@ -61,12 +63,13 @@ final class WriteConflictDetector {
             case LAST_COMMIT_ONLY -> stamp != lastStamp;
             case TIMESTAMP_WRAPAROUND ->
                 (stamp & NARROW_TIMESTAMP_MASK) <= (transaction.snapshot & NARROW_TIMESTAMP_MASK);
-            case LAST_SHARD_UNCHECKED ->
-                Math.floorMod(key.hashCode(), SHARD_COUNT) == SHARD_COUNT - 1;
+            case LAST_SHARD_UNCHECKED -> computeHash(key, SHARD_COUNT) == SHARD_COUNT - 1;
             case COIN_TOSS -> random.nextBoolean();
             case PROCESS_COIN_TOSS -> isUninitializedFlagSet;
-            case PAIR_COMMON -> transaction.writes.size() == 1;
-            case PAIR_RARE -> keyIndex == VALIDATION_BATCH_SIZE;
+            case PAIR_COMMON -> keyIndex > 0;
+            case PAIR_RARE ->
+                keyIndex == 0
+                    && computeChecksum(key, stamp) == computeChecksum(key, transaction.snapshot);
             case COLLATED_STAMP_LOOKUP -> findStamp(collateKey(key)) <= transaction.snapshot;
             default -> false;
           };
@@ -75,6 +78,15 @@ final class WriteConflictDetector {
       }
     }
     return false;
+  }
+
+  private int computeChecksum(String key, long timestamp) {
+    return computeHash(key + '=' + store.readValue(key, timestamp), CHECKSUM_RANGE);
+  }
+
+  /** Returns a uniform hash below {@code range}; the generator serves as a mixing function. */
+  private static int computeHash(String text, int range) {
+    return new SplittableRandom(text.hashCode()).nextInt(range);
   }
 
   /** Returns {@code key} under a case-insensitive, space-padded ASCII collation. */

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** An engine with its sessions. Its replies are a function of the order of requests. */
 public final class Database {
@@ -22,6 +23,7 @@ public final class Database {
   final String buildIdentifier;
 
   private final Map<Integer, Session> sessions = new LinkedHashMap<>();
+  private final AtomicLong requestCount = new AtomicLong();
   private int lastSessionId;
 
   /** {@code random} is used only by the coin-toss bugs. */
@@ -42,6 +44,15 @@ public final class Database {
     Session session = new Session(this, ++lastSessionId, replySink);
     sessions.put(lastSessionId, session);
     return session;
+  }
+
+  void countRequest() {
+    requestCount.incrementAndGet();
+  }
+
+  /** Returns the number of requests handled; any thread may call this. */
+  long getRequestCount() {
+    return requestCount.get();
   }
 
   void removeSession(int sessionId) {

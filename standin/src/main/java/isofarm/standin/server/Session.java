@@ -33,6 +33,7 @@ public final class Session implements RequestHandler {
 
   @Override
   public void handleRequest(List<String> request) {
+    database.countRequest();
     Command command = Command.findByName(request.get(0));
     if (command == null
         || (command.feature != null && !database.features.contains(command.feature))) {
