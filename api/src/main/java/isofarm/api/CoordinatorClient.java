@@ -14,6 +14,7 @@ import isofarm.api.finding.ScheduleSize;
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.CampaignSummary;
 import isofarm.api.report.FindingSummary;
+import isofarm.api.report.ReportSource;
 import isofarm.api.report.SeedLedgerReport;
 import isofarm.api.status.ClusterStatus;
 import isofarm.api.status.Member;
@@ -55,7 +56,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A method blocks until the leader answers. It throws {@link CoordinatorUnavailableException}
  * after the retry timeout, and {@link ApiException} if the leader refuses the request.
  */
-public final class CoordinatorClient {
+public final class CoordinatorClient implements ReportSource {
   private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(30);
 
   private final LeaderTransport transport;
@@ -146,26 +147,31 @@ public final class CoordinatorClient {
   // Worker or read token.
 
   /** Returns the finding as it was uploaded, in {@code FindingFormat} form. */
+  @Override
   public byte[] downloadFinding(String findingId) throws InterruptedException {
     return download(formatPath("findings", findingId, "/history"));
   }
 
   /** Returns the finding's best checkpoint, or its full history if it has none. */
+  @Override
   public Counterexample getBestSchedule(String findingId) throws InterruptedException {
     return get(formatPath("findings", findingId, "/best"), Counterexample.class);
   }
 
+  @Override
   public Case getCase(String caseId) throws InterruptedException {
     return get(formatPath("cases", caseId, ""), Case.class);
   }
 
   /** Returns the smallest confirmed schedule of a case that has a {@code confirmedSize}. */
+  @Override
   public Case getConfirmedCase(String caseId) throws InterruptedException {
     return get(formatPath("cases", caseId, "/confirmed"), Case.class);
   }
 
   // Read token.
 
+  @Override
   public ClusterStatus getStatus() throws InterruptedException {
     return get("/v1/status", ClusterStatus.class);
   }
@@ -181,6 +187,7 @@ public final class CoordinatorClient {
   }
 
   /** Returns the report of the campaign with this id, or of the newest one with this name. */
+  @Override
   public CampaignReport getReport(String campaignId) throws InterruptedException {
     return get(formatPath("campaigns", campaignId, "/report"), CampaignReport.class);
   }
@@ -195,6 +202,7 @@ public final class CoordinatorClient {
   }
 
   /** Returns the schedule of a {@link TargetFailureSummary}, in {@code StepCodec} form. */
+  @Override
   public byte[] downloadTargetFailure(String campaignId, int index) throws InterruptedException {
     return download(formatPath("campaigns", campaignId, "/target-failures/" + index));
   }
