@@ -21,5 +21,5 @@ public record ReplicaTuning(
 
   public static final ReplicaTuning DEFAULT =
       new ReplicaTuning(
-          Duration.ofSeconds(1), 20_000, Duration.ofMinutes(10), Duration.ofHours(1), 256L << 20);
+          Duration.ofMillis(800), 20_000, Duration.ofMinutes(10), Duration.ofHours(1), 256L << 20);
 }

@@ -1,0 +1,176 @@
+package isofarm.replication.raft;
+
+import static isofarm.replication.raft.RatisTypes.GROUP_ID;
+
+import isofarm.replication.Peer;
+import isofarm.replication.ReplicaConfig;
+import isofarm.replication.ReplicaStatus.Role;
+import isofarm.replication.gate.LogPosition;
+import isofarm.replication.gate.RecoveryGate;
+import isofarm.replication.state.LogCommand;
+import isofarm.replication.state.Outcome;
+import isofarm.replication.state.ReplicatedState;
+import isofarm.replication.storage.DataDirectory;
+import isofarm.replication.storage.LogRepair;
+import isofarm.replication.transport.Connection;
+import isofarm.replication.transport.PeerClient;
+import isofarm.replication.transport.PeerMethod;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.util.ProtoUtils;
+
+/** One run of a Ratis server behind a recovery gate. No type of Ratis appears in its interface. */
+public final class RaftNode implements AutoCloseable {
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final RatisStateMachine stateMachine;
+  private final RaftReceiver receiver;
+  private final RaftRequests requests;
+  private final CommandBatcher batcher;
+
+  /** Repairs the log in {@code directory}, loads it into {@code state} and starts the server. */
+  public RaftNode(
+      ReplicaConfig config,
+      DataDirectory directory,
+      ReplicatedState state,
+      RecoveryGate gate,
+      PeerClient client)
+      throws IOException {
+    LogRepair.repairDirectory(directory);
+    LogDirectorySync directorySync = new LogDirectorySync(directory.getLogDirectory());
+    RaftSender sender =
+        new RaftSender(
+            config.bindAddress(),
+            client,
+            gate,
+            directorySync,
+            config.tuning().electionTimeout().multipliedBy(3));
+    RaftGroup group =
+        RaftGroup.valueOf(GROUP_ID, config.peers().stream().map(RatisTypes::toRaftPeer).toList());
+    sender.addRaftPeers(group.getPeers());
+    stateMachine = new RatisStateMachine(state, directory, directorySync);
+    server =
+        RaftServer.newBuilder()
+            .setServerId(RaftPeerId.valueOf(config.id()))
+            .setGroup(group)
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setStateMachine(stateMachine)
+            .setProperties(
+                RatisProperties.createProperties(directory.getRaftRoot(), config.tuning()))
+            .setParameters(GatedRpcType.createParameters(sender))
+            .build();
+    try {
+      server.start();
+      division = server.getDivision(GROUP_ID);
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw e;
+    }
+    receiver = new RaftReceiver(division, stateMachine, gate, directorySync);
+    requests = new RaftRequests(server);
+    batcher = new CommandBatcher(requests::commitBatch);
+  }
+
+  /** Serves one of the Raft methods. */
+  public void handleRequest(PeerMethod method, Connection connection) throws IOException {
+    receiver.handleRequest(method, connection);
+  }
+
+  public CompletableFuture<Outcome> submitCommand(LogCommand command) {
+    return batcher.submitCommand(command);
+  }
+
+  public RaftRequests getRequests() {
+    return requests;
+  }
+
+  /**
+   * Campaigns without waiting for the election timeout. Ratis ignores the request unless the last
+   * entry is from the current term.
+   */
+  public void startElection() throws IOException {
+    LogPosition lastEntry = getLastEntry();
+    server.startLeaderElection(
+        StartLeaderElectionRequestProto.newBuilder()
+            .setServerRequest(
+                RaftRpcRequestProto.newBuilder()
+                    .setRequestorId(server.getId().toByteString())
+                    .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(GROUP_ID)))
+            .setLeaderLastEntry(
+                TermIndexProto.newBuilder().setTerm(lastEntry.term()).setIndex(lastEntry.index()))
+            .build());
+  }
+
+  /** Writes a new snapshot from memory, which supersedes any corrupt snapshot or older segment. */
+  public void rewriteSnapshot() throws IOException {
+    stateMachine.takeSnapshot();
+  }
+
+  /** Returns why the server has stopped working. It then has to be replaced by a new one. */
+  public Optional<String> findFailure() {
+    return stateMachine
+        .getFailure()
+        .map(Throwable::toString)
+        .or(() -> Optional.of("the Raft server closed").filter(x -> !division.getInfo().isAlive()));
+  }
+
+  public Role getRole() {
+    return switch (division.getInfo().getCurrentRole()) {
+      case LEADER -> Role.LEADER;
+      case CANDIDATE -> Role.CANDIDATE;
+      case FOLLOWER, LISTENER, UNRECOGNIZED -> Role.FOLLOWER;
+    };
+  }
+
+  public long getTerm() {
+    return division.getInfo().getCurrentTerm();
+  }
+
+  public Optional<String> getLeaderId() {
+    return Optional.ofNullable(division.getInfo().getLeaderId()).map(RaftPeerId::toString);
+  }
+
+  public long getAppliedIndex() {
+    return stateMachine.getLastAppliedTermIndex().getIndex();
+  }
+
+  public long getBytesSinceSnapshot() {
+    return stateMachine.getBytesSinceSnapshot();
+  }
+
+  /** Returns the position that this replica would present as a candidate. */
+  public LogPosition getLastEntry() {
+    TermIndex entry = division.getRaftLog().getLastEntryTermIndex();
+    SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
+    if (entry == null && snapshot != null) {
+      entry = snapshot.getTermIndex();
+    }
+    return entry == null ? LogPosition.EMPTY : new LogPosition(entry.getTerm(), entry.getIndex());
+  }
+
+  /** Returns the members, sorted by id; during a change, both the old and the new ones. */
+  public List<Peer> listMembers() {
+    return division.getRaftConf().getAllPeers().stream()
+        .map(RatisTypes::toPeer)
+        .sorted(Comparator.comparing(Peer::id))
+        .toList();
+  }
+
+  @Override
+  public void close() throws IOException {
+    batcher.close();
+    server.close();
+  }
+}

@@ -1,0 +1,174 @@
+package isofarm.replication.raft;
+
+import isofarm.replication.gate.GateState;
+import isofarm.replication.gate.RecoveryGate;
+import isofarm.replication.transport.Connection;
+import isofarm.replication.transport.PeerMethod;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+
+/**
+ * Passes requests from peers to Ratis, as far as the gate allows them, and replies only once their
+ * effects are durable.
+ *
+ * <p>The monitor admits one log change at a time, so no reply describes an unfinished write.
+ */
+final class RaftReceiver {
+  /** After this time a follower reports a slow disk write, so that the leader sees it is alive. */
+  private static final long WRITE_WAIT_MILLIS = 200;
+
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final RatisStateMachine stateMachine;
+  private final RecoveryGate gate;
+  private final LogDirectorySync directorySync;
+  private CompletableFuture<?> lastAppend = CompletableFuture.completedFuture(null);
+
+  RaftReceiver(
+      RaftServer.Division division,
+      RatisStateMachine stateMachine,
+      RecoveryGate gate,
+      LogDirectorySync directorySync) {
+    this.server = division.getRaftServer();
+    this.division = division;
+    this.stateMachine = stateMachine;
+    this.gate = gate;
+    this.directorySync = directorySync;
+  }
+
+  void handleRequest(PeerMethod method, Connection connection) throws IOException {
+    DataInputStream input = connection.flushAndGetInput();
+    DataOutputStream output = connection.getOutput();
+    switch (method) {
+      case REQUEST_VOTE ->
+          decideVote(RaftMessages.readMessage(input, RequestVoteRequestProto.parser()))
+              .writeDelimitedTo(output);
+      case APPEND_ENTRIES ->
+          appendEntries(RaftMessages.readMessage(input, AppendEntriesRequestProto.parser()))
+              .writeResponse(output);
+      case INSTALL_SNAPSHOT ->
+          installSnapshot(RaftMessages.readMessage(input, InstallSnapshotRequestProto.parser()))
+              .writeDelimitedTo(output);
+      case START_ELECTION ->
+          startElection(RaftMessages.readMessage(input, StartLeaderElectionRequestProto.parser()))
+              .writeDelimitedTo(output);
+      default -> throw new IllegalArgumentException(method + " is not a Raft method");
+    }
+  }
+
+  private RequestVoteReplyProto decideVote(RequestVoteRequestProto request) throws IOException {
+    if (!RatisTypes.isVoteAllowed(gate, request)) {
+      return RequestVoteReplyProto.newBuilder()
+          .setServerReply(
+              RaftRpcReplyProto.newBuilder()
+                  .setRequestorId(request.getServerRequest().getRequestorId())
+                  .setReplyId(request.getServerRequest().getReplyId()))
+          .setTerm(division.getInfo().getCurrentTerm())
+          .build();
+    }
+    RequestVoteReplyProto reply = server.requestVote(request);
+    if (!request.getPreVote()) {
+      directorySync.syncVote();
+    }
+    // Ratis ignores a voter that reports an empty log. The gate has already decided that case.
+    return reply.toBuilder().clearLastEntry().build();
+  }
+
+  private synchronized AppendResponse appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    boolean counted = gate.countsAcknowledgement(request.getLeaderTerm());
+    if (!awaitWrite(lastAppend)) {
+      return new AppendResponse(counted, null);
+    }
+    CompletableFuture<AppendEntriesReplyProto> append = server.appendEntriesAsync(request);
+    lastAppend = append.exceptionally(failure -> null);
+    if (!awaitWrite(append)) {
+      return new AppendResponse(counted, null);
+    }
+    AppendEntriesReplyProto reply = append.join();
+    directorySync.syncTerm(Math.max(reply.getTerm(), request.getLeaderTerm()));
+    if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS && !isFlushed(request)) {
+      throw new IOException("entries from this replica's own leadership are not yet on disk");
+    }
+    return new AppendResponse(counted, reply);
+  }
+
+  /** Ratis acknowledges entries that are already in its cache without waiting for their fsync. */
+  private boolean isFlushed(AppendEntriesRequestProto request) {
+    long previousIndex =
+        request.hasPreviousLog() ? request.getPreviousLog().getIndex() : RaftLog.INVALID_LOG_INDEX;
+    return division.getRaftLog().getFlushIndex() >= previousIndex + request.getEntriesCount();
+  }
+
+  private synchronized InstallSnapshotReplyProto installSnapshot(
+      InstallSnapshotRequestProto request) throws IOException {
+    if (!awaitWrite(lastAppend)) {
+      throw new IOException("a log write is still in progress");
+    }
+    TermIndex lastEntry = TermIndex.valueOf(request.getSnapshotChunk().getTermIndex());
+    boolean lastChunk = request.getSnapshotChunk().getDone();
+    if (lastChunk) {
+      discardConflictingEntries(lastEntry);
+    }
+    InstallSnapshotReplyProto reply = server.installSnapshot(request);
+    directorySync.syncTerm(Math.max(reply.getTerm(), request.getLeaderTerm()));
+    if (lastChunk && reply.getResult() == InstallSnapshotResult.SUCCESS) {
+      stateMachine.awaitReload();
+    }
+    return reply;
+  }
+
+  /**
+   * Ratis keeps a log that extends past an installed snapshot even if it conflicts with it, and
+   * could later send those entries as a leader. Without its suffix, the whole log is purged.
+   */
+  private void discardConflictingEntries(TermIndex committedEntry) {
+    RaftLog log = division.getRaftLog();
+    TermIndex localEntry = log.getTermIndex(committedEntry.getIndex());
+    if (localEntry != null && !localEntry.equals(committedEntry)) {
+      log.truncate(committedEntry.getIndex()).join();
+    }
+  }
+
+  private StartLeaderElectionReplyProto startElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    if (gate.getState() != GateState.OPEN) {
+      throw new IOException("a closed replica cannot take over leadership");
+    }
+    return server.startLeaderElection(request);
+  }
+
+  /** Returns whether {@code write} completed in time. */
+  private static boolean awaitWrite(CompletableFuture<?> write) throws IOException {
+    try {
+      write.get(WRITE_WAIT_MILLIS, TimeUnit.MILLISECONDS);
+      return true;
+    } catch (TimeoutException e) {
+      return false;
+    } catch (ExecutionException e) {
+      throw new IOException("cannot append to the log", e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted during a log write");
+    }
+  }
+}

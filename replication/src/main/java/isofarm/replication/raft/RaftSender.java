@@ -1,0 +1,152 @@
+package isofarm.replication.raft;
+
+import isofarm.replication.Peer;
+import isofarm.replication.gate.RecoveryGate;
+import isofarm.replication.transport.PeerClient;
+import isofarm.replication.transport.PeerMethod;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
+
+/** Sends the requests of Ratis through the peer transport, as far as the gate allows them. */
+final class RaftSender implements RaftServerRpc {
+  private static final Duration SNAPSHOT_TIMEOUT = Duration.ofMinutes(1);
+
+  private final InetSocketAddress bindAddress;
+  private final PeerClient client;
+  private final RecoveryGate gate;
+  private final LogDirectorySync directorySync;
+  private final Duration timeout;
+  private final Map<String, Peer> peersById = new ConcurrentHashMap<>();
+
+  RaftSender(
+      InetSocketAddress bindAddress,
+      PeerClient client,
+      RecoveryGate gate,
+      LogDirectorySync directorySync,
+      Duration timeout) {
+    this.bindAddress = bindAddress;
+    this.client = client;
+    this.gate = gate;
+    this.directorySync = directorySync;
+    this.timeout = timeout;
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    if (!RatisTypes.isVoteAllowed(gate, request)) {
+      throw new IOException("the recovery gate does not allow this replica to campaign");
+    }
+    if (!request.getPreVote()) {
+      directorySync.syncVote();
+    }
+    Peer peer = findRecipient(request.getServerRequest());
+    return sendRequest(
+        peer, PeerMethod.REQUEST_VOTE, timeout, request, RequestVoteReplyProto.parser());
+  }
+
+  AppendResponse sendAppend(AppendEntriesRequestProto request) throws IOException {
+    return client.callPeer(
+        findRecipient(request.getServerRequest()),
+        PeerMethod.APPEND_ENTRIES,
+        timeout,
+        connection -> {
+          request.writeDelimitedTo(connection.getOutput());
+          return AppendResponse.readResponse(connection.flushAndGetInput());
+        });
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) {
+    throw new UnsupportedOperationException("use sendAppend, whose response includes the gate");
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    return sendRequest(
+        findRecipient(request.getServerRequest()),
+        PeerMethod.INSTALL_SNAPSHOT,
+        request.getSnapshotChunk().getDone() ? SNAPSHOT_TIMEOUT : timeout,
+        request,
+        InstallSnapshotReplyProto.parser());
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    Peer peer = findRecipient(request.getServerRequest());
+    return sendRequest(
+        peer, PeerMethod.START_ELECTION, timeout, request, StartLeaderElectionReplyProto.parser());
+  }
+
+  private <T> T sendRequest(
+      Peer peer, PeerMethod method, Duration replyTimeout, MessageLite request, Parser<T> parser)
+      throws IOException {
+    return client.callPeer(
+        peer,
+        method,
+        replyTimeout,
+        connection -> {
+          request.writeDelimitedTo(connection.getOutput());
+          return RaftMessages.readMessage(connection.flushAndGetInput(), parser);
+        });
+  }
+
+  private Peer findRecipient(RaftRpcRequestProto header) throws IOException {
+    String id = header.getReplyId().toStringUtf8();
+    Peer peer = peersById.get(id);
+    if (peer == null) {
+      throw new IOException("no address is known for replica " + id);
+    }
+    return peer;
+  }
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {
+    peers.stream().map(RatisTypes::toPeer).forEach(peer -> peersById.put(peer.id(), peer));
+  }
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return bindAddress;
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new GatedRpcType();
+  }
+
+  @Override
+  public void handleException(RaftPeerId peerId, Exception exception, boolean reconnect) {
+    // The client has already discarded the failed connection.
+  }
+
+  @Override
+  public void start() {
+    // The transport outlives the Raft server, so the replica starts and closes it.
+  }
+
+  @Override
+  public void close() {
+    // See start().
+  }
+}

@@ -1,0 +1,207 @@
+package isofarm.replication.raft;
+
+import isofarm.replication.state.LogCodec;
+import isofarm.replication.state.Outcome;
+import isofarm.replication.state.ReplicatedState;
+import isofarm.replication.storage.DataDirectory;
+import isofarm.replication.storage.DurableFiles;
+import isofarm.replication.storage.SnapshotFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Connects Ratis to the {@link ReplicatedState} and its snapshots.
+ *
+ * <p>The monitor keeps the state, the applied index and the snapshot directory consistent.
+ */
+final class RatisStateMachine extends BaseStateMachine {
+  private static final long RELOAD_TIMEOUT_SECONDS = 60;
+
+  private final ReplicatedState state;
+  private final DataDirectory directory;
+  private final LogDirectorySync directorySync;
+  private final SnapshotStorage snapshots;
+  private final AtomicLong bytesSinceSnapshot = new AtomicLong();
+  private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+
+  /** Incomplete from the arrival of a leader's snapshot until it is loaded. */
+  private volatile CompletableFuture<Void> reload = CompletableFuture.completedFuture(null);
+
+  private LogEntryProto appliedMembership = LogEntryProto.getDefaultInstance();
+  private @Nullable LogEntryProto notifiedMembership;
+
+  RatisStateMachine(
+      ReplicatedState state, DataDirectory directory, LogDirectorySync directorySync) {
+    this.state = state;
+    this.directory = directory;
+    this.directorySync = directorySync;
+    this.snapshots = new SnapshotStorage(directory.getSnapshotDirectory());
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage)
+      throws IOException {
+    super.initialize(server, groupId, storage);
+    loadLatestSnapshot();
+  }
+
+  @Override
+  public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    ByteString batch = entry.getStateMachineLogEntry().getLogData();
+    try {
+      List<Outcome> outcomes =
+          LogCodec.readBatch(batch.newInput()).stream().map(state::applyCommand).toList();
+      updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+      bytesSinceSnapshot.addAndGet(batch.size());
+      return CompletableFuture.completedFuture(new BatchOutcomes(outcomes));
+    } catch (IOException e) {
+      failure.compareAndSet(null, e);
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public synchronized void notifyConfigurationChanged(
+      long term, long index, RaftConfigurationProto membership) {
+    // Ratis also reports the leader's latest, possibly uncommitted membership with a snapshot.
+    notifiedMembership =
+        LogEntryProto.newBuilder()
+            .setTerm(term)
+            .setIndex(index)
+            .setConfigurationEntry(membership)
+            .build();
+  }
+
+  @Override
+  public synchronized void notifyTermIndexUpdated(long term, long index) {
+    if (notifiedMembership != null && notifiedMembership.getIndex() == index) {
+      appliedMembership = notifiedMembership;
+    }
+    super.notifyTermIndexUpdated(term, index);
+  }
+
+  @Override
+  public synchronized long takeSnapshot() throws IOException {
+    TermIndex lastEntry = getLastAppliedTermIndex();
+    if (!reload.isDone() || lastEntry.getIndex() < RaftLog.LEAST_VALID_LOG_INDEX) {
+      return RaftLog.INVALID_LOG_INDEX;
+    }
+    snapshots.replaceLatest(
+        SnapshotFile.writeSnapshot(
+            directory.getSnapshotDirectory(), lastEntry, appliedMembership, state::writeState));
+    bytesSinceSnapshot.set(0);
+    return lastEntry.getIndex();
+  }
+
+  /** Returns the latest snapshot, after replacing it if it is missing or corrupt. */
+  synchronized SnapshotInfo getVerifiedSnapshot() throws IOException {
+    SnapshotFile latest = snapshots.getLatestFile();
+    if (latest == null || !Files.exists(latest.path()) || !latest.isIntact()) {
+      takeSnapshot();
+    }
+    return Objects.requireNonNull(snapshots.getLatestSnapshot(), "no entry has been applied");
+  }
+
+  /** Ratis calls this before it publishes a leader's snapshot, which it does not fsync. */
+  @Override
+  public synchronized void pause() {
+    try {
+      DurableFiles.syncTree(directory.getIncomingSnapshotDirectory());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    reload = new CompletableFuture<>();
+  }
+
+  @Override
+  public void reinitialize() throws IOException {
+    DurableFiles.syncPath(directory.getGroupDirectory());
+    loadLatestSnapshot();
+    reload.complete(null);
+  }
+
+  /** Waits until a leader's snapshot is loaded. Ratis loses a second one that arrives earlier. */
+  void awaitReload() {
+    reload.copy().orTimeout(RELOAD_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+  }
+
+  private synchronized void loadLatestSnapshot() throws IOException {
+    List<SnapshotFile> files = SnapshotFile.listSnapshots(directory.getSnapshotDirectory());
+    if (files.isEmpty()) {
+      return;
+    }
+    SnapshotFile snapshot = files.get(0);
+    if (!snapshot.isIntact()) {
+      throw new IOException(snapshot.path() + " has a wrong checksum");
+    }
+    appliedMembership = snapshot.readSnapshot(state::readState);
+    setLastAppliedTermIndex(snapshot.lastEntry());
+    snapshots.replaceLatest(snapshot);
+    bytesSinceSnapshot.set(0);
+  }
+
+  /** Ratis calls this before each fsync of the log, and waits for the result. */
+  @Override
+  public CompletableFuture<Void> flush(long index) {
+    try {
+      directorySync.syncSegments();
+      return CompletableFuture.completedFuture(null);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> truncate(long index) {
+    directorySync.invalidateSegments();
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
+    failure.compareAndSet(null, cause);
+  }
+
+  /** Returns the first failure of the log, after which Ratis accepts no further entry. */
+  Optional<Throwable> getFailure() {
+    return Optional.ofNullable(failure.get());
+  }
+
+  long getBytesSinceSnapshot() {
+    return bytesSinceSnapshot.get();
+  }
+
+  @Override
+  public LifeCycle.State getLifeCycleState() {
+    return reload.isDone() ? LifeCycle.State.RUNNING : LifeCycle.State.PAUSED;
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return snapshots;
+  }
+}

@@ -1,0 +1,168 @@
+package isofarm.replication.server;
+
+import isofarm.replication.BlobHash;
+import isofarm.replication.Peer;
+import isofarm.replication.ReplicaStatus;
+import isofarm.replication.ReplicationException;
+import isofarm.replication.gate.GateState;
+import isofarm.replication.gate.RecoveryGate;
+import isofarm.replication.raft.RaftNode;
+import isofarm.replication.state.Receipts;
+import isofarm.replication.transport.Connection;
+import isofarm.replication.transport.PeerMethod;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One start of a replica: a Raft server with its own nonce and its own recovery gate. */
+final class Incarnation implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Incarnation.class);
+
+  private final ReplicaResources resources;
+  private final String selfId;
+  private final long nonce = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+  private final RecoveryGate gate;
+  private final ReportPoller poller;
+  private final RaftNode node;
+  private final NonceRegistration registration;
+  private final BlobStore blobs;
+  private final BlobMaintenance blobMaintenance;
+  private final LogMaintenance logMaintenance;
+  private boolean campaigned;
+
+  Incarnation(ReplicaResources resources) throws IOException {
+    this.resources = resources;
+    selfId = resources.config().id();
+    gate = new RecoveryGate(selfId);
+    // Polling starts first, so that the TLS handshakes overlap with loading the log.
+    poller = new ReportPoller(selfId, resources.config().peers(), resources.client(), gate);
+    try {
+      node =
+          new RaftNode(
+              resources.config(),
+              resources.directory(),
+              resources.state(),
+              gate,
+              resources.client());
+    } catch (IOException | RuntimeException e) {
+      poller.close();
+      throw e;
+    }
+    registration =
+        new NonceRegistration(selfId, nonce, node, resources.state(), resources.client());
+    blobs = BlobStore.createStore(resources, node, nonce);
+    blobMaintenance = new BlobMaintenance(resources, node, blobs.repair(), registration);
+    logMaintenance = new LogMaintenance(resources, node);
+  }
+
+  /** Takes the next step toward opening the gate. One thread calls this until it is open. */
+  void advanceRecovery(boolean forced) throws IOException {
+    poller.recordReport(createReport());
+    if (forced) {
+      gate.forceColdStart();
+    }
+    if (!campaigned && gate.isPreferredCandidate() && node.getLeaderId().isEmpty()) {
+      campaigned = true;
+      node.startElection();
+    }
+    if (blobMaintenance.isCaughtUp(forced)) {
+      resources.directory().clearDamage();
+      gate.openGate();
+      LOG.info("replica {} is open in term {}", selfId, node.getTerm());
+      poller.close();
+    } else if (gate.allowsRegistration()) {
+      node.getLeaderId().flatMap(this::findPeer).ifPresent(registration::submitNonce);
+    }
+  }
+
+  private Optional<Peer> findPeer(String id) {
+    return poller
+        .findPeer(id)
+        .or(() -> node.listMembers().stream().filter(peer -> peer.id().equals(id)).findAny());
+  }
+
+  PeerReport createReport() {
+    return new PeerReport(
+        selfId,
+        gate.getState(),
+        node.getTerm(),
+        node.getLastEntry(),
+        node.listMembers(),
+        resources.directory().isDamaged(),
+        resources.blobFiles().hasSpace(2 * LogMaintenance.BLOB_HEADROOM_BYTES));
+  }
+
+  /** Serves every peer method except {@code GET_REPORT}. */
+  void handleRequest(PeerMethod method, Connection connection) throws IOException {
+    switch (method) {
+      case REGISTER_NONCE -> registration.handleRequest(connection);
+      case STORE_BLOBS -> blobs.protocol().handleStoreBlobs(connection);
+      case READ_BLOB -> blobs.protocol().handleReadBlob(connection);
+      default -> node.handleRequest(method, connection);
+    }
+  }
+
+  CompletableFuture<Receipts> replicateBlobs(List<BlobHash> hashes) {
+    return blobs.replicator().replicateBlobs(hashes, node.listMembers(), nonce);
+  }
+
+  Path fetchBlob(BlobHash hash) throws ReplicationException {
+    return blobs.fetcher().fetchBlob(hash);
+  }
+
+  RaftNode getNode() {
+    return node;
+  }
+
+  boolean isOpen() {
+    return gate.getState() == GateState.OPEN;
+  }
+
+  ReplicaStatus getStatus(ReplicaStatus.DiskUsage disk) {
+    return new ReplicaStatus(
+        selfId,
+        node.getRole(),
+        node.getTerm(),
+        node.getLeaderId().orElse(null),
+        describeWait(),
+        node.getAppliedIndex(),
+        node.listMembers(),
+        blobs.repair().getMissingCount(),
+        disk);
+  }
+
+  /** Returns why the gate is closed, or null if it is open. */
+  @Nullable String describeWait() {
+    if (isOpen()) {
+      return null;
+    }
+    Optional<String> obstacle = gate.describeObstacle();
+    if (obstacle.isPresent()) {
+      return obstacle.get() + (poller.getErrors().isEmpty() ? "" : " " + poller.getErrors());
+    }
+    if (registration.isApplied()) {
+      return "verifying its blobs and copying %d from its peers%s"
+          .formatted(
+              blobs.repair().getMissingCount(),
+              resources.blobFiles().hasSpace(0) ? "" : ", but its disk is full");
+    }
+    return node.getLeaderId()
+        .map(leaderId -> "catching up with the log of leader " + leaderId)
+        .orElse("waiting for a leader to be elected and to include it as a member");
+  }
+
+  @Override
+  public void close() throws IOException {
+    poller.close();
+    logMaintenance.close();
+    blobMaintenance.close();
+    blobs.close();
+    node.close();
+  }
+}

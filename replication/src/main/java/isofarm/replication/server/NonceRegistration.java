@@ -1,0 +1,94 @@
+package isofarm.replication.server;
+
+import isofarm.replication.Peer;
+import isofarm.replication.raft.RaftNode;
+import isofarm.replication.state.LogCommand.RegisterNonce;
+import isofarm.replication.state.Outcome;
+import isofarm.replication.state.ReplicatedState;
+import isofarm.replication.transport.Connection;
+import isofarm.replication.transport.PeerClient;
+import isofarm.replication.transport.PeerMethod;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Commits this start's nonce through the leader, and as the leader commits those of peers. */
+final class NonceRegistration {
+  private static final Logger LOG = LoggerFactory.getLogger(NonceRegistration.class);
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  private final String selfId;
+  private final long nonce;
+  private final RaftNode node;
+  private final ReplicatedState state;
+  private final PeerClient client;
+
+  /** This replica's nonce in the leader's state, as far as it is known. */
+  private long leaderNonce = ReplicatedState.NO_NONCE;
+
+  NonceRegistration(
+      String selfId, long nonce, RaftNode node, ReplicatedState state, PeerClient client) {
+    this.selfId = selfId;
+    this.nonce = nonce;
+    this.node = node;
+    this.state = state;
+    this.client = client;
+  }
+
+  /** Returns whether the local state includes this start's nonce. */
+  boolean isApplied() {
+    return state.getNonce(selfId) == nonce;
+  }
+
+  /**
+   * Makes one attempt, unless the nonce is committed. A failed one reveals the nonce to replace.
+   */
+  void submitNonce(Peer leader) {
+    if (leaderNonce == nonce) {
+      return;
+    }
+    RegisterNonce command = new RegisterNonce(selfId, leaderNonce, nonce);
+    try {
+      leaderNonce =
+          leader.id().equals(selfId) ? commitLocally(command) : sendToLeader(leader, command);
+    } catch (IOException e) {
+      LOG.debug("cannot register the nonce at {}", leader.id(), e);
+    }
+  }
+
+  private long sendToLeader(Peer leader, RegisterNonce command) throws IOException {
+    return client.callPeer(
+        leader,
+        PeerMethod.REGISTER_NONCE,
+        TIMEOUT,
+        connection -> {
+          DataOutput output = connection.getOutput();
+          output.writeUTF(command.replicaId());
+          output.writeLong(command.expectedNonce());
+          output.writeLong(command.nonce());
+          return connection.flushAndGetInput().readLong();
+        });
+  }
+
+  void handleRequest(Connection connection) throws IOException {
+    DataInput input = connection.flushAndGetInput();
+    RegisterNonce command = new RegisterNonce(input.readUTF(), input.readLong(), input.readLong());
+    connection.getOutput().writeLong(commitLocally(command));
+  }
+
+  /** Returns the replica's nonce after the command; if it was not committed, the expected one. */
+  private long commitLocally(RegisterNonce command) {
+    try {
+      return ((Outcome.CurrentNonce) node.submitCommand(command).get()).nonce();
+    } catch (ExecutionException e) {
+      LOG.debug("cannot commit the nonce of {}", command.replicaId(), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    return command.expectedNonce();
+  }
+}

@@ -1,0 +1,92 @@
+package isofarm.replication.server;
+
+import isofarm.replication.Peer;
+import isofarm.replication.gate.GateState;
+import isofarm.replication.gate.LogPosition;
+import isofarm.replication.gate.ReplicaReport;
+import isofarm.replication.transport.PeerClient;
+import isofarm.replication.transport.PeerMethod;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The reply to {@code GET_REPORT}: the input of the recovery gate, with the members' addresses.
+ *
+ * @param hasSpace whether the replica's disk accepts blobs
+ */
+record PeerReport(
+    String id,
+    GateState state,
+    long term,
+    LogPosition lastEntry,
+    List<Peer> members,
+    boolean damaged,
+    boolean hasSpace) {
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  /** Returns the report of {@code peer}, or nothing if its Raft server is not running. */
+  static Optional<PeerReport> requestReport(PeerClient client, Peer peer) throws IOException {
+    return client.callPeer(
+        peer,
+        PeerMethod.GET_REPORT,
+        TIMEOUT,
+        connection -> {
+          DataInput input = connection.flushAndGetInput();
+          return input.readBoolean() ? Optional.of(readFields(input)) : Optional.empty();
+        });
+  }
+
+  static void writeReply(Optional<PeerReport> report, DataOutput output) throws IOException {
+    output.writeBoolean(report.isPresent());
+    if (report.isPresent()) {
+      report.get().writeFields(output);
+    }
+  }
+
+  ReplicaReport toGateReport() {
+    Set<String> memberIds = new TreeSet<>(members.stream().map(Peer::id).toList());
+    return new ReplicaReport(id, state, term, lastEntry, memberIds, damaged);
+  }
+
+  private void writeFields(DataOutput output) throws IOException {
+    output.writeUTF(id);
+    output.writeUTF(state.name());
+    output.writeLong(term);
+    output.writeLong(lastEntry.term());
+    output.writeLong(lastEntry.index());
+    output.writeInt(members.size());
+    for (Peer member : members) {
+      output.writeUTF(member.id());
+      output.writeUTF(member.host());
+      output.writeInt(member.port());
+    }
+    output.writeBoolean(damaged);
+    output.writeBoolean(hasSpace);
+  }
+
+  private static PeerReport readFields(DataInput input) throws IOException {
+    return new PeerReport(
+        input.readUTF(),
+        GateState.valueOf(input.readUTF()),
+        input.readLong(),
+        new LogPosition(input.readLong(), input.readLong()),
+        readMembers(input),
+        input.readBoolean(),
+        input.readBoolean());
+  }
+
+  private static List<Peer> readMembers(DataInput input) throws IOException {
+    List<Peer> members = new ArrayList<>();
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      members.add(new Peer(input.readUTF(), input.readUTF(), input.readInt()));
+    }
+    return members;
+  }
+}

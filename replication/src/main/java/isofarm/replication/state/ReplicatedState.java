@@ -1,0 +1,99 @@
+package isofarm.replication.state;
+
+import isofarm.replication.Application;
+import isofarm.replication.BlobHash;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The application together with the start nonces and the collection epoch.
+ *
+ * <p>The monitor serializes all calls to the application. Nonces and the epoch are readable without
+ * it, so a slow snapshot does not block peer requests.
+ */
+public final class ReplicatedState {
+  /** The nonce of a replica that has never registered. */
+  public static final long NO_NONCE = 0;
+
+  private static final Outcome NO_RESULT = new Outcome.Applied(new byte[0]);
+
+  private final Application application;
+  private final Map<String, Long> noncesById = new ConcurrentHashMap<>();
+  private final AtomicLong epoch = new AtomicLong();
+
+  /** The referenced blobs and the collection epoch at one log position. */
+  public record BlobReferences(Set<BlobHash> hashes, long epoch) {}
+
+  public ReplicatedState(Application application) {
+    this.application = application;
+  }
+
+  public synchronized Outcome applyCommand(LogCommand command) {
+    if (command instanceof LogCommand.Invoke invoke) {
+      return areValid(invoke.receipts()) ? invokeApplication(invoke) : new Outcome.StaleReceipts();
+    }
+    if (command instanceof LogCommand.RegisterNonce register) {
+      if (getNonce(register.replicaId()) == register.expectedNonce()) {
+        noncesById.put(register.replicaId(), register.nonce());
+      }
+      return new Outcome.CurrentNonce(getNonce(register.replicaId()));
+    }
+    if (command instanceof LogCommand.AdvanceEpoch) {
+      epoch.incrementAndGet();
+    }
+    return NO_RESULT;
+  }
+
+  public long getNonce(String replicaId) {
+    return noncesById.getOrDefault(replicaId, NO_NONCE);
+  }
+
+  public long getEpoch() {
+    return epoch.get();
+  }
+
+  public synchronized BlobReferences listBlobReferences() {
+    return new BlobReferences(application.listReferencedBlobs(), epoch.get());
+  }
+
+  public synchronized void writeState(DataOutputStream output) throws IOException {
+    output.writeLong(epoch.get());
+    LogCodec.writeNonces(noncesById, output);
+    application.writeSnapshot(output);
+  }
+
+  public synchronized void readState(DataInputStream input) throws IOException {
+    long storedEpoch = input.readLong();
+    Map<String, Long> storedNonces = LogCodec.readNonces(input);
+    application.readSnapshot(input);
+    epoch.set(storedEpoch);
+    noncesById.putAll(storedNonces);
+    noncesById.keySet().retainAll(storedNonces.keySet());
+  }
+
+  private boolean areValid(@Nullable Receipts receipts) {
+    if (receipts == null) {
+      return true;
+    }
+    long currentCount =
+        receipts.noncesById().entrySet().stream()
+            .filter(receipt -> getNonce(receipt.getKey()) == receipt.getValue())
+            .count();
+    return currentCount >= receipts.requiredCount()
+        && !Receipts.isExpired(receipts.epoch(), epoch.get());
+  }
+
+  private Outcome invokeApplication(LogCommand.Invoke invoke) {
+    try {
+      return new Outcome.Applied(application.applyCommand(invoke.payload()));
+    } catch (RuntimeException e) {
+      return new Outcome.Failed(e);
+    }
+  }
+}
