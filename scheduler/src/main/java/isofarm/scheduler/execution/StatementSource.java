@@ -19,4 +19,20 @@ public interface StatementSource {
   @Nullable Release chooseRelease();
 
   void acceptReply(int session, Reply reply);
+
+  /**
+   * Returns whether a recording says that the outstanding statement of {@code session} replies
+   * before the next release. Only a target without a wait probe needs this.
+   */
+  default boolean isReplyDue(int session) {
+    return false;
+  }
+
+  /**
+   * Returns whether the source may have a statement later although {@link #chooseRelease} returned
+   * null, as when it waits for an external client. The executor then asks again.
+   */
+  default boolean isAwaitingInput() {
+    return false;
+  }
 }

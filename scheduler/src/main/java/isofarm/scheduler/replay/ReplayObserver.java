@@ -1,0 +1,18 @@
+package isofarm.scheduler.replay;
+
+import isofarm.history.step.Reply;
+import isofarm.scheduler.execution.Release;
+
+/** Follows a replay as it happens, for single-stepping. */
+public interface ReplayObserver {
+  ReplayObserver NONE = new ReplayObserver() {};
+
+  /**
+   * Called before each release; the replay waits until this returns.
+   *
+   * @param scheduleIndex the step's index in the schedule, or -1 if the replay added it
+   */
+  default void observeRelease(int scheduleIndex, Release release) {}
+
+  default void observeReply(int session, Reply reply) {}
+}

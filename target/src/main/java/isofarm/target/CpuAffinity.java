@@ -1,0 +1,63 @@
+package isofarm.target;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import isofarm.config.InconclusiveException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Pins threads to cores. A request and its reply are several times faster when client and server
+ * share a core, because neither has to wake an idle one. Threads and processes inherit the affinity
+ * of the thread that creates them.
+ */
+public final class CpuAffinity {
+  private static final String ALLOWED_CORES_FIELD = "Cpus_allowed_list:";
+
+  private CpuAffinity() {}
+
+  /** Returns the cores that this process may run on, in ascending order. */
+  public static List<Integer> listAllowedCores() {
+    try (Stream<String> lines = Files.lines(Path.of("/proc/self/status"), ISO_8859_1)) {
+      return lines
+          .filter(line -> line.startsWith(ALLOWED_CORES_FIELD))
+          .flatMap(line -> Arrays.stream(line.substring(ALLOWED_CORES_FIELD.length()).split(",")))
+          .flatMap(range -> expandRange(range.strip()).boxed())
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static IntStream expandRange(String range) {
+    String[] bounds = range.split("-", 2);
+    return IntStream.rangeClosed(
+        Integer.parseInt(bounds[0]), Integer.parseInt(bounds[bounds.length - 1]));
+  }
+
+  /** Restricts the calling thread to {@code core}, one of {@link #listAllowedCores}. */
+  public static void pinCurrentThread(int core) throws InterruptedException {
+    try {
+      String threadId =
+          Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName().toString();
+      Process taskset =
+          new ProcessBuilder("taskset", "-pc", Integer.toString(core), threadId)
+              .redirectErrorStream(true)
+              .start();
+      String output = new String(taskset.getInputStream().readAllBytes(), UTF_8);
+      if (taskset.waitFor() != 0) {
+        throw new IOException(output.strip());
+      }
+    } catch (IOException e) {
+      throw new InconclusiveException(
+          "cannot pin a thread to core " + core + ": " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,213 @@
+package isofarm.target;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Hides the start and stop times of instances. Thread-safe.
+ *
+ * <p>A caller must not ask for a second instance while it holds one if {@code max_instances} is
+ * set, since no other may be able to start. A pool that only a pinned thread uses (see {@link
+ * CpuAffinity}) starts its instances on that thread's core.
+ */
+public final class InstancePool implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(InstancePool.class);
+
+  private final Target target;
+  private final InstanceLimit limit;
+  private final int spareCount;
+  private final ExecutorService background =
+      Executors.newCachedThreadPool(new DaemonThreadFactory("instance-pool"));
+
+  /** Fresh instances, oldest first; some may still be starting. Each holds a permit. */
+  private final Deque<CompletableFuture<Instance>> spares = new ArrayDeque<>();
+
+  private final Deque<Instance> usedInstances = new ArrayDeque<>();
+  private final Set<Thread> startingThreads = new HashSet<>();
+  private boolean isClosed;
+
+  /** Creates a pool that keeps {@code spareCount} fresh instances ready after its first use. */
+  public InstancePool(Target target, int spareCount) {
+    this.target = target;
+    this.spareCount = spareCount;
+    limit = target.getInstanceLimit();
+    limit.addPool(this);
+  }
+
+  /** Returns {@code max_instances}, or the largest integer if there is no limit. */
+  public int getMaxInstances() {
+    return Objects.requireNonNullElse(target.getSpec().maxInstances(), Integer.MAX_VALUE);
+  }
+
+  /** Returns a new process on an empty directory. Give it back with release or discard. */
+  public Instance acquireFreshInstance() throws InterruptedException {
+    CompletableFuture<Instance> spare = pollSpare();
+    if (spare == null) {
+      limit.acquirePermit();
+      startSpares();
+      return startInstance();
+    }
+    startSpares();
+    try {
+      return spare.get();
+    } catch (InterruptedException e) {
+      discardWhenStarted(spare);
+      throw e;
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof RuntimeException cause) {
+        throw cause;
+      }
+      throw new InterruptedException("the instance pool is closed");
+    }
+  }
+
+  /** Returns an instance without keys, which may have been used before. */
+  public Instance acquireResetInstance() throws InterruptedException {
+    for (Instance used = pollUsedInstance(); used != null; used = pollUsedInstance()) {
+      if (resetOrDiscard(used)) {
+        return used;
+      }
+    }
+    return acquireFreshInstance();
+  }
+
+  private boolean resetOrDiscard(Instance instance) throws InterruptedException {
+    boolean isReset = false;
+    try {
+      isReset = instance.resetData();
+    } catch (TargetFailureException e) {
+      LOGGER.debug("replacing an instance that failed during its reset", e);
+    } finally {
+      if (!isReset) {
+        discardInstance(instance);
+      }
+    }
+    return isReset;
+  }
+
+  /** Gives back a working instance, which {@link #acquireResetInstance} may return later. */
+  public synchronized void releaseInstance(Instance instance) {
+    if (isClosed
+        || limit.hasWaiters()
+        || !instance.getInfo().features().contains(Feature.RESET)
+        || usedInstances.size() >= Math.max(1, spareCount)) {
+      discardInstance(instance);
+    } else {
+      usedInstances.push(instance);
+    }
+  }
+
+  /** Stops {@code instance} in the background. */
+  public synchronized void discardInstance(Instance instance) {
+    if (isClosed) {
+      stopInstance(instance);
+    } else {
+      background.execute(() -> stopInstance(instance));
+    }
+  }
+
+  /** Stops one idle instance, and returns whether there was one. */
+  synchronized boolean evictIdleInstance() {
+    if (!usedInstances.isEmpty()) {
+      discardInstance(usedInstances.removeLast());
+    } else if (!spares.isEmpty()) {
+      discardWhenStarted(spares.removeLast());
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private synchronized @Nullable CompletableFuture<Instance> pollSpare() {
+    return spares.poll();
+  }
+
+  private synchronized @Nullable Instance pollUsedInstance() {
+    return usedInstances.poll();
+  }
+
+  private synchronized void startSpares() {
+    while (!isClosed && spares.size() < spareCount && limit.tryAcquirePermit()) {
+      CompletableFuture<Instance> spare = new CompletableFuture<>();
+      spares.add(spare);
+      background.execute(() -> startSpare(spare));
+    }
+  }
+
+  private void startSpare(CompletableFuture<Instance> spare) {
+    synchronized (this) {
+      startingThreads.add(Thread.currentThread());
+      if (isClosed) {
+        Thread.currentThread().interrupt();
+      }
+    }
+    try {
+      spare.complete(startInstance());
+    } catch (InterruptedException | RuntimeException e) {
+      forgetFailedSpare(spare);
+      spare.completeExceptionally(e);
+    } finally {
+      synchronized (this) {
+        startingThreads.remove(Thread.currentThread());
+      }
+    }
+  }
+
+  /** A failed spare holds no permit, so evicting it would not help a waiting caller. */
+  private synchronized void forgetFailedSpare(CompletableFuture<Instance> spare) {
+    spares.removeIf(candidate -> candidate == spare);
+  }
+
+  /** Starts an instance with a permit that the caller holds, and releases the permit on failure. */
+  private Instance startInstance() throws InterruptedException {
+    try {
+      return target.startInstance();
+    } catch (InterruptedException | RuntimeException e) {
+      limit.releasePermit();
+      throw e;
+    }
+  }
+
+  private void discardWhenStarted(CompletableFuture<Instance> spare) {
+    var unused = spare.thenAccept(this::discardInstance);
+  }
+
+  private void stopInstance(Instance instance) {
+    try {
+      instance.close();
+    } finally {
+      limit.releasePermit();
+    }
+  }
+
+  /** Stops the idle instances and waits for them. Acquired instances stop when they come back. */
+  @Override
+  public void close() {
+    limit.removePool(this);
+    synchronized (this) {
+      while (evictIdleInstance()) {
+        // Each call hands one instance to a background thread.
+      }
+      isClosed = true;
+      startingThreads.forEach(Thread::interrupt);
+      background.shutdown();
+    }
+    try {
+      background.awaitTermination(
+          2 * target.getSpec().stopTimeout().toMillis() + 1000, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

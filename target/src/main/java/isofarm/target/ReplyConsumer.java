@@ -1,0 +1,9 @@
+package isofarm.target;
+
+import isofarm.history.step.Reply;
+
+/** Receives the replies of an {@link Instance}. */
+@FunctionalInterface
+public interface ReplyConsumer {
+  void acceptReply(int session, Reply reply);
+}

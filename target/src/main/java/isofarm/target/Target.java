@@ -1,0 +1,43 @@
+package isofarm.target;
+
+import isofarm.config.TargetSpec;
+
+/** One build of the database under test. Thread-safe. */
+public final class Target implements AutoCloseable {
+  private final TargetSpec spec;
+  private final InstanceFactory factory;
+  private final Runnable cleanup;
+  private final InstanceLimit instanceLimit;
+
+  /** Creates a target that runs {@code cleanup} when it is closed. */
+  public Target(TargetSpec spec, InstanceFactory factory, Runnable cleanup) {
+    this.spec = spec;
+    this.factory = factory;
+    this.cleanup = cleanup;
+    instanceLimit = new InstanceLimit(spec.maxInstances());
+  }
+
+  public TargetSpec getSpec() {
+    return spec;
+  }
+
+  /**
+   * Starts a fresh instance, which the caller closes. Only instances from an {@link InstancePool}
+   * count toward {@code max_instances}.
+   *
+   * @throws InconclusiveException if the database does not start
+   */
+  public Instance startInstance() throws InterruptedException {
+    return factory.startInstance();
+  }
+
+  InstanceLimit getInstanceLimit() {
+    return instanceLimit;
+  }
+
+  /** Stops every instance that is still running. */
+  @Override
+  public void close() {
+    cleanup.run();
+  }
+}

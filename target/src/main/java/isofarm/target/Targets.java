@@ -1,0 +1,56 @@
+package isofarm.target;
+
+import isofarm.config.InvalidInputException;
+import isofarm.config.Protocol;
+import isofarm.config.TargetSpec;
+import isofarm.target.process.ProcessLauncher;
+import isofarm.target.resp.RespInstanceFactory;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/** Chooses the protocol adapter for a {@link TargetSpec}. */
+public final class Targets {
+  /** Long enough for a server that is stopped at a breakpoint. */
+  private static final Duration ATTACHED_STATEMENT_TIMEOUT = Duration.ofDays(1);
+
+  private Targets() {}
+
+  /** Opens a target whose instances have temporary directories under {@code workDirectory}. */
+  public static Target openTarget(TargetSpec spec, Path workDirectory) {
+    return openTarget(spec, workDirectory, false);
+  }
+
+  /**
+   * Opens a target whose instances have directories under {@code workDirectory}.
+   *
+   * @param keepsData whether the directory and the log of an instance remain after it stops
+   */
+  public static Target openTarget(TargetSpec spec, Path workDirectory, boolean keepsData) {
+    requireResp(spec);
+    ProcessLauncher launcher = new ProcessLauncher(spec, workDirectory, keepsData);
+    return new Target(spec, new RespInstanceFactory(spec, launcher), launcher::close);
+  }
+
+  /**
+   * Returns a target whose instances are connections to a server that the user started. Use one
+   * instance at a time.
+   *
+   * @param resetsData whether each instance begins with RESET, which removes all of the server's
+   *     keys
+   */
+  public static Target attachTarget(
+      TargetSpec spec, InetSocketAddress address, boolean resetsData) {
+    requireResp(spec);
+    return new Target(
+        spec,
+        () -> RespInstanceFactory.attachInstance(address, ATTACHED_STATEMENT_TIMEOUT, resetsData),
+        () -> {});
+  }
+
+  private static void requireResp(TargetSpec spec) {
+    if (spec.protocol() != Protocol.RESP) {
+      throw new InvalidInputException("expected target.protocol resp, got " + spec.protocol());
+    }
+  }
+}

@@ -1,0 +1,12 @@
+package isofarm.target.process;
+
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** Prepares the empty data directory of a process before it starts. */
+@FunctionalInterface
+public interface DirectoryInitializer {
+  DirectoryInitializer EMPTY = dataDirectory -> {};
+
+  void initializeDirectory(Path dataDirectory) throws IOException, InterruptedException;
+}

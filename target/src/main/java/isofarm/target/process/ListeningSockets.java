@@ -1,0 +1,69 @@
+package isofarm.target.process;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Finds the owner of a listening TCP socket through /proc. */
+final class ListeningSockets {
+  private static final Pattern SPACES = Pattern.compile(" +");
+  private static final String LISTEN_STATE = "0A";
+
+  private ListeningSockets() {}
+
+  /** Returns the link targets, such as {@code socket:[123]}, of the listeners on {@code port}. */
+  static Set<String> findSockets(int port) {
+    Set<String> sockets = readTable(Path.of("/proc/net/tcp"), port);
+    return sockets.isEmpty() ? readTable(Path.of("/proc/net/tcp6"), port) : sockets;
+  }
+
+  private static Set<String> readTable(Path table, int port) {
+    String portSuffix = String.format(":%04X", port);
+    try (Stream<String> lines = Files.lines(table, ISO_8859_1)) {
+      // The kernel lists listeners first, so the far longer list of connections is not read.
+      return lines
+          .skip(1)
+          .map(line -> SPACES.split(line.strip()))
+          .takeWhile(columns -> columns[3].equals(LISTEN_STATE))
+          .filter(columns -> columns[1].endsWith(portSuffix))
+          .map(columns -> "socket:[" + columns[9] + "]")
+          .collect(Collectors.toSet());
+    } catch (IOException e) {
+      // A kernel without IPv6 has no tcp6 table.
+      return Set.of();
+    }
+  }
+
+  /** Returns whether process {@code pid} has one of {@code sockets} open. */
+  static boolean isOpenIn(long pid, Set<String> sockets) {
+    try (DirectoryStream<Path> descriptors =
+        Files.newDirectoryStream(Path.of("/proc/" + pid + "/fd"))) {
+      for (Path descriptor : descriptors) {
+        if (sockets.contains(readLink(descriptor))) {
+          return true;
+        }
+      }
+      return false;
+    } catch (IOException | DirectoryIteratorException e) {
+      // The process has exited or belongs to another user.
+      return false;
+    }
+  }
+
+  private static String readLink(Path descriptor) {
+    try {
+      return Files.readSymbolicLink(descriptor).toString();
+    } catch (IOException e) {
+      // The descriptor was closed after the listing.
+      return "";
+    }
+  }
+}

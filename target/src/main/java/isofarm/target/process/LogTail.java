@@ -1,0 +1,72 @@
+package isofarm.target.process;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import isofarm.target.DaemonThreadFactory;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+
+/** Drains a process's output, so that it never blocks on a full pipe, and keeps the end. */
+final class LogTail {
+  static final int CAPACITY = 32 << 10;
+  private static final long END_OF_STREAM_TIMEOUT_MILLIS = 500;
+
+  private final byte[] ring = new byte[CAPACITY];
+  private final CountDownLatch endOfStream = new CountDownLatch(1);
+  private long byteCount;
+
+  void followStream(InputStream stream) {
+    new DaemonThreadFactory("target-log").newThread(() -> drainStream(stream)).start();
+  }
+
+  private void drainStream(InputStream stream) {
+    byte[] chunk = new byte[8 << 10];
+    // When the direct child exits, the JDK closes the pipe under this monitor. Holding it keeps the
+    // pipe open for descendants, which would otherwise get SIGPIPE.
+    synchronized (stream) {
+      try (stream) {
+        for (int length = stream.read(chunk); length >= 0; length = stream.read(chunk)) {
+          appendBytes(chunk, length);
+        }
+      } catch (IOException e) {
+        byte[] note = ("\n[cannot read the log: " + e.getMessage() + "]\n").getBytes(UTF_8);
+        appendBytes(note, note.length);
+      } finally {
+        endOfStream.countDown();
+      }
+    }
+  }
+
+  private synchronized void appendBytes(byte[] bytes, int length) {
+    int offset = (int) (byteCount % CAPACITY);
+    int headLength = Math.min(length, CAPACITY - offset);
+    System.arraycopy(bytes, 0, ring, offset, headLength);
+    System.arraycopy(bytes, headLength, ring, 0, length - headLength);
+    byteCount += length;
+  }
+
+  /** Waits briefly for the last output of a process that has exited. */
+  void awaitEndOfStream() {
+    try {
+      var unused = endOfStream.await(END_OF_STREAM_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  synchronized String readText() {
+    if (byteCount <= CAPACITY) {
+      return new String(ring, 0, (int) byteCount, UTF_8);
+    }
+    int offset = (int) (byteCount % CAPACITY);
+    byte[] tail =
+        ByteBuffer.allocate(CAPACITY)
+            .put(ring, offset, CAPACITY - offset)
+            .put(ring, 0, offset)
+            .array();
+    return "[" + (byteCount - CAPACITY) + " earlier bytes omitted]\n" + new String(tail, UTF_8);
+  }
+}

@@ -1,0 +1,49 @@
+package isofarm.target.process;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The values of the placeholders in one command. Other text in braces stays as it is. */
+final class Placeholders implements AutoCloseable {
+  private static final Pattern PLACEHOLDER = Pattern.compile("\\{(\\w+(?::[\\w.-]+)?)}");
+
+  private final Map<String, String> values = new HashMap<>();
+  private final List<PortReservation> reservations = new ArrayList<>();
+
+  void defineValue(String name, String value) {
+    values.put(name, value);
+  }
+
+  boolean isDefined(String name) {
+    return values.containsKey(name);
+  }
+
+  /** Replaces the placeholders in {@code text}, reserving a port for each new port name. */
+  String substituteValues(String text) throws IOException {
+    StringBuilder result = new StringBuilder();
+    Matcher matcher = PLACEHOLDER.matcher(text);
+    while (matcher.find()) {
+      String name = matcher.group(1);
+      if (!isDefined(name) && (name.equals("port") || name.startsWith("port:"))) {
+        PortReservation reservation = PortReservation.reservePort();
+        reservations.add(reservation);
+        defineValue(name, Integer.toString(reservation.port()));
+      }
+      matcher.appendReplacement(
+          result, Matcher.quoteReplacement(values.getOrDefault(name, matcher.group())));
+    }
+    return matcher.appendTail(result).toString();
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (PortReservation reservation : reservations) {
+      reservation.close();
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package isofarm.target.process;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.StandardProtocolFamily;
+import java.nio.channels.SocketChannel;
+
+/** A free TCP port that no other isofarm process on this machine hands out until it is closed. */
+record PortReservation(int port, MachineLock lock) implements AutoCloseable {
+  @SuppressWarnings("AddressSelection") // The protocol prescribes this literal address.
+  static final InetAddress LOOPBACK = new InetSocketAddress("127.0.0.1", 0).getAddress();
+
+  private static final int MAX_ATTEMPTS = 1000;
+
+  static PortReservation reservePort() throws IOException {
+    for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+      try (SocketChannel socket = SocketChannel.open(StandardProtocolFamily.INET)) {
+        int port = socket.bind(new InetSocketAddress(LOOPBACK, 0)).socket().getLocalPort();
+        MachineLock lock = MachineLock.tryLock(MachineLock.Resource.PORT, port);
+        if (lock != null) {
+          return new PortReservation(port, lock);
+        }
+      }
+    }
+    throw new IOException("no free port in " + MAX_ATTEMPTS + " attempts");
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+}

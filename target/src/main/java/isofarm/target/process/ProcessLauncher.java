@@ -1,0 +1,182 @@
+package isofarm.target.process;
+
+import isofarm.config.InconclusiveException;
+import isofarm.config.InvalidInputException;
+import isofarm.config.TargetSpec;
+import isofarm.target.bundle.BundleUnpacker;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Starts the processes of one target, none of which outlives this launcher. Thread-safe. */
+public final class ProcessLauncher implements AutoCloseable {
+  private static final int MAX_START_ATTEMPTS = 5;
+
+  private final TargetSpec spec;
+  private final boolean keepsData;
+  private final Path directory;
+  private final Path workingDirectory;
+  private final String marker = UUID.randomUUID().toString();
+  private final Watchdog watchdog;
+  private final Thread shutdownHook = new Thread(this::stopProcesses, "target-cleanup");
+  private final AtomicInteger processCount = new AtomicInteger();
+  private volatile boolean isClosed;
+
+  /** Set once the command is known to have another program listen for it, as containers do. */
+  private volatile boolean delegatesListening;
+
+  /**
+   * Creates a launcher with a directory of its own under {@code workDirectory}.
+   *
+   * @param spec supplies the working directory, the environment and the timeouts
+   * @param keepsData whether the directory and the log of a process remain after it stops
+   */
+  public ProcessLauncher(TargetSpec spec, Path workDirectory, boolean keepsData) {
+    this.spec = spec;
+    this.keepsData = keepsData;
+    try {
+      directory =
+          Files.createTempDirectory(
+              Files.createDirectories(workDirectory.toAbsolutePath()), "target-");
+      // A server that runs as another user must be able to reach its data directory.
+      Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx--x--x"));
+      watchdog = new Watchdog(directory, marker, spec.stopTimeout(), keepsData);
+    } catch (IOException e) {
+      throw new InconclusiveException("cannot prepare " + workDirectory + " for targets: " + e, e);
+    }
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+    try {
+      workingDirectory = unpackBundle();
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /** Returns the working directory of commands: the unpacked bundle if that is an archive. */
+  private Path unpackBundle() {
+    String bundle = spec.bundle();
+    if (bundle == null || !Files.isRegularFile(Path.of(bundle))) {
+      return Path.of(spec.directory());
+    }
+    try {
+      BundleUnpacker.unpackArchive(Path.of(bundle), directory.resolve("bundle"));
+      return directory.resolve("bundle");
+    } catch (IOException e) {
+      throw new InvalidInputException(
+          "cannot unpack target.bundle " + bundle + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Returns the directory against which the relative paths of commands resolve. */
+  public Path getWorkingDirectory() {
+    return workingDirectory;
+  }
+
+  /** Returns a directory that is removed with this launcher, for files that instances share. */
+  public Path getDirectory() {
+    return directory;
+  }
+
+  /**
+   * Starts {@code command} and returns without waiting for it.
+   *
+   * @param values placeholders and their values, besides {@code {data_dir}}; a port placeholder
+   *     that is not among them gets a free port
+   */
+  public TargetProcess startProcess(
+      List<String> command, Map<String, String> values, DirectoryInitializer initializer)
+      throws InterruptedException {
+    checkOpen();
+    int processNumber = processCount.incrementAndGet();
+    TargetProcess process =
+        new TargetProcess(
+            this,
+            directory.resolve(Integer.toString(processNumber)),
+            marker + "/" + processNumber + "/");
+    try {
+      process.startCommand(command, values, initializer);
+      checkOpen();
+      return process;
+    } catch (IOException e) {
+      process.close();
+      checkOpen();
+      throw new InconclusiveException(
+          "cannot start " + String.join(" ", command) + ": " + e.getMessage(), e);
+    } catch (InterruptedException | RuntimeException e) {
+      process.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Starts {@code command} and returns the result of {@code connector} once the server is ready. If
+   * another program takes the port first, starts again on a new port.
+   *
+   * @throws InconclusiveException if the server exits or is not ready within {@code start_timeout}
+   */
+  public <T> T startServer(
+      List<String> command, DirectoryInitializer initializer, ServerConnector<T> connector)
+      throws InterruptedException {
+    int foreignListenerCount = 0;
+    for (int attempt = 1; ; attempt++) {
+      TargetProcess process = startProcess(command, Map.of(), initializer);
+      ServerStartup startup = new ServerStartup(process, spec.startTimeout());
+      try {
+        startup.awaitListener();
+        if (delegatesListening || process.ownsListener()) {
+          return startup.awaitConnection(connector);
+        }
+        // Losing two different ports in a row is no coincidence: the listener acts for the command.
+        if (++foreignListenerCount == 2) {
+          delegatesListening = true;
+        }
+        process.close();
+      } catch (InconclusiveException e) {
+        process.close();
+        checkOpen();
+        if (attempt >= MAX_START_ATTEMPTS || !startup.hasLostPort()) {
+          throw e;
+        }
+      } catch (InterruptedException | RuntimeException e) {
+        process.close();
+        throw e;
+      }
+    }
+  }
+
+  TargetSpec getSpec() {
+    return spec;
+  }
+
+  boolean keepsData() {
+    return keepsData;
+  }
+
+  /** A process that the clean-up stopped has not crashed, so its user is interrupted instead. */
+  void checkOpen() throws InterruptedException {
+    if (isClosed || Thread.interrupted()) {
+      throw new InterruptedException("the target is being stopped");
+    }
+  }
+
+  private void stopProcesses() {
+    isClosed = true;
+    watchdog.runCleanup();
+  }
+
+  @Override
+  public void close() {
+    stopProcesses();
+    try {
+      Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    } catch (IllegalStateException e) {
+      // The JVM is shutting down, and the hook has nothing left to do.
+    }
+  }
+}

@@ -1,0 +1,16 @@
+package isofarm.target.process;
+
+import java.io.IOException;
+import java.time.Duration;
+
+/** Connects to a server that has begun to listen. The result takes over the process. */
+@FunctionalInterface
+public interface ServerConnector<T> {
+  /**
+   * Makes one attempt that takes about {@code timeout} at most.
+   *
+   * @throws IOException if the server is not ready yet; the attempt is then repeated
+   */
+  T connectToServer(TargetProcess process, Duration timeout)
+      throws IOException, InterruptedException;
+}

@@ -1,0 +1,90 @@
+package isofarm.target.process;
+
+import isofarm.config.Durations;
+import isofarm.config.InconclusiveException;
+import java.io.IOException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+
+/** Waits for one process to become a ready server. */
+final class ServerStartup {
+  private static final long MIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long MAX_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+  private static final int MESSAGE_LOG_LINES = 15;
+
+  private final TargetProcess process;
+  private final Duration timeout;
+  private final long startNanos = System.nanoTime();
+  private boolean hasExited;
+
+  ServerStartup(TargetProcess process, Duration timeout) {
+    this.process = process;
+    this.timeout = timeout;
+  }
+
+  /**
+   * Returns once the port accepts connections. Sends nothing, since the listener may be foreign.
+   */
+  void awaitListener() throws InterruptedException {
+    while (true) {
+      try (Socket socket = new Socket(java.net.Proxy.NO_PROXY)) {
+        socket.connect(process.getAddress(), CONNECT_TIMEOUT_MILLIS);
+        return;
+      } catch (IOException e) {
+        delayRetry(
+            "nothing listens on 127.0.0.1:"
+                + process.getAddress().getPort()
+                + (process.usesPort() ? "" : ", and the command does not use {port}"));
+      }
+    }
+  }
+
+  <T> T awaitConnection(ServerConnector<T> connector) throws InterruptedException {
+    while (true) {
+      try {
+        return connector.connectToServer(
+            process, timeout.minusNanos(System.nanoTime() - startNanos));
+      } catch (IOException e) {
+        delayRetry(String.valueOf(e.getMessage()));
+      }
+    }
+  }
+
+  /** Returns whether the process exited because one of its ports was taken. */
+  boolean hasLostPort() {
+    String log = process.readLog().toLowerCase(Locale.ROOT);
+    return hasExited && (log.contains("already in use") || log.contains("addrinuse"));
+  }
+
+  private void delayRetry(String reason) throws InterruptedException {
+    if (!process.isRunning()) {
+      hasExited = true;
+      throw createFailure("it " + process.describeExit() + " before it was ready");
+    }
+    long elapsedNanos = System.nanoTime() - startNanos;
+    if (elapsedNanos > timeout.toNanos()) {
+      throw createFailure(
+          "it was not ready within "
+              + Durations.formatDuration(timeout)
+              + " (start_timeout): "
+              + reason);
+    }
+    TimeUnit.NANOSECONDS.sleep(
+        Math.min(Math.max(elapsedNanos / 16, MIN_POLL_NANOS), MAX_POLL_NANOS));
+  }
+
+  private InconclusiveException createFailure(String reason) {
+    List<String> logLines = process.readLog().lines().toList();
+    StringBuilder message = new StringBuilder("the target did not start: " + reason);
+    message.append("\n  command: ").append(String.join(" ", process.getCommand()));
+    for (String line :
+        logLines.subList(Math.max(0, logLines.size() - MESSAGE_LOG_LINES), logLines.size())) {
+      message.append("\n  log: ").append(line);
+    }
+    return new InconclusiveException(message.toString());
+  }
+}

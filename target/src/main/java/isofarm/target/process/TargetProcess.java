@@ -1,0 +1,178 @@
+package isofarm.target.process;
+
+import static java.util.Objects.requireNonNull;
+
+import isofarm.target.TargetFailure;
+import isofarm.target.TargetFailureException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.commons.io.file.PathUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One started command with its descendants, directory, ports and log. */
+public final class TargetProcess implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TargetProcess.class);
+  private static final String MARKER_VARIABLE = "ISOFARM_PROCESS";
+  private static final int SIGNAL_EXIT_BASE = 128;
+
+  /** A dying process closes its sockets shortly before its exit code is available. */
+  private static final Duration EXIT_DELAY = Duration.ofSeconds(1);
+
+  private final ProcessLauncher launcher;
+  private final Path directory;
+  private final String marker;
+  private final Placeholders placeholders = new Placeholders();
+  private final LogTail log = new LogTail();
+  private final AtomicBoolean isClosed = new AtomicBoolean();
+  private List<String> command = List.of();
+  private int port;
+  private boolean usesPort;
+  private @Nullable Process process;
+
+  TargetProcess(ProcessLauncher launcher, Path directory, String marker) {
+    this.launcher = launcher;
+    this.directory = directory;
+    this.marker = marker;
+  }
+
+  void startCommand(
+      List<String> template, Map<String, String> values, DirectoryInitializer initializer)
+      throws IOException, InterruptedException {
+    Files.createDirectory(directory);
+    initializer.initializeDirectory(Files.createDirectory(getDataDirectory()));
+    values.forEach(placeholders::defineValue);
+    placeholders.defineValue("data_dir", getDataDirectory().toString());
+    ProcessBuilder builder = new ProcessBuilder("setsid", "--");
+    for (String argument : template) {
+      builder.command().add(placeholders.substituteValues(argument));
+    }
+    command = List.copyOf(builder.command().subList(2, builder.command().size()));
+    for (Map.Entry<String, String> variable : launcher.getSpec().env().entrySet()) {
+      builder
+          .environment()
+          .put(variable.getKey(), placeholders.substituteValues(variable.getValue()));
+    }
+    builder.environment().put(MARKER_VARIABLE, marker);
+    usesPort = placeholders.isDefined("port");
+    port = Integer.parseInt(placeholders.substituteValues("{port}"));
+    process =
+        builder
+            .directory(launcher.getWorkingDirectory().toFile())
+            .redirectErrorStream(true)
+            .start();
+    log.followStream(process.getInputStream());
+    Files.writeString(directory.resolve("pid"), process.pid() + "\n");
+  }
+
+  /** Returns the loopback address for which {@code {port}} stands. */
+  public InetSocketAddress getAddress() {
+    return new InetSocketAddress(PortReservation.LOOPBACK, port);
+  }
+
+  public Path getDataDirectory() {
+    return directory.resolve("data");
+  }
+
+  /** Returns the command line after substitution. */
+  public List<String> getCommand() {
+    return command;
+  }
+
+  boolean usesPort() {
+    return usesPort;
+  }
+
+  /** Returns the end of the standard output and standard error. */
+  public String readLog() {
+    if (!getProcess().isAlive()) {
+      log.awaitEndOfStream();
+    }
+    return log.readText();
+  }
+
+  /** Returns whether the command runs, or has succeeded and left a server in the background. */
+  public boolean isRunning() {
+    return getProcess().isAlive()
+        || (getProcess().exitValue() == 0 && !getTree().listProcesses().isEmpty());
+  }
+
+  /** Returns the command's exit code, or nothing if it still runs after {@code timeout}. */
+  public OptionalInt awaitExit(Duration timeout) throws InterruptedException {
+    boolean hasExited = getProcess().waitFor(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    launcher.checkOpen();
+    return hasExited ? OptionalInt.of(getProcess().exitValue()) : OptionalInt.empty();
+  }
+
+  /** Returns the failure of a server that no longer accepts connections. */
+  public TargetFailureException diagnoseCrash() throws InterruptedException {
+    return new TargetFailureException(
+        TargetFailure.Kind.CRASH,
+        "the target "
+            + (awaitExit(EXIT_DELAY).isPresent()
+                ? describeExit()
+                : "stopped accepting connections"));
+  }
+
+  String describeExit() {
+    int exitCode = getProcess().exitValue();
+    return "exited with code "
+        + exitCode
+        + (exitCode > SIGNAL_EXIT_BASE && exitCode <= SIGNAL_EXIT_BASE + 64
+            ? " (signal " + (exitCode - SIGNAL_EXIT_BASE) + ")"
+            : "");
+  }
+
+  /** Returns whether the socket that listens on the port belongs to this process tree. */
+  boolean ownsListener() {
+    Set<String> sockets = ListeningSockets.findSockets(port);
+    return ListeningSockets.isOpenIn(getProcess().pid(), sockets)
+        || getTree().listProcesses().stream()
+            .anyMatch(pid -> ListeningSockets.isOpenIn(pid, sockets));
+  }
+
+  private Process getProcess() {
+    return requireNonNull(process);
+  }
+
+  private ProcessTree getTree() {
+    return new ProcessTree(getProcess().pid(), marker);
+  }
+
+  /**
+   * Sends SIGTERM, and SIGKILL after {@code stop_timeout}; then frees the ports and the directory.
+   */
+  @Override
+  public void close() {
+    if (isClosed.getAndSet(true)) {
+      return;
+    }
+    if (process != null) {
+      getTree().stopProcesses(launcher.getSpec().stopTimeout());
+    }
+    try {
+      placeholders.close();
+      Files.deleteIfExists(directory.resolve("pid"));
+      if (launcher.keepsData()) {
+        log.awaitEndOfStream();
+        Files.writeString(directory.resolve("target.log"), log.readText());
+      } else {
+        PathUtils.deleteDirectory(directory);
+      }
+    } catch (IOException | UncheckedIOException e) {
+      // The launcher's watchdog removes what is left, and may be doing so already.
+      LOGGER.debug("cannot clean up {}", directory, e);
+    }
+  }
+}

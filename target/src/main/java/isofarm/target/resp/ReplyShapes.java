@@ -1,0 +1,58 @@
+package isofarm.target.resp;
+
+import isofarm.history.step.Reply;
+import isofarm.history.step.Verb;
+import isofarm.target.TargetFailure;
+import isofarm.target.TargetFailureException;
+
+/** Rejects replies that the protocol does not allow, which would be misread as observations. */
+final class ReplyShapes {
+  private static final int MAX_QUOTED_LENGTH = 80;
+
+  private ReplyShapes() {}
+
+  /** Checks the reply to a statement with {@code verb}, or to a RESUME that continues it. */
+  static void checkReply(Verb verb, Reply reply) {
+    if (reply instanceof Reply.Failure || Reply.isYield(reply)) {
+      return;
+    }
+    if (verb == Verb.SCAN) {
+      if (!(reply instanceof Reply.Rows rows && rows.keysAndValues().size() % 2 == 0)) {
+        throw createViolation(verb.name(), "an array of even length", reply);
+      }
+    } else if (verb.isRead()) {
+      if (!(reply instanceof Reply.Value || reply instanceof Reply.Nil)) {
+        throw createViolation(verb.name(), "a bulk string or nil", reply);
+      }
+    } else if (verb != Verb.COMMIT && !reply.equals(Reply.OK)) {
+      // Any reply to COMMIT is allowed: all but +OK and -ABORTED mean an unknown outcome.
+      throw createViolation(verb.name(), "+OK", reply);
+    }
+  }
+
+  static TargetFailureException createViolation(String command, String expected, Reply actual) {
+    return new TargetFailureException(
+        TargetFailure.Kind.PROTOCOL_VIOLATION,
+        "the target answered "
+            + command
+            + " with "
+            + describeReply(actual)
+            + "; expected "
+            + expected);
+  }
+
+  static String describeReply(Reply reply) {
+    if (reply instanceof Reply.Status status) {
+      return "+" + abbreviateText(status.text());
+    } else if (reply instanceof Reply.Failure failure) {
+      return "-" + abbreviateText(failure.text());
+    } else if (reply instanceof Reply.Rows rows) {
+      return "an array of " + (rows.keysAndValues().size() % 2 == 0 ? "even" : "odd") + " length";
+    }
+    return reply instanceof Reply.Nil ? "nil" : "a bulk string or an integer";
+  }
+
+  private static String abbreviateText(String text) {
+    return text.substring(0, Math.min(text.length(), MAX_QUOTED_LENGTH)).replaceAll("\\p{Cc}", "?");
+  }
+}

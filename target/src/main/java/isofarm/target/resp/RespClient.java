@@ -1,0 +1,129 @@
+package isofarm.target.resp;
+
+import isofarm.history.step.Reply;
+import isofarm.target.TargetFailureException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.StandardProtocolFamily;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The connections to one server, which share a selector and buffers. */
+final class RespClient implements AutoCloseable {
+  private static final long NANOS_PER_MILLI = 1_000_000;
+
+  private final InetSocketAddress address;
+  private final Selector selector;
+  private final RespEncoder encoder = new RespEncoder();
+  private final ByteBuffer readBuffer = ByteBuffer.allocateDirect(16 << 10);
+  private final Consumer<SelectionKey> reader = this::readConnection;
+
+  RespClient(InetSocketAddress address) throws IOException {
+    this.address = address;
+    selector = Selector.open();
+  }
+
+  RespConnection openConnection(Duration timeout) throws IOException {
+    SocketChannel channel =
+        SocketChannel.open(
+            address.getAddress() instanceof java.net.Inet4Address
+                ? StandardProtocolFamily.INET
+                : StandardProtocolFamily.INET6);
+    try {
+      channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+      channel
+          .socket()
+          .connect(address, (int) Math.min(Math.max(1, timeout.toMillis()), Integer.MAX_VALUE));
+      RespConnection connection = new RespConnection(channel);
+      channel.configureBlocking(false).register(selector, SelectionKey.OP_READ, connection);
+      return connection;
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
+  }
+
+  void sendRequest(RespConnection connection, List<String> words, Duration timeout)
+      throws InterruptedException {
+    if (!connection.writeRequest(encoder.encodeRequest(words), timeout)) {
+      throw TargetFailureException.forTimeout(words.get(0), timeout);
+    }
+  }
+
+  /** Sends a request and returns its reply. Replies on other connections are kept. */
+  Reply callCommand(RespConnection connection, List<String> words, Duration timeout)
+      throws InterruptedException {
+    sendRequest(connection, words, timeout);
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!connection.hasReply()) {
+      long remainingNanos = deadlineNanos - System.nanoTime();
+      readInput(remainingNanos);
+      if (remainingNanos <= 0 && !connection.hasReply()) {
+        throw TargetFailureException.forTimeout(words.get(0), timeout);
+      }
+    }
+    return connection.takeReply();
+  }
+
+  /**
+   * Reads from every connection that has input. May return before {@code timeoutNanos} without any.
+   */
+  @SuppressWarnings("ThreadPriorityCheck") // Yielding affects speed only.
+  void readInput(long timeoutNanos) throws InterruptedException {
+    try {
+      if (timeoutNanos >= NANOS_PER_MILLI) {
+        selector.select(reader, timeoutNanos / NANOS_PER_MILLI);
+      } else {
+        // The selector's timeouts are whole milliseconds. Yielding runs a server on the same core.
+        if (timeoutNanos > 0) {
+          Thread.yield();
+        }
+        selector.selectNow(reader);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
+    }
+  }
+
+  private void readConnection(SelectionKey key) {
+    ((RespConnection) key.attachment()).readInput(readBuffer);
+  }
+
+  /** Closes {@code connection} at once; the JDK defers that until the next selection otherwise. */
+  void closeConnection(RespConnection connection) throws InterruptedException {
+    connection.closeChannel();
+    readInput(0);
+  }
+
+  /** Closes every connection with RST. Use it when the server is about to be stopped. */
+  void abortConnections() {
+    for (SelectionKey key : selector.keys()) {
+      ((RespConnection) key.attachment()).abortChannel();
+    }
+  }
+
+  @Override
+  public void close() {
+    if (!selector.isOpen()) {
+      return;
+    }
+    for (SelectionKey key : selector.keys()) {
+      ((RespConnection) key.attachment()).closeChannel();
+    }
+    try {
+      selector.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,227 @@
+package isofarm.target.resp;
+
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Verb;
+import isofarm.target.Feature;
+import isofarm.target.Instance;
+import isofarm.target.ReplyConsumer;
+import isofarm.target.SessionState;
+import isofarm.target.TargetInfo;
+import isofarm.target.WaitGraph;
+import isofarm.target.process.TargetProcess;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A server that speaks the target protocol, with one connection per session. */
+final class RespInstance implements Instance {
+  private static final List<String> SESSION = List.of("SESSION");
+
+  private final RespClient client;
+  private final ControlConnection control;
+  private final TargetInfo info;
+  private final @Nullable TargetProcess process;
+  private final Duration statementTimeout;
+
+  /** Indexed by session number. */
+  private final List<@Nullable Session> sessions = new ArrayList<>();
+
+  private final List<Session> outstandingSessions = new ArrayList<>();
+  private final Map<String, Integer> sessionNumbersByIdentifier = new HashMap<>();
+
+  /** Set once a commit may take effect at any later time, even after RESET. */
+  private boolean hasUnknownCommit;
+
+  private record Session(int number, RespConnection connection, SessionState state) {}
+
+  RespInstance(
+      RespClient client,
+      ControlConnection control,
+      TargetInfo info,
+      @Nullable TargetProcess process,
+      Duration statementTimeout) {
+    this.client = client;
+    this.control = control;
+    this.info = info;
+    this.process = process;
+    this.statementTimeout = statementTimeout;
+  }
+
+  @Override
+  public TargetInfo getInfo() {
+    return info;
+  }
+
+  @Override
+  public Duration getStatementTimeout() {
+    return statementTimeout;
+  }
+
+  @Override
+  public void sendRequest(int sessionNumber, Request request) throws InterruptedException {
+    Session session = findSession(sessionNumber);
+    if (session == null) {
+      session = new Session(sessionNumber, connectSession(sessionNumber), new SessionState());
+      while (sessions.size() <= sessionNumber) {
+        sessions.add(null);
+      }
+      sessions.set(sessionNumber, session);
+    }
+    session.state().acceptRequest(request);
+    outstandingSessions.add(session);
+    client.sendRequest(session.connection(), request.listWords(), statementTimeout);
+  }
+
+  private @Nullable Session findSession(int sessionNumber) {
+    return sessionNumber < sessions.size() ? sessions.get(sessionNumber) : null;
+  }
+
+  private RespConnection connectSession(int sessionNumber) throws InterruptedException {
+    for (int attempt = 0; attempt < ControlConnection.MAX_CONNECTION_ATTEMPTS; attempt++) {
+      RespConnection connection = control.openConnection();
+      if (!info.features().contains(Feature.WAITS)) {
+        return connection;
+      }
+      Reply reply = client.callCommand(connection, SESSION, statementTimeout);
+      if (reply instanceof Reply.Value identifier) {
+        sessionNumbersByIdentifier.put(identifier.text(), sessionNumber);
+        return connection;
+      } else if (!reply.equals(Reply.CLOSED)) {
+        throw ReplyShapes.createViolation("SESSION", "an integer", reply);
+      }
+    }
+    throw control.diagnoseCrash();
+  }
+
+  @Override
+  public boolean pollReplies(long timeoutNanos, ReplyConsumer consumer)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeoutNanos;
+    long remainingNanos = timeoutNanos;
+    while (!deliverReplies(consumer)) {
+      client.readInput(remainingNanos);
+      remainingNanos = deadlineNanos - System.nanoTime();
+      if (remainingNanos <= 0) {
+        return deliverReplies(consumer);
+      }
+    }
+    return true;
+  }
+
+  private boolean deliverReplies(ReplyConsumer consumer) {
+    boolean hasDelivered = false;
+    for (int index = outstandingSessions.size() - 1; index >= 0; index--) {
+      Session session = outstandingSessions.get(index);
+      if (session.connection().hasReply()) {
+        outstandingSessions.remove(index);
+        Reply reply = session.connection().takeReply();
+        ReplyShapes.checkReply(session.state().getStatementVerb(), reply);
+        updateState(session, reply);
+        consumer.acceptReply(session.number(), reply);
+        hasDelivered = true;
+      }
+    }
+    return hasDelivered;
+  }
+
+  private void updateState(Session session, Reply reply) {
+    session.state().acceptReply(reply);
+    if (session.state().getStatementVerb() == Verb.COMMIT) {
+      hasUnknownCommit |=
+          !(reply.equals(Reply.OK) || Reply.isAborted(reply) || Reply.isYield(reply));
+    }
+  }
+
+  @Override
+  public WaitGraph probeWaits() throws InterruptedException {
+    List<String> identifiers = control.listWaits();
+    int[] pairs = new int[identifiers.size()];
+    for (int index = 0; index < pairs.length; index++) {
+      pairs[index] =
+          sessionNumbersByIdentifier.getOrDefault(
+              identifiers.get(index), WaitGraph.UNKNOWN_SESSION);
+    }
+    return new WaitGraph(pairs);
+  }
+
+  @Override
+  public void closeSession(int sessionNumber) throws InterruptedException {
+    Session session = findSession(sessionNumber);
+    if (session != null) {
+      if (outstandingSessions.remove(session) || session.state().isPaused()) {
+        updateState(session, Reply.CLOSED);
+      }
+      client.closeConnection(session.connection());
+    }
+  }
+
+  @Override
+  public void checkHealth() throws InterruptedException {
+    control.checkHealth();
+  }
+
+  @Override
+  public boolean resetData() throws InterruptedException {
+    if (!info.features().contains(Feature.RESET)
+        || hasUnknownCommit
+        || !outstandingSessions.isEmpty()) {
+      return false;
+    }
+    for (int sessionNumber = 0; sessionNumber < sessions.size(); sessionNumber++) {
+      Session session = sessions.get(sessionNumber);
+      if (session != null && !resetSession(session)) {
+        return false;
+      }
+    }
+    return control.resetData();
+  }
+
+  /** Ends the session's transaction, and keeps its connection if that equals a new one. */
+  private boolean resetSession(Session session) throws InterruptedException {
+    SessionState state = session.state();
+    if (state.isPaused()) {
+      return false;
+    }
+    if (state.isInTransaction() && session.connection().isOpen()) {
+      state.acceptRequest(Request.ROLLBACK);
+      Reply reply =
+          client.callCommand(session.connection(), Request.ROLLBACK.listWords(), statementTimeout);
+      if (!reply.equals(Reply.OK) && !Reply.isAborted(reply)) {
+        return false;
+      }
+      state.acceptReply(reply);
+    }
+    if (state.hasYieldsOn() || !session.connection().isOpen()) {
+      client.closeConnection(session.connection());
+      sessions.set(session.number(), null);
+      sessionNumbersByIdentifier.values().remove(session.number());
+    }
+    return true;
+  }
+
+  @Override
+  public String readLog() {
+    return process == null ? "" : process.readLog();
+  }
+
+  @Override
+  public @Nullable Path getDataDirectory() {
+    return process == null ? null : process.getDataDirectory();
+  }
+
+  @Override
+  public void close() {
+    if (process != null) {
+      client.abortConnections();
+    }
+    client.close();
+    if (process != null) {
+      process.close();
+    }
+  }
+}

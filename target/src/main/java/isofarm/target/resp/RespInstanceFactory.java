@@ -1,0 +1,70 @@
+package isofarm.target.resp;
+
+import isofarm.config.InconclusiveException;
+import isofarm.config.TargetSpec;
+import isofarm.target.Instance;
+import isofarm.target.InstanceFactory;
+import isofarm.target.process.DirectoryInitializer;
+import isofarm.target.process.ProcessLauncher;
+import isofarm.target.process.TargetProcess;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Starts servers that speak the target protocol. */
+public final class RespInstanceFactory implements InstanceFactory {
+  private final TargetSpec spec;
+  private final ProcessLauncher launcher;
+
+  public RespInstanceFactory(TargetSpec spec, ProcessLauncher launcher) {
+    this.spec = spec;
+    this.launcher = launcher;
+  }
+
+  @Override
+  public Instance startInstance() throws InterruptedException {
+    return launcher.startServer(
+        spec.command(),
+        DirectoryInitializer.EMPTY,
+        (process, timeout) ->
+            connectInstance(process.getAddress(), process, timeout, spec.statementTimeout()));
+  }
+
+  /** Connects to a server that the user started; with {@code resetsData}, removes its keys. */
+  public static Instance attachInstance(
+      InetSocketAddress address, Duration statementTimeout, boolean resetsData)
+      throws InterruptedException {
+    String name = address.getHostString() + ":" + address.getPort();
+    try {
+      Instance instance = connectInstance(address, null, statementTimeout, statementTimeout);
+      if (resetsData && !instance.resetData()) {
+        instance.close();
+        throw new InconclusiveException(
+            "cannot reset the server at "
+                + name
+                + ": it lacks the reset feature or has an open transaction");
+      }
+      return instance;
+    } catch (IOException e) {
+      throw new InconclusiveException("cannot attach to " + name + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static Instance connectInstance(
+      InetSocketAddress address,
+      @Nullable TargetProcess process,
+      Duration readinessTimeout,
+      Duration statementTimeout)
+      throws IOException, InterruptedException {
+    RespClient client = new RespClient(address);
+    try {
+      ControlConnection control = new ControlConnection(client, process, statementTimeout);
+      control.checkReadiness(readinessTimeout);
+      return new RespInstance(client, control, control.readInfo(), process, statementTimeout);
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      client.close();
+      throw e;
+    }
+  }
+}
