@@ -1,5 +1,6 @@
 package isofarm.scheduler.search;
 
+import isofarm.scheduler.search.feedback.LevelShares;
 import java.time.Duration;
 
 /**
@@ -8,8 +9,16 @@ import java.time.Duration;
  * @param startTime how long the instance took to start
  * @param runTime how long the run took, including its checks
  * @param spanLimit the lifetime limit that the run inferred, in steps; 0 for none
+ * @param patterns the bit set of the coverage patterns that the run observed
  */
-public record RunFeedback(Duration startTime, Duration runTime, int operationCount, int spanLimit) {
+public record RunFeedback(
+    Duration startTime,
+    Duration runTime,
+    int operationCount,
+    int spanLimit,
+    byte[] patterns,
+    LevelShares shares) {
   /** The feedback of a run that says nothing about the search, such as an external client's. */
-  public static final RunFeedback EMPTY = new RunFeedback(Duration.ZERO, Duration.ZERO, 0, 0);
+  public static final RunFeedback EMPTY =
+      new RunFeedback(Duration.ZERO, Duration.ZERO, 0, 0, new byte[0], LevelShares.NONE);
 }

@@ -1,0 +1,92 @@
+package isofarm.scheduler.search;
+
+import isofarm.config.Campaign;
+import isofarm.config.EnumNames;
+import isofarm.scheduler.execution.StatementSource;
+import isofarm.scheduler.search.dispatch.DispatchLimits;
+import isofarm.scheduler.search.dispatch.Dispatcher;
+import isofarm.scheduler.search.dispatch.Plan;
+import isofarm.scheduler.search.feedback.PatternCoverage;
+import isofarm.scheduler.search.feedback.RoundCredits;
+import isofarm.scheduler.search.plan.ContinuousPlan;
+import isofarm.scheduler.search.plan.RoundPlan;
+import isofarm.scheduler.search.strategy.StrategyName;
+import isofarm.scheduler.search.swarm.SeededRandom;
+import isofarm.scheduler.search.swarm.SettingsSampler;
+import isofarm.scheduler.search.workload.Workload;
+import isofarm.target.Feature;
+import isofarm.target.TargetInfo;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Set;
+
+/** The statements of one run, and the statistics and feedback of their replies. Does no I/O. */
+final class RunGenerator {
+  private final PatternCoverage coverage = new PatternCoverage();
+  private final RoundCredits credits = new RoundCredits();
+  private final Dispatcher dispatcher;
+  private final RunTally tally;
+
+  RunGenerator(Campaign campaign, TargetInfo info, long seed, RunParameters parameters) {
+    StrategyName strategy = StrategyName.parseName(parameters.strategy());
+    TargetInfo target = selectUsableFeatures(campaign, info, strategy);
+    SeededRandom random = new SeededRandom(seed);
+    Workload workload = new Workload(target, campaign.isolation(), campaign.model(), random);
+    SettingsSampler sampler = new SettingsSampler(parameters.weights(), target.features(), random);
+    DispatchLimits limits =
+        new DispatchLimits(
+            parameters.sessionCount(),
+            parameters.operationCount(),
+            strategy.isScheduled() ? parameters.raceWidth() : DispatchLimits.UNSCHEDULED,
+            parameters.spanLimit());
+    Plan plan =
+        strategy.usesRounds()
+            ? new RoundPlan(workload, sampler, strategy, limits.sessionCount(), credits::addRound)
+            : new ContinuousPlan(workload, sampler, strategy, limits);
+    dispatcher = new Dispatcher(plan, limits, random);
+    tally = new RunTally(dispatcher, coverage);
+  }
+
+  StatementSource getSource() {
+    return tally;
+  }
+
+  RunStatistics summarizeCounts() {
+    return tally.summarizeCounts();
+  }
+
+  /** Credits a sighting to the round that contains the step at {@code stepIndex}. */
+  void recordSighting(int stepIndex) {
+    credits.addSighting(stepIndex);
+  }
+
+  /** Returns the feedback of the finished run. Call it once. */
+  RunFeedback createFeedback(Duration startTime, Duration runTime) {
+    RunStatistics statistics = summarizeCounts();
+    coverage.creditNovelty(credits);
+    return new RunFeedback(
+        startTime,
+        runTime,
+        (int) statistics.operationCount(),
+        dispatcher.getSpanLimit(),
+        coverage.collectPatterns().toByteArray(),
+        credits.computeShares((int) statistics.statementCount()));
+  }
+
+  private static TargetInfo selectUsableFeatures(
+      Campaign campaign, TargetInfo info, StrategyName strategy) {
+    Set<Feature> features = EnumSet.noneOf(Feature.class);
+    features.addAll(info.features());
+    for (String name : campaign.search().disabledFeatures()) {
+      features.remove(EnumNames.parseName(Feature.class, "feature", name));
+    }
+    if (info.tasks().isEmpty()) {
+      features.remove(Feature.MAINTAIN);
+    }
+    if (!strategy.isScheduled()) {
+      features.remove(Feature.YIELD);
+    }
+    return new TargetInfo(
+        info.build(), features, info.tasks().stream().sorted().toList(), info.writeFormCount());
+  }
+}

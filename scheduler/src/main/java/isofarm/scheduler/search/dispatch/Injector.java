@@ -1,0 +1,18 @@
+package isofarm.scheduler.search.dispatch;
+
+import isofarm.history.step.Verb;
+import isofarm.scheduler.search.workload.Program;
+import org.jspecify.annotations.Nullable;
+
+/** Starts background programs between the statements of a stage. They take precedence. */
+@FunctionalInterface
+public interface Injector {
+  Injector NONE = (verb, isTransactionOpen) -> null;
+
+  /**
+   * Returns the program to start after a reply to a statement of the stage, or null.
+   *
+   * @param isTransactionOpen whether a transaction of the stage is open
+   */
+  @Nullable Program injectProgram(Verb verb, boolean isTransactionOpen);
+}

@@ -1,0 +1,14 @@
+package isofarm.scheduler.search.dispatch;
+
+import org.jspecify.annotations.Nullable;
+
+/** The stages of a run. */
+public interface Plan {
+  /**
+   * Returns the next stage, or null to end the run.
+   *
+   * @param stepIndex the index that the stage's first step will have
+   * @param isEnding whether the run has reached its length, so that only final reads should follow
+   */
+  @Nullable Stage createStage(int stepIndex, boolean isEnding);
+}

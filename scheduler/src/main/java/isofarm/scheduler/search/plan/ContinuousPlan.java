@@ -1,0 +1,96 @@
+package isofarm.scheduler.search.plan;
+
+import isofarm.scheduler.search.dispatch.DispatchLimits;
+import isofarm.scheduler.search.dispatch.Injector;
+import isofarm.scheduler.search.dispatch.Plan;
+import isofarm.scheduler.search.dispatch.Stage;
+import isofarm.scheduler.search.strategy.PctStrategy;
+import isofarm.scheduler.search.strategy.Strategy;
+import isofarm.scheduler.search.strategy.StrategyName;
+import isofarm.scheduler.search.strategy.UniformStrategy;
+import isofarm.scheduler.search.swarm.Parameter;
+import isofarm.scheduler.search.swarm.SeededRandom;
+import isofarm.scheduler.search.swarm.Settings;
+import isofarm.scheduler.search.swarm.SettingsSampler;
+import isofarm.scheduler.search.workload.AuxiliaryPrograms;
+import isofarm.scheduler.search.workload.JepsenTransactions;
+import isofarm.scheduler.search.workload.Program;
+import isofarm.scheduler.search.workload.RandomTransactions;
+import isofarm.scheduler.search.workload.RoundContext;
+import isofarm.scheduler.search.workload.Workload;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A run that keeps every session busy from start to end. The swarm workload moves to new settings
+ * and keys after each batch of transactions, without waiting for the batch to finish.
+ */
+public final class ContinuousPlan implements Plan {
+  private static final int PCT_DEPTH = 4;
+  private static final int TRANSACTIONS_PER_SESSION = 2;
+
+  private final Workload workload;
+  private final SettingsSampler sampler;
+  private final StrategyName strategyName;
+  private final DispatchLimits limits;
+  private final Queue<Program> batch = new ArrayDeque<>();
+  private Injector batchInjector = Injector.NONE;
+
+  public ContinuousPlan(
+      Workload workload,
+      SettingsSampler sampler,
+      StrategyName strategyName,
+      DispatchLimits limits) {
+    this.workload = workload;
+    this.sampler = sampler;
+    this.strategyName = strategyName;
+    this.limits = limits;
+  }
+
+  @Override
+  public @Nullable Stage createStage(int stepIndex, boolean isEnding) {
+    if (isEnding) {
+      return null;
+    }
+    SeededRandom random = workload.getRandom();
+    Strategy strategy =
+        strategyName == StrategyName.PCT
+            ? new PctStrategy(random, PCT_DEPTH, 2 * limits.operationCount(), true)
+            : new UniformStrategy(random);
+    Supplier<Program> programs =
+        strategyName == StrategyName.JEPSEN
+            ? new JepsenTransactions(workload)::createProgram
+            : this::takeProgram;
+    // One session stays free for maintenance tasks and other background programs.
+    boolean reservesSession = strategyName != StrategyName.JEPSEN && limits.sessionCount() > 2;
+    return new Stage(
+        Stream.generate(programs).iterator(),
+        limits.sessionCount() - (reservesSession ? 1 : 0),
+        strategy,
+        (verb, isTransactionOpen) -> batchInjector.injectProgram(verb, isTransactionOpen),
+        false);
+  }
+
+  private Program takeProgram() {
+    if (batch.isEmpty()) {
+      Settings settings = sampler.drawSettings();
+      int transactionCount =
+          Math.max(
+              settings.getValue(Parameter.TRANSACTIONS),
+              TRANSACTIONS_PER_SESSION * limits.sessionCount());
+      int keyCount = settings.getValue(Parameter.KEYS) + limits.sessionCount() / 4;
+      RoundContext round =
+          new RoundContext(
+              workload, settings, workload.createKeyGroup(settings), keyCount, transactionCount);
+      Optional.ofNullable(AuxiliaryPrograms.createPreload(round)).ifPresent(batch::add);
+      batch.addAll(RandomTransactions.createPrograms(round, transactionCount));
+      Optional.ofNullable(AuxiliaryPrograms.createFinalRead(round)).ifPresent(batch::add);
+      batchInjector = new RoundInjector(round, settings, workload.getRandom());
+    }
+    return batch.remove();
+  }
+}

@@ -1,0 +1,57 @@
+package isofarm.scheduler.search.plan;
+
+import isofarm.history.step.Verb;
+import isofarm.scheduler.search.dispatch.Injector;
+import isofarm.scheduler.search.swarm.Parameter;
+import isofarm.scheduler.search.swarm.SeededRandom;
+import isofarm.scheduler.search.swarm.Settings;
+import isofarm.scheduler.search.workload.AuxiliaryPrograms;
+import isofarm.scheduler.search.workload.Program;
+import isofarm.scheduler.search.workload.RoundContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Injects a round's maintenance tasks, burst and long-lived transaction. They mostly follow the end
+ * of a transaction while another is open, because the target then holds state that it must not
+ * discard yet.
+ */
+final class RoundInjector implements Injector {
+  private final RoundContext round;
+  private final SeededRandom random;
+  private final int maintenancePercent;
+  private boolean isBurstPending;
+  private boolean isLongLivedPending;
+
+  RoundInjector(RoundContext round, Settings settings, SeededRandom random) {
+    this.round = round;
+    this.random = random;
+    maintenancePercent = settings.getValue(Parameter.MAINTENANCE);
+    isBurstPending = settings.isEnabled(Parameter.BURST);
+    isLongLivedPending = settings.isEnabled(Parameter.LONG_LIVED);
+  }
+
+  /** Returns an injector of maintenance alone, which moves preloaded rows to colder storage. */
+  static RoundInjector forPreload(RoundContext round, Settings settings, SeededRandom random) {
+    RoundInjector injector = new RoundInjector(round, settings, random);
+    injector.isBurstPending = false;
+    injector.isLongLivedPending = false;
+    return injector;
+  }
+
+  @Override
+  public @Nullable Program injectProgram(Verb verb, boolean isTransactionOpen) {
+    boolean isEnd = verb == Verb.COMMIT || verb == Verb.ROLLBACK;
+    if (isLongLivedPending && random.drawChance(isEnd ? 50 : 20)) {
+      isLongLivedPending = false;
+      return AuxiliaryPrograms.createLongLived(round);
+    }
+    if (isBurstPending && isTransactionOpen && random.drawChance(isEnd ? 70 : 6)) {
+      isBurstPending = false;
+      return AuxiliaryPrograms.createBurst(round);
+    }
+    int divisor = !isEnd ? 10 : isTransactionOpen ? 1 : 2;
+    return random.drawChance(maintenancePercent / divisor)
+        ? AuxiliaryPrograms.createMaintenance(round)
+        : null;
+  }
+}

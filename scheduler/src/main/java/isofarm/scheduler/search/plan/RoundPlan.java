@@ -1,0 +1,192 @@
+package isofarm.scheduler.search.plan;
+
+import isofarm.scheduler.search.dispatch.Injector;
+import isofarm.scheduler.search.dispatch.Plan;
+import isofarm.scheduler.search.dispatch.Stage;
+import isofarm.scheduler.search.strategy.DemotionStrategy;
+import isofarm.scheduler.search.strategy.PctStrategy;
+import isofarm.scheduler.search.strategy.PosStrategy;
+import isofarm.scheduler.search.strategy.RankedStrategy;
+import isofarm.scheduler.search.strategy.Strategy;
+import isofarm.scheduler.search.strategy.StrategyName;
+import isofarm.scheduler.search.strategy.SurwStrategy;
+import isofarm.scheduler.search.strategy.UniformStrategy;
+import isofarm.scheduler.search.swarm.Parameter;
+import isofarm.scheduler.search.swarm.SeededRandom;
+import isofarm.scheduler.search.swarm.Settings;
+import isofarm.scheduler.search.swarm.SettingsSampler;
+import isofarm.scheduler.search.workload.AuxiliaryPrograms;
+import isofarm.scheduler.search.workload.CycleShape;
+import isofarm.scheduler.search.workload.CycleTransactions;
+import isofarm.scheduler.search.workload.KeyGroup;
+import isofarm.scheduler.search.workload.Program;
+import isofarm.scheduler.search.workload.RandomTransactions;
+import isofarm.scheduler.search.workload.RoundContext;
+import isofarm.scheduler.search.workload.Workload;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A run made of rounds, each with its own settings and strategy. A round preloads its keys and runs
+ * its transactions; a final read follows when the next round moves to other keys.
+ */
+public final class RoundPlan implements Plan {
+  private static final int RETIRED_GROUP_LIMIT = 64;
+  private static final int STEPS_PER_PCT_CHANGE_POINT = 6;
+
+  private final Workload workload;
+  private final SettingsSampler sampler;
+  private final SeededRandom random;
+  private final StrategyName strategyName;
+  private final int sessionCount;
+  private final ObjIntConsumer<Settings> roundConsumer;
+  private final Queue<Stage> pendingStages = new ArrayDeque<>();
+  private final List<KeyGroup> retiredGroups = new ArrayList<>();
+  private @Nullable RoundContext previousRound;
+
+  public RoundPlan(
+      Workload workload,
+      SettingsSampler sampler,
+      StrategyName strategyName,
+      int sessionCount,
+      ObjIntConsumer<Settings> roundConsumer) {
+    this.workload = workload;
+    this.sampler = sampler;
+    this.strategyName = strategyName;
+    this.sessionCount = sessionCount;
+    this.roundConsumer = roundConsumer;
+    random = workload.getRandom();
+  }
+
+  @Override
+  public @Nullable Stage createStage(int stepIndex, boolean isEnding) {
+    if (pendingStages.isEmpty()) {
+      if (isEnding) {
+        retirePreviousGroup();
+      } else {
+        planRound(stepIndex);
+      }
+    }
+    return pendingStages.poll();
+  }
+
+  private void planRound(int stepIndex) {
+    Settings settings = sampler.drawSettings();
+    roundConsumer.accept(settings, stepIndex);
+    KeyGroup group = selectGroup(settings);
+    StrategyName name =
+        strategyName == StrategyName.PORTFOLIO
+            ? StrategyName.values()[settings.getValue(Parameter.STRATEGY)]
+            : strategyName;
+    if (name == StrategyName.CYCLE) {
+      planCycleRound(settings, group);
+    } else {
+      planRandomRound(settings, group, name);
+    }
+  }
+
+  private void planCycleRound(Settings settings, KeyGroup group) {
+    int length = settings.getValue(Parameter.CYCLE_LENGTH);
+    CycleShape shape = CycleShape.drawShape(workload, length);
+    int transactionCount = length + settings.getValue(Parameter.BYSTANDERS);
+    RoundContext round = startRound(settings, group, shape.countKeys(), transactionCount);
+    List<Program> programs = CycleTransactions.createPrograms(round, shape);
+    addMainStage(round, settings, programs, transactionCount, new RankedStrategy());
+  }
+
+  private void planRandomRound(Settings settings, KeyGroup group, StrategyName name) {
+    int transactionCount = settings.getValue(Parameter.TRANSACTIONS);
+    int concurrency = Math.min(transactionCount, settings.getValue(Parameter.CONCURRENCY));
+    // Many transactions on few keys abort each other and test nothing.
+    int keyCount = Math.max(settings.getValue(Parameter.KEYS), Math.min(concurrency, 32) / 6);
+    RoundContext round = startRound(settings, group, keyCount, transactionCount);
+    List<Program> programs = RandomTransactions.createPrograms(round, transactionCount);
+    addMainStage(round, settings, programs, concurrency, createStrategy(name, programs));
+  }
+
+  private RoundContext startRound(
+      Settings settings, KeyGroup group, int keyCount, int transactionCount) {
+    RoundContext round = new RoundContext(workload, settings, group, keyCount, transactionCount);
+    previousRound = round;
+    addSerialStage(
+        AuxiliaryPrograms.createPreload(round), RoundInjector.forPreload(round, settings, random));
+    return round;
+  }
+
+  private Strategy createStrategy(StrategyName name, List<Program> programs) {
+    return switch (name) {
+      case DEMOTION -> new DemotionStrategy(random);
+      case POS -> new PosStrategy(random);
+      case SURW -> new SurwStrategy(random);
+      case PCT_ROUND -> {
+        int stepCount = programs.stream().mapToInt(program -> program.statements().size()).sum();
+        int depth = 1 + random.drawInteger(1, 1 + stepCount / STEPS_PER_PCT_CHANGE_POINT);
+        yield new PctStrategy(random, depth, stepCount, false);
+      }
+      default -> new UniformStrategy(random);
+    };
+  }
+
+  private KeyGroup selectGroup(Settings settings) {
+    int reuse = settings.getValue(Parameter.KEY_REUSE);
+    if (reuse == 1 && previousRound != null && previousRound.getGroup().isReusable()) {
+      return previousRound.getGroup();
+    }
+    retirePreviousGroup();
+    return reuse == 2 && !retiredGroups.isEmpty()
+        ? retiredGroups.remove(random.drawIndex(retiredGroups.size()))
+        : workload.createKeyGroup(settings);
+  }
+
+  private void retirePreviousGroup() {
+    if (previousRound == null) {
+      return;
+    }
+    addSerialStage(AuxiliaryPrograms.createFinalRead(previousRound), Injector.NONE);
+    if (previousRound.getGroup().isReusable()) {
+      if (retiredGroups.size() == RETIRED_GROUP_LIMIT) {
+        retiredGroups.remove(random.drawIndex(RETIRED_GROUP_LIMIT));
+      }
+      retiredGroups.add(previousRound.getGroup());
+    }
+    previousRound = null;
+  }
+
+  private void addMainStage(
+      RoundContext round,
+      Settings settings,
+      List<Program> programs,
+      int concurrency,
+      Strategy strategy) {
+    List<Program> allPrograms = new ArrayList<>();
+    int idleCount =
+        Math.min(settings.getValue(Parameter.IDLE_TRANSACTIONS), sessionCount - concurrency);
+    while (allPrograms.size() < idleCount) {
+      allPrograms.add(AuxiliaryPrograms.createIdle(round));
+    }
+    allPrograms.addAll(programs);
+    pendingStages.add(
+        new Stage(
+            allPrograms.iterator(),
+            concurrency + Math.max(0, idleCount),
+            strategy,
+            new RoundInjector(round, settings, random),
+            settings.isEnabled(Parameter.SESSION_REUSE)));
+  }
+
+  private void addSerialStage(@Nullable Program program, Injector injector) {
+    if (program != null) {
+      pendingStages.add(
+          new Stage(
+              List.of(program).iterator(),
+              1,
+              new RankedStrategy(),
+              injector,
+              random.drawChance(50)));
+    }
+  }
+}

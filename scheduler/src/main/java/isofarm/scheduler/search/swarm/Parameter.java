@@ -1,0 +1,117 @@
+package isofarm.scheduler.search.swarm;
+
+import isofarm.config.EnumNames;
+import isofarm.target.Feature;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A swarm parameter: its levels, given as pairs of value and default weight. Weights count rounds,
+ * so a level that makes a round n times longer has about 1/n of the weight. Sizes lie just above
+ * powers of two, where implementations put their thresholds.
+ */
+public enum Parameter {
+  /** The index of the round's strategy among those of the portfolio. */
+  STRATEGY(0, 60, 1, 14, 2, 8, 3, 8, 4, 10, 5, 0),
+  /** The number of transactions in a generated dependency cycle. */
+  CYCLE_LENGTH(2, 50, 3, 34, 4, 12, 5, 3, 6, 1),
+  /** The number of random transactions added around a cycle. */
+  BYSTANDERS(0, 50, 1, 30, 2, 14, 4, 6),
+  /** The most random operations added to each transaction of a cycle. */
+  EXTRA_OPERATIONS(0, 55, 1, 30, 3, 15),
+  /** The number of transactions in a random round. */
+  TRANSACTIONS(3, 300, 4, 300, 6, 240, 10, 120, 24, 36, 80, 5, 400, 1),
+  /** The most transactions of a random round that are open at once. */
+  CONCURRENCY(2, 15, 3, 30, 4, 25, 6, 15, 12, 8, 1024, 7),
+  /** The number of keys in a random round. */
+  KEYS(1, 12, 2, 36, 3, 28, 4, 14, 8, 7, 24, 3),
+  /** Whether key popularity is skewed. */
+  SKEW(0, 60, 1, 40),
+  /** The most keys that a random transaction accesses. */
+  LENGTH(2, 35, 3, 35, 5, 22, 9, 8),
+  /** The percentage of random transactions that only read. */
+  READ_ONLY(0, 30, 25, 45, 50, 25),
+  /** The percentage of accesses that write, in the other random transactions. */
+  WRITES(35, 30, 55, 45, 90, 25),
+  /** The percentage of transactions that end in ROLLBACK. */
+  ROLLBACKS(0, 65, 15, 25, 35, 10),
+  /** The percentage of writes that no read of their key precedes, where that stays observable. */
+  BLIND_WRITES(0, 20, 50, 25, 100, 55),
+  /** The percentage of accesses that are followed by another access to the same key. */
+  REPEATS(0, 70, 25, 22, 60, 8),
+  /** The percentage of absent keys that are written before the round. */
+  PRELOAD(0, 50, 50, 15, 100, 35),
+  /** Whether the round uses new keys (0), the previous round's (1) or much older ones (2). */
+  KEY_REUSE(0, 50, 1, 46, 2, 4),
+  /** The ordinal of the spelling of new keys. */
+  SPELLING(0, 46, 1, 20, 2, 12, 3, 4, 4, 6, 5, 6, 6, 6),
+  /** The size in bytes to which some values are padded. */
+  VALUE_SIZE(0, 850, 70, 50, 300, 40, 1100, 35, 4200, 20, 17000, 4, 33000, 1),
+  /** The number of operations that lengthen one transaction. */
+  PADDING(0, 1640, 5, 160, 9, 100, 17, 56, 33, 24, 65, 12, 130, 5, 260, 2, 520, 1),
+  /** The number of additional rows that are preloaded between the round's keys. */
+  EXTRA_ROWS(0, 1900, 5, 50, 9, 26, 17, 14, 33, 6, 65, 3, 130, 1),
+  /** The number of short transactions that commit in a row while others are open. */
+  BURST(0, 1740, 2, 110, 5, 80, 9, 38, 17, 18, 33, 8, 65, 4, 130, 1, 260, 1),
+  /** The most transactions that stay open and idle during the round. */
+  IDLE_TRANSACTIONS(0, 930, 2, 30, 5, 20, 9, 12, 17, 5, 33, 3),
+  /** The percentage of rounds that start a transaction which outlives them. */
+  LONG_LIVED(0, 88, 100, 12),
+  /** Whether a transaction takes the most recently used session instead of a random one. */
+  SESSION_REUSE(0, 40, 1, 60),
+  /** Whether the writes of a round mix statement forms instead of sharing one. */
+  MIXED_FORMS(0, 70, 1, 30),
+  /** The percentage of new keys that are lists. */
+  LISTS(Feature.APPEND, 0, 40, 50, 15, 100, 45),
+  /** The percentage of register writes that delete. */
+  DELETES(Feature.DELETE, 0, 70, 30, 15, 70, 15),
+  /** The percentage of reads that scan. */
+  SCANS(Feature.SCAN, 0, 58, 40, 20, 100, 22),
+  /** The percentage of point reads that lock. */
+  LOCKING_READS(Feature.LOCK, 0, 76, 35, 16, 80, 8),
+  /** The percentage of transaction ends that are followed by maintenance tasks. */
+  MAINTENANCE(Feature.MAINTAIN, 0, 66, 35, 17, 90, 17),
+  /** The percentage of programs that stop at the target's pause points. */
+  YIELDS(Feature.YIELD, 0, 72, 50, 18, 100, 10);
+
+  public static final List<Parameter> ALL = List.of(values());
+
+  private final @Nullable Feature feature;
+
+  @SuppressWarnings("ImmutableEnumChecker") // Never modified or exposed.
+  private final int[] valuesAndWeights;
+
+  Parameter(int... valuesAndWeights) {
+    this(null, valuesAndWeights);
+  }
+
+  Parameter(@Nullable Feature feature, int... valuesAndWeights) {
+    this.feature = feature;
+    this.valuesAndWeights = valuesAndWeights;
+  }
+
+  /** Returns the feature that every level but the first needs, or null. */
+  public @Nullable Feature getFeature() {
+    return feature;
+  }
+
+  public int countLevels() {
+    return valuesAndWeights.length / 2;
+  }
+
+  public int getValue(int level) {
+    return valuesAndWeights[2 * level];
+  }
+
+  public int[] copyDefaultWeights() {
+    int[] weights = new int[countLevels()];
+    Arrays.setAll(weights, level -> valuesAndWeights[2 * level + 1]);
+    return weights;
+  }
+
+  @Override
+  public String toString() {
+    return EnumNames.formatName(this);
+  }
+}

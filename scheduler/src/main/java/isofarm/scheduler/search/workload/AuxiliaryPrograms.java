@@ -1,0 +1,131 @@
+package isofarm.scheduler.search.workload;
+
+import isofarm.history.step.Request;
+import isofarm.history.step.Verb;
+import isofarm.scheduler.search.swarm.Parameter;
+import isofarm.target.Feature;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Generates the programs that run before, between and after a round's transactions. */
+public final class AuxiliaryPrograms {
+  private static final int MINIMUM_SLEEP_STEPS = 10;
+  private static final int MAXIMUM_SLEEP_STEPS = 20_000;
+  private static final int LONG_LIVED_READ_LIMIT = 4;
+
+  /** Precedes the rank of every other statement. */
+  private static final double IDLE_RANK = Double.NEGATIVE_INFINITY;
+
+  private AuxiliaryPrograms() {}
+
+  /** Returns the transaction that writes initial values, or null if the round needs none. */
+  public static @Nullable Program createPreload(RoundContext round) {
+    List<Key> keys = new ArrayList<>();
+    for (Key key : round.keys) {
+      // A delete needs a row, so rounds with deletes preload more.
+      if (!key.isWritten
+          && (round.drawChance(Parameter.PRELOAD) || round.drawChance(Parameter.DELETES))) {
+        keys.add(key);
+      }
+    }
+    int contendedCount = keys.size();
+    for (int index = 0; index < round.settings.getValue(Parameter.EXTRA_ROWS); index++) {
+      keys.add(round.group.createFillerKey());
+    }
+    if (keys.isEmpty()) {
+      return null;
+    }
+    TransactionBuilder transaction = new TransactionBuilder(round);
+    for (int index = 0; index < keys.size(); index++) {
+      transaction.addRequest(round.createValueWrite(keys.get(index), index < contendedCount));
+      keys.get(index).needsFinalRead = false;
+    }
+    return transaction.buildAuxiliaryProgram();
+  }
+
+  /**
+   * Returns the transaction that reveals the order of the group's last writes and any that were
+   * lost, or null if no key was written since the last one.
+   */
+  public static @Nullable Program createFinalRead(RoundContext round) {
+    List<Key> keys = round.group.getContendedKeys().stream().filter(k -> k.needsFinalRead).toList();
+    if (keys.isEmpty()) {
+      return null;
+    }
+    keys.forEach(key -> key.needsFinalRead = false);
+    TransactionBuilder transaction = new TransactionBuilder(round);
+    Key first = keys.get(0);
+    if (round.workload.hasFeature(Feature.SCAN)
+        && keys.stream().allMatch(key -> key.rangePrefix.equals(first.rangePrefix))
+        && round.random.drawChance(70)) {
+      transaction.addRequest(new Request(Verb.SCAN, first.rangePrefix, first.computeRangeEnd()));
+    } else {
+      keys.forEach(key -> transaction.addRequest(new Request(Verb.GET, key.name, "")));
+    }
+    return transaction.buildAuxiliaryProgram();
+  }
+
+  /** Returns one maintenance task, or all of them in random order. */
+  public static Program createMaintenance(RoundContext round) {
+    List<String> tasks = new ArrayList<>(round.workload.getTarget().tasks());
+    round.random.shuffleElements(tasks);
+    return new Program(
+        tasks.stream()
+            .limit(round.random.drawChance(50) ? 1 : tasks.size())
+            .map(task -> new Statement(new Request(Verb.MAINTAIN, task, "")))
+            .toList(),
+        round.drawChance(Parameter.YIELDS));
+  }
+
+  /**
+   * Returns consecutive short transactions. On filler keys they overflow bounded records of recent
+   * commits; on one of the round's keys they lengthen its version chain.
+   */
+  public static Program createBurst(RoundContext round) {
+    Key contendedKey = round.random.drawChance(40) ? round.drawKey() : null;
+    List<Statement> statements = new ArrayList<>();
+    for (int index = 0; index < round.settings.getValue(Parameter.BURST); index++) {
+      TransactionBuilder transaction = new TransactionBuilder(round);
+      Key key = contendedKey == null ? round.group.createFillerKey() : contendedKey;
+      if (!key.isList && key.isWritten) {
+        transaction.addRequest(new Request(Verb.GET, key.name, ""));
+      }
+      transaction.addRequest(round.createValueWrite(key, false));
+      statements.addAll(transaction.buildAuxiliaryProgram().statements());
+    }
+    return new Program(statements, false);
+  }
+
+  /**
+   * Returns a transaction that starts before the round's own and ends after them. Many of these
+   * overflow bounded lists of active transactions.
+   */
+  public static Program createIdle(RoundContext round) {
+    Key key = round.group.createFillerKey();
+    Request request =
+        round.random.drawChance(50)
+            ? round.createValueWrite(key, false)
+            : new Request(Verb.GET, key.name, "");
+    return new Program(
+        List.of(
+            round.workload.getBegin().withRank(IDLE_RANK),
+            new Statement(request, IDLE_RANK, 0),
+            new Statement(Request.COMMIT, IDLE_RANK, MAXIMUM_SLEEP_STEPS)),
+        false);
+  }
+
+  /** Returns a transaction that takes a snapshot, sleeps, and then accesses the round's keys. */
+  public static Program createLongLived(RoundContext round) {
+    TransactionBuilder transaction = new TransactionBuilder(round);
+    transaction.addRead(
+        round.random.drawChance(70) ? round.drawKey() : round.group.createFillerKey());
+    int sleepSteps = round.random.drawPareto(MINIMUM_SLEEP_STEPS, MAXIMUM_SLEEP_STEPS);
+    transaction.addStatement(new Statement(round.createRead(round.keys.get(0)), 0, sleepSteps));
+    round.keys.stream().limit(LONG_LIVED_READ_LIMIT).skip(1).forEach(transaction::addRead);
+    if (round.random.drawChance(50)) {
+      transaction.addWrite(round.drawKey());
+    }
+    return transaction.buildAuxiliaryProgram();
+  }
+}

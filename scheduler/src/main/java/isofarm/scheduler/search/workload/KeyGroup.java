@@ -1,0 +1,68 @@
+package isofarm.scheduler.search.workload;
+
+import isofarm.scheduler.search.swarm.SeededRandom;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Keys that are created together and share no range with any other group. */
+public final class KeyGroup {
+  /** Bounds the size of the replies that later rounds get from this group. */
+  private static final int REUSE_BYTE_LIMIT = 600;
+
+  private final Workload workload;
+  private final KeySpelling spelling;
+  private final int listPercent;
+  private final int variant;
+  private final String rangePrefix;
+  private final List<Key> contendedKeys = new ArrayList<>();
+  private final List<Key> allKeys = new ArrayList<>();
+
+  KeyGroup(Workload workload, KeySpelling spelling, int listPercent) {
+    SeededRandom random = workload.getRandom();
+    this.workload = workload;
+    this.spelling = spelling;
+    this.listPercent = listPercent;
+    variant = random.drawIndex(1 << 16);
+    boolean startsWithHighByte = spelling == KeySpelling.HIGH_BYTES && random.drawChance(50);
+    rangePrefix =
+        (startsWithHighByte ? KeySpelling.HIGH_BYTE_CHARACTER : "") + workload.createRangePrefix();
+  }
+
+  /** Returns whether the group is small enough for another round. */
+  public boolean isReusable() {
+    int byteCount = 0;
+    for (Key key : allKeys) {
+      byteCount += key.writtenByteCount + (key.isWritten ? key.name.length() : 0);
+    }
+    return byteCount < REUSE_BYTE_LIMIT;
+  }
+
+  /** Returns {@code count} keys in random order, creating those that the group lacks. */
+  List<Key> selectKeys(int count) {
+    while (contendedKeys.size() < count) {
+      boolean isScattered = spelling == KeySpelling.SCATTERED && !contendedKeys.isEmpty();
+      contendedKeys.add(
+          createKey(
+              isScattered ? workload.createRangePrefix() : rangePrefix,
+              workload.getRandom().drawChance(listPercent)));
+    }
+    workload.getRandom().shuffleElements(contendedKeys);
+    return List.copyOf(contendedKeys.subList(0, count));
+  }
+
+  /** Returns a new register in the group's range that no round contends for. */
+  Key createFillerKey() {
+    return createKey(rangePrefix, false);
+  }
+
+  List<Key> getContendedKeys() {
+    return contendedKeys;
+  }
+
+  private Key createKey(String prefix, boolean isList) {
+    String suffix = spelling.spellSuffix(allKeys.size(), variant, workload.getRandom());
+    Key key = new Key(prefix + suffix, prefix, isList);
+    allKeys.add(key);
+    return key;
+  }
+}

@@ -1,0 +1,58 @@
+package isofarm.scheduler.search.workload;
+
+import isofarm.scheduler.search.swarm.SeededRandom;
+
+/**
+ * How the keys of a group differ from each other. Each spelling is a way in which a comparison, a
+ * hash or a partitioning function can confuse or separate two keys. Keys are valid UTF-8.
+ */
+enum KeySpelling {
+  /** Adjacent keys with unrelated hashes. */
+  SHORT,
+  /** Keys spread over the key space, each in its own range. */
+  SCATTERED,
+  /** Long keys that differ only at the end. */
+  COMMON_PREFIX,
+  /** Long keys that differ only near the start. */
+  COMMON_SUFFIX,
+  /** Keys that differ only in letter case. */
+  CASE_VARIANTS,
+  /** Keys that are prefixes of each other. */
+  NESTED,
+  /** Keys with bytes above 0x7f, which a signed comparison misorders. */
+  HIGH_BYTES;
+
+  /** The two UTF-8 bytes of U+00E9. */
+  static final String HIGH_BYTE_CHARACTER = "\u00c3\u00a9";
+
+  private static final int[] AFFIX_LENGTHS = {12, 36, 68, 132, 232};
+  private static final String NESTING_CHARACTERS = "a0 \0";
+
+  /**
+   * Returns the part of a key after its range prefix; distinct for each {@code slot}.
+   *
+   * @param variant a non-negative number that is constant within a group
+   */
+  String spellSuffix(int slot, int variant, SeededRandom random) {
+    return switch (this) {
+      case SHORT, SCATTERED -> spellRandomly(slot, random);
+      case COMMON_PREFIX -> spellAffix(variant) + spellRandomly(slot, random);
+      case COMMON_SUFFIX -> spellRandomly(slot, random) + "-" + spellAffix(variant);
+      case CASE_VARIANTS -> slot / 4 + (slot % 2 == 0 ? "k" : "K") + (slot % 4 < 2 ? "y" : "Y");
+      case NESTED -> slot / 4 + "n" + spellNesting(variant).repeat(slot % 4);
+      case HIGH_BYTES -> (slot % 2 == 0 ? HIGH_BYTE_CHARACTER : "") + spellRandomly(slot, random);
+    };
+  }
+
+  private static String spellRandomly(int slot, SeededRandom random) {
+    return "" + (char) ('a' + random.drawIndex(26)) + (char) ('a' + random.drawIndex(26)) + slot;
+  }
+
+  private static String spellAffix(int variant) {
+    return "x".repeat(AFFIX_LENGTHS[variant % AFFIX_LENGTHS.length]);
+  }
+
+  private static String spellNesting(int variant) {
+    return String.valueOf(NESTING_CHARACTERS.charAt(variant % NESTING_CHARACTERS.length()));
+  }
+}

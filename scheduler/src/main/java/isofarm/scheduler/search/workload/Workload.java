@@ -1,0 +1,83 @@
+package isofarm.scheduler.search.workload;
+
+import isofarm.config.ConsistencyModel;
+import isofarm.config.IsolationLevel;
+import isofarm.history.step.Request;
+import isofarm.history.step.Verb;
+import isofarm.scheduler.search.swarm.Parameter;
+import isofarm.scheduler.search.swarm.SeededRandom;
+import isofarm.scheduler.search.swarm.Settings;
+import isofarm.target.Feature;
+import isofarm.target.TargetInfo;
+
+/** The state that all programs of a run share: the target, unique values and unique key ranges. */
+public final class Workload {
+  private static final int RADIX = 36;
+  private static final int PREFIX_COUNT = RADIX * RADIX * RADIX * RADIX;
+
+  /** Coprime to {@link #PREFIX_COUNT}, so that consecutive ranges are distinct and far apart. */
+  private static final long PREFIX_STRIDE = 1_038_061;
+
+  private final TargetInfo target;
+  private final ConsistencyModel model;
+  private final SeededRandom random;
+  private final Statement begin;
+  private final int prefixOffset;
+  private int prefixCount;
+  private int valueCount;
+
+  /** Creates a workload that uses only the features that {@code target} lists. */
+  public Workload(
+      TargetInfo target, IsolationLevel isolation, ConsistencyModel model, SeededRandom random) {
+    this.target = target;
+    this.model = model;
+    this.random = random;
+    begin = new Statement(new Request(Verb.BEGIN, isolation.toString(), ""));
+    prefixOffset = random.drawIndex(PREFIX_COUNT);
+  }
+
+  public KeyGroup createKeyGroup(Settings settings) {
+    // Only registers are deleted.
+    int listPercent = settings.getValue(Parameter.LISTS);
+    return new KeyGroup(
+        this,
+        KeySpelling.values()[settings.getValue(Parameter.SPELLING)],
+        settings.isEnabled(Parameter.DELETES) ? listPercent / 4 : listPercent);
+  }
+
+  public SeededRandom getRandom() {
+    return random;
+  }
+
+  TargetInfo getTarget() {
+    return target;
+  }
+
+  boolean hasFeature(Feature feature) {
+    return target.features().contains(feature);
+  }
+
+  ConsistencyModel getModel() {
+    return model;
+  }
+
+  Statement getBegin() {
+    return begin;
+  }
+
+  /** Returns a string that is not a prefix of any other that this method returns. */
+  String createRangePrefix() {
+    long index = (prefixOffset + prefixCount * PREFIX_STRIDE) % PREFIX_COUNT;
+    int wrapCount = prefixCount++ / PREFIX_COUNT;
+    String digits = Long.toString(PREFIX_COUNT + index, RADIX).substring(1);
+    return wrapCount == 0 ? digits + ":" : digits + wrapCount + ":";
+  }
+
+  /** Returns a value that is unique in the run and at least {@code minimumSize} bytes long. */
+  String createValue(int minimumSize) {
+    String number = Integer.toString(++valueCount);
+    return minimumSize <= number.length()
+        ? number
+        : number + "x".repeat(minimumSize - number.length());
+  }
+}
