@@ -42,12 +42,13 @@ final class LifetimeLimit {
     limit = inferLimit();
   }
 
+  /** The target's limit lies in the bucket below the first in which nothing commits. */
   private int inferLimit() {
-    for (int bucket = 0; bucket < BUCKET_AGES.length; bucket++) {
-      boolean hasEvidence =
-          endCounts[bucket] >= MINIMUM_SAMPLE_COUNT || BUCKET_AGES[bucket] == priorLimit;
+    for (int bucket = 1; bucket < BUCKET_AGES.length; bucket++) {
+      int safeAge = BUCKET_AGES[bucket - 1];
+      boolean hasEvidence = endCounts[bucket] >= MINIMUM_SAMPLE_COUNT || safeAge == priorLimit;
       if (hasEvidence && commitCounts[bucket] <= MAXIMUM_COMMIT_RATE * endCounts[bucket]) {
-        return BUCKET_AGES[bucket];
+        return safeAge;
       }
     }
     return 0;
