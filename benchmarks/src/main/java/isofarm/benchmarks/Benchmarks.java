@@ -1,5 +1,6 @@
 package isofarm.benchmarks;
 
+import isofarm.benchmarks.standin.StandinBenchmark;
 import isofarm.cli.CommandRunner;
 import java.nio.file.Path;
 import picocli.CommandLine;
@@ -18,6 +19,8 @@ public final class Benchmarks {
 
   public static void main(String[] arguments) {
     CommandLine commandLine = new CommandLine(new Benchmarks());
+    // Stand-in.
+    commandLine.addSubcommand(new StandinBenchmark());
     // Campaigns.
     // Checker.
     // Execution.

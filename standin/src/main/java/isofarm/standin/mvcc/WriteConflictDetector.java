@@ -16,7 +16,7 @@ import java.util.SplittableRandom;
 final class WriteConflictDetector {
   private static final int SHARD_COUNT = 64;
   private static final int NARROW_TIMESTAMP_MASK = 0xFF;
-  private static final int CHECKSUM_RANGE = 1024;
+  private static final int CHECKSUM_RANGE = 512;
 
   private final Set<Bug> bugs;
   private final VersionStore store;
