@@ -1,5 +1,7 @@
 package isofarm.history.step;
 
+import isofarm.config.EnumNames;
+import isofarm.config.InvalidInputException;
 import java.util.List;
 
 /**
@@ -20,6 +22,22 @@ public record Request(Verb verb, String first, String second, int form) {
 
   public Request(Verb verb, String first, String second) {
     this(verb, first, second, 0);
+  }
+
+  /**
+   * Parses a verb in any letter case and its arguments, or throws {@link InvalidInputException}.
+   */
+  public static Request parseWords(List<String> words, int form) {
+    Verb verb = EnumNames.parseName(Verb.class, "command", words.isEmpty() ? "" : words.get(0));
+    Request request =
+        new Request(
+            verb, words.size() > 1 ? words.get(1) : "", words.size() > 2 ? words.get(2) : "", form);
+    int expectedCount = request.listWords().size() - 1;
+    if (words.size() - 1 != expectedCount) {
+      throw new InvalidInputException(
+          verb + " takes " + expectedCount + " arguments, got " + (words.size() - 1));
+    }
+    return request;
   }
 
   /** Returns the verb and its arguments, as they are sent. */

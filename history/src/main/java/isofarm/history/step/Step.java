@@ -1,5 +1,7 @@
 package isofarm.history.step;
 
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param raced whether the next step was released without waiting for quiescence
  * @param sql the statement that a SQL target ran; present only in case files
  */
+@JsonSerialize(using = StepJson.Serializer.class)
+@JsonDeserialize(using = StepJson.Deserializer.class)
 public record Step(
     int session, Request request, Reply reply, int delay, boolean raced, @Nullable String sql) {
   public Step(int session, Request request, Reply reply, int delay) {

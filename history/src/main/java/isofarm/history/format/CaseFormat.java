@@ -1,0 +1,139 @@
+package isofarm.history.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.util.DefaultIndenter;
+import com.fasterxml.jackson.core.util.DefaultPrettyPrinter;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import isofarm.config.ConsistencyModel;
+import isofarm.config.DurableFiles;
+import isofarm.config.InvalidInputException;
+import isofarm.config.IsolationLevel;
+import isofarm.config.Json;
+import isofarm.config.TargetSpec;
+import isofarm.history.finding.Case;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Label;
+import isofarm.history.finding.Minimality;
+import isofarm.history.finding.ReplayCounts;
+import isofarm.history.finding.RunOrigin;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.Proof;
+import isofarm.history.step.Step;
+import isofarm.history.step.StepJson;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The self-contained JSON case file. */
+public final class CaseFormat {
+  private CaseFormat() {}
+
+  /** Replaces {@code file} atomically. */
+  public static void writeCase(Path file, Case source) throws IOException {
+    DurableFiles.writeAtomically(file, encodeCase(source));
+  }
+
+  public static Case readCase(Path file) {
+    return InputFiles.readFile(file, () -> decodeCase(Files.readAllBytes(file)));
+  }
+
+  /** Returns indented JSON with one step per line. */
+  public static byte[] encodeCase(Case source) {
+    Counterexample counterexample = source.counterexample();
+    ObjectNode root = Json.MAPPER.createObjectNode();
+    root.put("format", FormatVersion.CURRENT)
+        .put("id", source.id())
+        .put("group", source.group())
+        .put("anomaly", counterexample.anomaly().anomaly())
+        .put("class", counterexample.anomaly().adyaClass())
+        .put("signature", counterexample.anomaly().signature())
+        .putPOJO("weakest_violated_model", counterexample.anomaly().weakestViolatedModel())
+        .putPOJO("label", source.label())
+        .put("minimal", source.minimality() != null)
+        .putPOJO("minimality", source.minimality())
+        .put("transaction_count", counterexample.countTransactions())
+        .put("operation_count", counterexample.countOperations())
+        .put("published_after_seconds", source.publishedAfterSeconds())
+        .put("file", "cases/" + source.id() + ".json")
+        .putPOJO("replays", source.replays());
+    root.setAll((ObjectNode) Json.MAPPER.valueToTree(source.origin()));
+    ArrayNode steps = root.putArray("steps");
+    root.putPOJO("proof", counterexample.anomaly().proof()).put("target_log", source.targetLog());
+    try {
+      for (Step step : counterexample.steps()) {
+        steps.addRawValue(new RawValue(Json.MAPPER.writeValueAsString(step)));
+      }
+      DefaultIndenter indenter = new DefaultIndenter("  ", "\n");
+      DefaultPrettyPrinter printer =
+          new DefaultPrettyPrinter().withObjectIndenter(indenter).withArrayIndenter(indenter);
+      return (Json.MAPPER.writer(printer).writeValueAsString(root) + "\n").getBytes(UTF_8);
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Parses a case file, or throws {@link InvalidInputException}. */
+  public static Case decodeCase(byte[] content) {
+    try {
+      return parseCase(
+          Json.MAPPER.reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).readTree(content));
+    } catch (IOException e) {
+      throw new InvalidInputException(InputFiles.describeFailure(e), e);
+    }
+  }
+
+  private static Case parseCase(JsonNode root) {
+    FormatVersion.checkVersion(parseField(root, "format", JsonNode.class).toString());
+    List<Step> steps =
+        StepJson.resolveDelays(
+            ScheduleFormat.parseSteps(parseField(root, "steps", JsonNode.class)));
+    RunOrigin origin =
+        new RunOrigin(
+            parseField(root, "seed", Long.class),
+            root.has("parameters") ? root.path("parameters") : Json.MAPPER.createObjectNode(),
+            parseField(root, "build", String.class),
+            parseField(root, "target", TargetSpec.class),
+            parseField(root, "isolation", IsolationLevel.class),
+            parseField(root, "model", ConsistencyModel.class));
+    Anomaly anomaly =
+        new Anomaly(
+            parseField(root, "anomaly", String.class),
+            parseField(root, "class", String.class),
+            parseField(root, "signature", String.class),
+            parseField(root, "weakest_violated_model", ConsistencyModel.class),
+            parseField(root, "proof", Proof.class));
+    return new Case(
+        parseField(root, "id", String.class),
+        parseField(root, "group", String.class),
+        origin,
+        new Counterexample(steps, anomaly),
+        parseField(root, "label", Label.class),
+        parseField(root, "replays", ReplayCounts.class),
+        root.hasNonNull("minimality") ? parseField(root, "minimality", Minimality.class) : null,
+        root.path("published_after_seconds").doubleValue(),
+        root.path("target_log").asText(""));
+  }
+
+  private static <T> T parseField(JsonNode root, String name, Class<T> type) {
+    if (!root.hasNonNull(name)) {
+      throw new InvalidInputException("not a case file: the field '" + name + "' is missing");
+    }
+    try {
+      return Json.MAPPER.treeToValue(root.path(name), type);
+    } catch (JsonProcessingException e) {
+      String cause =
+          e.getCause() instanceof InvalidInputException invalid
+              ? invalid.getMessage()
+              : e.getOriginalMessage();
+      throw new InvalidInputException("field '" + name + "': " + cause, e);
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package isofarm.history.format;
+
+import isofarm.config.DurableFiles;
+import isofarm.config.Json;
+import isofarm.history.finding.Case;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Finding;
+import isofarm.history.finding.RunOrigin;
+import isofarm.history.proof.Anomaly;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+
+/** The compressed binary form of a finding. Equal findings have equal bytes. */
+public final class FindingFormat {
+  private static final String KIND = "isofarm finding";
+  private static final byte[] ZSTD_MAGIC = {0x28, (byte) 0xb5, 0x2f, (byte) 0xfd};
+
+  private FindingFormat() {}
+
+  public static byte[] encodeFinding(Finding finding) {
+    return BinaryWriter.writeFrame(
+        KIND,
+        writer -> {
+          writer.writeString(Json.MAPPER.writeValueAsString(finding.origin()));
+          writer.writeString(Json.MAPPER.writeValueAsString(finding.counterexample().anomaly()));
+          StepCodec.writeSteps(writer, finding.counterexample().steps());
+        });
+  }
+
+  /** Decodes {@code bytes}, or throws {@link isofarm.config.InvalidInputException}. */
+  public static Finding decodeFinding(byte[] bytes) {
+    return BinaryReader.readFrame(
+        KIND,
+        bytes,
+        reader -> {
+          RunOrigin origin = Json.MAPPER.readValue(reader.readString(), RunOrigin.class);
+          Anomaly anomaly = Json.MAPPER.readValue(reader.readString(), Anomaly.class);
+          return new Finding(origin, new Counterexample(StepCodec.readSteps(reader), anomaly));
+        });
+  }
+
+  /** Returns whether a file that starts with {@code prefix} is a finding and not JSON or EDN. */
+  public static boolean hasFindingMagic(byte[] prefix) {
+    return Arrays.equals(Arrays.copyOf(prefix, ZSTD_MAGIC.length), ZSTD_MAGIC);
+  }
+
+  /** Replaces {@code file} atomically. */
+  public static void writeFinding(Path file, Finding finding) throws IOException {
+    DurableFiles.writeAtomically(file, encodeFinding(finding));
+  }
+
+  /** Reads a finding file, or the origin and counterexample of a case file. */
+  public static Finding readFinding(Path file) {
+    return InputFiles.readFile(
+        file,
+        () -> {
+          byte[] content = Files.readAllBytes(file);
+          if (hasFindingMagic(content)) {
+            return decodeFinding(content);
+          }
+          Case source = CaseFormat.decodeCase(content);
+          return new Finding(source.origin(), source.counterexample());
+        });
+  }
+}

@@ -1,0 +1,137 @@
+package isofarm.history.format;
+
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The compressed binary form of a list of steps. */
+public final class StepCodec {
+  private static final String KIND = "isofarm steps";
+  private static final int MAXIMUM_STEP_COUNT = 32 << 20;
+
+  /** The stored code of a verb is its index here, so only append to this list. */
+  private static final List<Verb> VERBS =
+      List.of(
+          Verb.BEGIN,
+          Verb.GET,
+          Verb.GETFORUPDATE,
+          Verb.PUT,
+          Verb.APPEND,
+          Verb.DELETE,
+          Verb.SCAN,
+          Verb.COMMIT,
+          Verb.ROLLBACK,
+          Verb.MAINTAIN,
+          Verb.YIELDS,
+          Verb.RESUME);
+
+  private static final int RACED_FLAG = 1;
+  private static final int SQL_FLAG = 2;
+
+  private static final int OK_REPLY = 0;
+  private static final int NIL_REPLY = 1;
+  private static final int VALUE_REPLY = 2;
+  private static final int ROWS_REPLY = 3;
+  private static final int STATUS_REPLY = 4;
+  private static final int FAILURE_REPLY = 5;
+
+  private StepCodec() {}
+
+  public static byte[] encodeSteps(List<Step> steps) {
+    return BinaryWriter.writeFrame(KIND, writer -> writeSteps(writer, steps));
+  }
+
+  /** Decodes {@code bytes}, or throws {@link isofarm.config.InvalidInputException}. */
+  public static List<Step> decodeSteps(byte[] bytes) {
+    return BinaryReader.readFrame(KIND, bytes, StepCodec::readSteps);
+  }
+
+  static void writeSteps(BinaryWriter writer, List<Step> steps) throws IOException {
+    writer.writeInteger(steps.size());
+    for (Step step : steps) {
+      Request request = step.request();
+      String sql = step.sql();
+      writer.writeInteger(VERBS.indexOf(request.verb()));
+      writer.writeString(request.first());
+      writer.writeString(request.second());
+      writer.writeInteger(request.form());
+      writer.writeInteger(step.session());
+      writer.writeInteger((step.raced() ? RACED_FLAG : 0) | (sql == null ? 0 : SQL_FLAG));
+      writeReply(writer, step.reply());
+      writer.writeInteger(step.delay());
+      if (sql != null) {
+        writer.writeString(sql);
+      }
+    }
+  }
+
+  private static void writeReply(BinaryWriter writer, Reply reply) throws IOException {
+    if (reply.equals(Reply.OK)) {
+      writer.writeInteger(OK_REPLY);
+    } else if (reply instanceof Reply.Value value) {
+      writer.writeInteger(VALUE_REPLY);
+      writer.writeString(value.text());
+    } else if (reply instanceof Reply.Status status) {
+      writer.writeInteger(STATUS_REPLY);
+      writer.writeString(status.text());
+    } else if (reply instanceof Reply.Failure failure) {
+      writer.writeInteger(FAILURE_REPLY);
+      writer.writeString(failure.text());
+    } else if (reply instanceof Reply.Rows rows) {
+      writer.writeInteger(ROWS_REPLY);
+      writer.writeInteger(rows.keysAndValues().size());
+      for (String text : rows.keysAndValues()) {
+        writer.writeString(text);
+      }
+    } else {
+      writer.writeInteger(NIL_REPLY);
+    }
+  }
+
+  static List<Step> readSteps(BinaryReader reader) throws IOException {
+    int stepCount = reader.readCount("step count", MAXIMUM_STEP_COUNT);
+    List<Step> steps = new ArrayList<>();
+    Map<Request, Request> sharedRequests = new HashMap<>();
+    for (int index = 0; index < stepCount; index++) {
+      Verb verb = VERBS.get(reader.readCount("verb code", VERBS.size() - 1));
+      Request request =
+          new Request(verb, reader.readString(), reader.readString(), reader.readInteger());
+      if (!verb.isWrite()) {
+        request = sharedRequests.computeIfAbsent(request, first -> first);
+      }
+      int session = reader.readInteger();
+      int flags = reader.readInteger();
+      Reply reply = readReply(reader);
+      int delay = reader.readCount("delay", Integer.MAX_VALUE);
+      String sql = (flags & SQL_FLAG) == 0 ? null : reader.readString();
+      steps.add(new Step(session, request, reply, delay, (flags & RACED_FLAG) != 0, sql));
+    }
+    return steps;
+  }
+
+  private static Reply readReply(BinaryReader reader) throws IOException {
+    return switch (reader.readCount("reply code", FAILURE_REPLY)) {
+      case OK_REPLY -> Reply.OK;
+      case NIL_REPLY -> Reply.NIL;
+      case VALUE_REPLY -> new Reply.Value(reader.readString());
+      case STATUS_REPLY -> new Reply.Status(reader.readString());
+      case FAILURE_REPLY -> new Reply.Failure(reader.readString());
+      default -> readRows(reader);
+    };
+  }
+
+  private static Reply readRows(BinaryReader reader) throws IOException {
+    int count = reader.readCount("scan result length", MAXIMUM_STEP_COUNT);
+    List<String> keysAndValues = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      keysAndValues.add(reader.readString());
+    }
+    return new Reply.Rows(keysAndValues);
+  }
+}

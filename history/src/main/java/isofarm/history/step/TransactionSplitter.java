@@ -1,0 +1,188 @@
+package isofarm.history.step;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows each session through the protocol's state machine. Wherever the protocol leaves the
+ * effect of a statement open, the transaction's outcome is {@link Outcome#UNKNOWN}.
+ */
+final class TransactionSplitter {
+  private static final int NO_STEP = -1;
+
+  private final List<Step> steps;
+  private final int[] transactionIndexOfStep;
+  private final int[] statementStartOfStep;
+  private final List<Builder> builders = new ArrayList<>();
+  private final Int2ObjectOpenHashMap<Session> sessions = new Int2ObjectOpenHashMap<>();
+
+  private static final class Session {
+    @Nullable Builder lastTransaction;
+    int pausedStepIndex = NO_STEP;
+  }
+
+  private static final class Builder {
+    final int index;
+    final int session;
+    final IntArrayList stepIndexes = new IntArrayList();
+    final List<Statement> operations = new ArrayList<>();
+    Outcome outcome = Outcome.ABORTED;
+    boolean isOpen = true;
+
+    /** After a failed statement, {@code +OK} to COMMIT does not say which writes took effect. */
+    boolean hasFailedStatement;
+
+    int endIndex;
+
+    Builder(int index, int session) {
+      this.index = index;
+      this.session = session;
+    }
+
+    void close(Outcome finalOutcome) {
+      outcome = finalOutcome;
+      isOpen = false;
+    }
+
+    Transaction build() {
+      return new Transaction(
+          stepIndexes.getInt(0), session, stepIndexes, operations, outcome, endIndex);
+    }
+  }
+
+  TransactionSplitter(List<Step> steps) {
+    this.steps = steps;
+    transactionIndexOfStep = new int[steps.size()];
+    statementStartOfStep = new int[steps.size()];
+    Arrays.fill(transactionIndexOfStep, -1);
+  }
+
+  Transactions splitSteps() {
+    for (int index = 0; index < steps.size(); index++) {
+      acceptStep(index, steps.get(index));
+    }
+    sessions.values().forEach(this::cancelPausedStatement);
+    List<Transaction> transactions = new ArrayList<>(builders.size());
+    for (Builder builder : builders) {
+      transactions.add(builder.build());
+    }
+    return new Transactions(
+        Collections.unmodifiableList(transactions), transactionIndexOfStep, statementStartOfStep);
+  }
+
+  private void acceptStep(int index, Step step) {
+    Session session = sessions.get(step.session());
+    if (session == null) {
+      session = new Session();
+      sessions.put(step.session(), session);
+    }
+    int start = index;
+    Builder owner;
+    if (step.request().verb() == Verb.RESUME && session.pausedStepIndex != NO_STEP) {
+      start = session.pausedStepIndex;
+      owner = findOwner(start);
+    } else {
+      cancelPausedStatement(session);
+      owner = chooseOwner(session, step);
+    }
+    statementStartOfStep[index] = start;
+    boolean isPaused = Reply.isYield(step.reply());
+    session.pausedStepIndex = isPaused ? start : NO_STEP;
+    if (owner == null) {
+      return;
+    }
+    transactionIndexOfStep[index] = owner.index;
+    owner.stepIndexes.add(index);
+    boolean isReplyInPrefix = step.delay() < steps.size() - index;
+    owner.endIndex = isReplyInPrefix ? index + step.delay() : steps.size() - 1;
+    if (!isPaused) {
+      finishStatement(owner, start, index, isReplyInPrefix ? step.reply() : Reply.CLOSED);
+    }
+  }
+
+  private @Nullable Builder findOwner(int stepIndex) {
+    int index = transactionIndexOfStep[stepIndex];
+    return index < 0 ? null : builders.get(index);
+  }
+
+  private @Nullable Builder chooseOwner(Session session, Step step) {
+    Verb verb = step.request().verb();
+    Builder last = session.lastTransaction;
+    boolean isOpen = last != null && last.isOpen;
+    if (verb == Verb.MAINTAIN || verb == Verb.YIELDS || verb == Verb.RESUME) {
+      return null;
+    }
+    if (verb == Verb.BEGIN) {
+      if (last != null && last.isOpen) {
+        if (step.reply() instanceof Reply.Failure) {
+          return last;
+        }
+        last.close(Outcome.UNKNOWN);
+      }
+      return openTransaction(session, step);
+    }
+    if (!isOpen && verb.isOperation() && (last == null || !isRefusal(step.reply()))) {
+      // A target that accepts a statement outside a transaction may have committed it.
+      Builder implicit = openTransaction(session, step);
+      implicit.close(isRefusal(step.reply()) ? Outcome.ABORTED : Outcome.UNKNOWN);
+      return implicit;
+    }
+    return last;
+  }
+
+  private static boolean isRefusal(Reply reply) {
+    return reply instanceof Reply.Failure && !reply.equals(Reply.CLOSED);
+  }
+
+  private Builder openTransaction(Session session, Step step) {
+    Builder builder = new Builder(builders.size(), step.session());
+    builders.add(builder);
+    session.lastTransaction = builder;
+    return builder;
+  }
+
+  private void cancelPausedStatement(Session session) {
+    int start = session.pausedStepIndex;
+    Builder owner = start == NO_STEP ? null : findOwner(start);
+    if (owner != null) {
+      int lastIndex = owner.stepIndexes.getInt(owner.stepIndexes.size() - 1);
+      finishStatement(owner, start, lastIndex, Reply.CLOSED);
+    }
+    session.pausedStepIndex = NO_STEP;
+  }
+
+  private void finishStatement(Builder owner, int start, int replyIndex, Reply reply) {
+    Request request = steps.get(start).request();
+    Verb verb = request.verb();
+    // A statement that was refused after the end of a transaction is not one of its operations.
+    if (verb.isOperation() && (owner.isOpen || start == owner.stepIndexes.getInt(0))) {
+      owner.operations.add(new Statement(start, replyIndex, request, reply));
+    }
+    if (!owner.isOpen) {
+      return;
+    }
+    if (Reply.isAborted(reply) || (verb == Verb.ROLLBACK && !(reply instanceof Reply.Failure))) {
+      owner.close(Outcome.ABORTED);
+    } else if (verb == Verb.COMMIT) {
+      boolean isCommitted = reply.equals(Reply.OK) && !owner.hasFailedStatement;
+      owner.close(isCommitted ? Outcome.COMMITTED : Outcome.UNKNOWN);
+    } else if (verb == Verb.BEGIN && start == owner.stepIndexes.getInt(0) && isRefusal(reply)) {
+      owner.close(Outcome.ABORTED);
+    } else if (!isExpectedReply(verb, reply)) {
+      owner.hasFailedStatement = true;
+    }
+  }
+
+  private static boolean isExpectedReply(Verb verb, Reply reply) {
+    return switch (verb) {
+      case GET, GETFORUPDATE -> reply instanceof Reply.Value || reply instanceof Reply.Nil;
+      case SCAN -> reply instanceof Reply.Rows rows && rows.keysAndValues().size() % 2 == 0;
+      default -> !(reply instanceof Reply.Failure);
+    };
+  }
+}
