@@ -1,5 +1,6 @@
 package isofarm.cli;
 
+import isofarm.cli.command.DoctorCommand;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.LinkedHashMap;
@@ -30,6 +31,7 @@ public final class Main {
     // Histories and cases.
     // A long-lived cluster.
     // Tools.
+    commands.put("doctor", DoctorCommand.class);
     commands.put("standin", StandinHelpCommand.class);
     commands.put("completion", AutoComplete.GenerateCompletion.class);
     return commands;

@@ -171,16 +171,16 @@ public final class Executor {
     if (session.request.verb() == Verb.COMMIT && !session.state.isClosed()) {
       consecutiveStallCount = 0;
     } else if (!hasBegunTransaction && session.request.verb() == Verb.BEGIN) {
+      // A separate test transaction would be missing from the schedule, so the first BEGIN decides.
       checkIsolationLevel(session.request, reply);
+      hasBegunTransaction = !(reply instanceof Reply.Failure);
     }
     source.acceptReply(session.number, reply);
   }
 
-  /** A separate test transaction would be missing from the schedule, so the first BEGIN decides. */
-  private void checkIsolationLevel(Request begin, Reply reply) {
-    if (!(reply instanceof Reply.Failure error)) {
-      hasBegunTransaction = true;
-    } else if (error.text().startsWith("ERR")) {
+  /** Throws {@link InvalidInputException} if {@code reply} refuses the level of {@code begin}. */
+  public static void checkIsolationLevel(Request begin, Reply reply) {
+    if (reply instanceof Reply.Failure error && error.text().startsWith("ERR")) {
       throw new InvalidInputException(
           "the target does not support isolation level "
               + begin.first()

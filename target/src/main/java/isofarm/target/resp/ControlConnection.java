@@ -104,7 +104,7 @@ final class ControlConnection {
     throw ReplyShapes.createViolation(words.get(0), "an array", reply);
   }
 
-  private Reply callCommand(List<String> words) throws InterruptedException {
+  Reply callCommand(List<String> words) throws InterruptedException {
     for (int attempt = 0; attempt < MAX_CONNECTION_ATTEMPTS; attempt++) {
       Reply reply = client.callCommand(connection, words, timeout);
       if (!reply.equals(Reply.CLOSED)) {

@@ -5,6 +5,7 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import isofarm.target.Feature;
 import isofarm.target.Instance;
+import isofarm.target.RawCommandSupport;
 import isofarm.target.ReplyConsumer;
 import isofarm.target.SessionState;
 import isofarm.target.TargetInfo;
@@ -19,7 +20,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A server that speaks the target protocol, with one connection per session. */
-final class RespInstance implements Instance {
+final class RespInstance implements Instance, RawCommandSupport {
   private static final List<String> SESSION = List.of("SESSION");
 
   private final RespClient client;
@@ -163,6 +164,11 @@ final class RespInstance implements Instance {
   @Override
   public void checkHealth() throws InterruptedException {
     control.checkHealth();
+  }
+
+  @Override
+  public Reply callRawCommand(List<String> words) throws InterruptedException {
+    return control.callCommand(words);
   }
 
   @Override

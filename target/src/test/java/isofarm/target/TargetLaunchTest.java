@@ -1,0 +1,238 @@
+package isofarm.target;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import isofarm.config.InconclusiveException;
+import isofarm.config.Protocol;
+import isofarm.config.TargetSpec;
+import isofarm.standin.StandinCommand;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class TargetLaunchTest {
+  @TempDir Path workDirectory;
+  @TempDir Path scriptDirectory;
+
+  /** Returns a target that runs {@code script} in a shell, with the stand-in's command as "$@". */
+  private static TargetSpec createWrapperSpec(
+      Path directory, String script, Duration startTimeout) {
+    List<String> command = new ArrayList<>(List.of("sh", "-c", script, "wrapper"));
+    command.addAll(StandinCommand.build());
+    return new TargetSpec(
+        Protocol.RESP,
+        command,
+        directory.toString(),
+        Map.of("ADMIN_PORT", "{port:admin}"),
+        null,
+        Map.of(),
+        startTimeout,
+        Duration.ofSeconds(60),
+        Duration.ofMillis(300),
+        null,
+        null);
+  }
+
+  private Target openWrapper(String script) {
+    return Targets.openTarget(
+        createWrapperSpec(scriptDirectory, script, Duration.ofSeconds(60)), workDirectory);
+  }
+
+  /**
+   * Returns whether any process whose identifier the script wrote to the file "pids" still runs.
+   */
+  private boolean hasRunningProcess() throws IOException {
+    for (String pid : Files.readAllLines(scriptDirectory.resolve("pids"))) {
+      if (ProcessHandle.of(Long.parseLong(pid))
+          .flatMap(process -> process.info().command())
+          .isPresent()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Children that ignore SIGTERM, leave the session, or drop the environment. */
+  private static final String PROCESS_TREE_SCRIPT =
+      """
+      (trap '' TERM; exec sleep 600) & echo $! >> pids
+      (setsid sleep 600 & echo $! >> pids)
+      (env -i sleep 600 & echo $! >> pids)
+      "$@" & echo $! >> pids
+      wait
+      """;
+
+  @Test
+  void placeholdersAreSubstitutedInArgumentsAndEnvironment() throws Exception {
+    try (Target target =
+            openWrapper(
+                "echo {port} {port:admin} $ADMIN_PORT {port:peer} {other} {data_dir} $(ls -A {data_dir}); exec \"$@\"");
+        Instance instance = target.startInstance()) {
+      await().until(() -> instance.readLog().endsWith("\n"));
+      List<String> words = List.of(instance.readLog().strip().split(" "));
+
+      assertThat(words).hasSize(6);
+      assertThat(List.of(words.get(0), words.get(1), words.get(3)))
+          .doesNotHaveDuplicates()
+          .allMatch(port -> port.matches("\\d+"));
+      assertThat(words.get(2)).isEqualTo(words.get(1));
+      assertThat(words.subList(4, 6))
+          .containsExactly("{other}", instance.getDataDirectory().toString());
+      assertThat(instance.getInfo().features()).containsExactlyInAnyOrder(Feature.values());
+    }
+    assertThat(workDirectory).isEmptyDirectory();
+  }
+
+  @Test
+  void closingAnInstanceStopsItsWholeProcessTreeAndRemovesItsDirectory() throws Exception {
+    try (Target target = openWrapper(PROCESS_TREE_SCRIPT)) {
+      Instance instance = target.startInstance();
+      assertThat(hasRunningProcess()).isTrue();
+
+      instance.close();
+
+      assertThat(hasRunningProcess()).isFalse();
+      assertThat(instance.getDataDirectory()).doesNotExist();
+    }
+  }
+
+  /** Holds an instance until it is killed. */
+  static final class ParentProcess {
+    public static void main(String[] arguments) throws InterruptedException {
+      TargetSpec spec =
+          createWrapperSpec(Path.of(arguments[0]), PROCESS_TREE_SCRIPT, Duration.ofSeconds(60));
+      Targets.openTarget(spec, Path.of(arguments[1])).startInstance();
+      System.out.println("ready");
+      Thread.sleep(120_000);
+    }
+  }
+
+  @Test
+  void sigkillOfTheParentLeavesNoProcessAndNoDirectory() throws Exception {
+    Process parent =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                ParentProcess.class.getName(),
+                scriptDirectory.toString(),
+                workDirectory.toString())
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    try {
+      assertThat(parent.inputReader().readLine()).isEqualTo("ready");
+      assertThat(hasRunningProcess()).isTrue();
+    } finally {
+      parent.destroyForcibly();
+    }
+
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(() -> !hasRunningProcess() && workDirectory.toFile().list().length == 0);
+  }
+
+  @Test
+  void commandMayLeaveItsServerInTheBackground() throws Exception {
+    try (Target target = openWrapper("setsid \"$@\" & echo $! >> pids")) {
+      try (Instance instance = target.startInstance()) {
+        instance.checkHealth();
+      }
+      assertThat(hasRunningProcess()).isFalse();
+    }
+  }
+
+  @Test
+  void missingProgramIsOneClearFailure() {
+    try (Target target =
+        Targets.openTarget(
+            TargetSpec.forCommand(List.of("./no-such-server", "{port}")), workDirectory)) {
+      assertThatThrownBy(target::startInstance)
+          .isInstanceOf(InconclusiveException.class)
+          .hasMessageContainingAll("did not start", "./no-such-server", "No such file");
+    }
+  }
+
+  @Test
+  void earlyExitIsReportedWithItsCodeAndLog() {
+    try (Target target = openWrapper("echo bad configuration >&2; exit 7")) {
+      assertThatThrownBy(target::startInstance)
+          .hasMessageContainingAll("exited with code 7", "log: bad configuration");
+    }
+  }
+
+  @Test
+  void serverThatNeverListensFailsAtTheStartTimeout() throws Exception {
+    TargetSpec spec =
+        createWrapperSpec(
+            scriptDirectory, "echo $$ >> pids; exec sleep 600", Duration.ofSeconds(1));
+    try (Target target = Targets.openTarget(spec, workDirectory)) {
+      assertThatThrownBy(target::startInstance)
+          .hasMessageContainingAll("start_timeout", "nothing listens");
+      assertThat(hasRunningProcess()).isFalse();
+    }
+  }
+
+  @Test
+  void foreignListenerGetsNoRequestAndTheStartMovesToAnotherPort() throws Exception {
+    // The first attempt publishes its port and never listens, so that this test can take the port.
+    try (Target target =
+        openWrapper("[ -e port ] && exec \"$@\"; echo {port} > new; mv new port; exec sleep 600")) {
+      ExecutorService thread = Executors.newSingleThreadExecutor();
+      Future<Instance> start = thread.submit(target::startInstance);
+      thread.shutdown();
+      await()
+          .atMost(Duration.ofSeconds(60))
+          .until(() -> Files.exists(scriptDirectory.resolve("port")));
+      int port = Integer.parseInt(Files.readString(scriptDirectory.resolve("port")).strip());
+
+      try (ServerSocket foreign = new ServerSocket(port, 8, InetAddress.getLoopbackAddress());
+          Socket connection = foreign.accept();
+          Instance instance = start.get()) {
+        assertThat(connection.getInputStream().readAllBytes()).isEmpty();
+        instance.checkHealth();
+      }
+    }
+  }
+
+  @Test
+  void logIsBoundedAndKeepsItsEnd() throws Exception {
+    try (Target target = openWrapper("seq 500000; exec \"$@\"");
+        Instance instance = target.startInstance()) {
+      await().until(() -> instance.readLog().endsWith("499999\n500000\n"));
+      assertThat(instance.readLog()).hasSizeLessThan(40_000).contains("earlier bytes omitted");
+    }
+  }
+
+  @Test
+  void keptDataOutlivesTheTarget() throws Exception {
+    Path dataDirectory;
+    TargetSpec spec =
+        createWrapperSpec(
+            scriptDirectory,
+            "echo started; touch {data_dir}/table; exec \"$@\"",
+            Duration.ofSeconds(60));
+    try (Target target = Targets.openTarget(spec, workDirectory, true);
+        Instance instance = target.startInstance()) {
+      dataDirectory = instance.getDataDirectory();
+    }
+
+    assertThat(dataDirectory.resolve("table")).exists();
+    assertThat(dataDirectory.resolveSibling("target.log")).content().contains("started");
+  }
+}
