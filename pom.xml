@@ -34,6 +34,7 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <jte.version>3.2.5</jte.version>
     <ratis.version>3.3.0</ratis.version>
     <!-- Enum ordinals index primitive arrays and bit masks; records carry those arrays. -->
     <errorprone.arguments>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/generated-sources/.* -Xep:EnumOrdinal:OFF -Xep:InvalidParam:OFF -Xep:ArrayRecordComponent:OFF -XepOpt:NullAway:AnnotatedPackages=isofarm</errorprone.arguments>
@@ -162,8 +163,8 @@
       </dependency>
       <dependency>
         <groupId>gg.jte</groupId>
-        <artifactId>jte</artifactId>
-        <version>3.2.5</version>
+        <artifactId>jte-runtime</artifactId>
+        <version>${jte.version}</version>
       </dependency>
       <dependency>
         <groupId>org.slf4j</groupId>

@@ -1,5 +1,6 @@
 package isofarm.history.step;
 
+import isofarm.history.proof.Observation;
 import isofarm.history.proof.Proof;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,11 @@ public final class Transactions {
       throw new IllegalArgumentException("no transaction begins at step " + id);
     }
     return transaction;
+  }
+
+  /** Returns the statement that {@code observation} cites. */
+  public Statement getStatement(Observation observation) {
+    return getTransaction(observation.transaction()).operations().get(observation.operation());
   }
 
   /** Returns the owner of a step; null for YIELDS, MAINTAIN and their RESUME steps. */

@@ -1,0 +1,224 @@
+package isofarm.report;
+
+import isofarm.api.report.CampaignReport;
+import isofarm.api.report.CampaignSummary;
+import isofarm.api.report.CaseSummary;
+import isofarm.api.report.FindingSummary;
+import isofarm.api.report.ReportSource;
+import isofarm.api.report.TargetFailureSummary;
+import isofarm.config.Json;
+import isofarm.config.Protocol;
+import isofarm.history.finding.Case;
+import isofarm.history.finding.Finding;
+import isofarm.history.format.CaseFormat;
+import isofarm.history.format.FindingFormat;
+import isofarm.history.format.StepCodec;
+import isofarm.report.ci.JunitReport;
+import isofarm.report.ci.MarkdownReport;
+import isofarm.report.ci.ReportVerdict;
+import isofarm.report.export.ExportFormat;
+import isofarm.report.html.CampaignView;
+import isofarm.report.html.CaseView;
+import isofarm.report.html.CaseViews;
+import isofarm.report.html.Pages;
+import isofarm.report.table.GroupRow;
+import isofarm.report.table.ReportPaths;
+import isofarm.report.text.CaseText;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The files of one campaign's report. Each is listed before the files that refer to it. */
+final class ReportFiles {
+  /** The number of groups whose best case the summaries show in full. */
+  private static final int INLINE_CASE_LIMIT = 20;
+
+  /** How stale the counts of a running campaign may be in the summaries for people. */
+  private static final int SUMMARY_INTERVAL_SECONDS = 5;
+
+  private final ReportSource source;
+  private final ReportContext context;
+  private final CampaignReport report;
+  private final boolean includesHistories;
+  private final List<GroupRow> groups;
+  private final CaseViews views;
+  private final List<ReportFile> files = new ArrayList<>();
+
+  ReportFiles(
+      ReportSource source,
+      ReportContext context,
+      CampaignReport report,
+      boolean includesHistories) {
+    this.source = source;
+    this.context = context;
+    this.report = report;
+    this.includesHistories = includesHistories;
+    this.groups = GroupRow.listGroups(report);
+    this.views = new CaseViews(context.replayCommand(), includesHistories);
+  }
+
+  List<ReportFile> listFiles() throws IOException, InterruptedException {
+    for (GroupRow row : groups) {
+      if (!row.cases().isEmpty()) {
+        // A group's cases have one target, so its best case gives the protocol of all.
+        Protocol protocol =
+            context.schedules().getCase(row.cases().get(0)).origin().target().protocol();
+        row.cases().forEach(summary -> addCaseFiles(summary, row, protocol));
+      }
+    }
+    report.pending().forEach(this::addPendingFiles);
+    if (includesHistories) {
+      report.targetFailures().forEach(this::addFailureSchedule);
+    }
+    addSummaries();
+    return files;
+  }
+
+  private void addCaseFiles(CaseSummary summary, GroupRow row, Protocol protocol) {
+    String id = summary.id();
+    Object version = List.of(summary.group(), summary.version());
+    ReportFile.Renderer<Case> fetcher = () -> context.schedules().getCase(summary);
+    files.add(
+        new ReportFile(
+            ReportPaths.getCaseFile(id),
+            version,
+            () -> CaseFormat.encodeCase(fetcher.renderContent())));
+    if (summary.confirmedSize() != null) {
+      files.add(
+          new ReportFile(
+              ReportPaths.getConfirmedCaseFile(id),
+              summary,
+              () -> CaseFormat.encodeCase(source.getConfirmedCase(id))));
+    }
+    for (ExportFormat format : ExportFormat.listFormats(protocol)) {
+      files.add(
+          ReportFile.ofText(
+              ReportPaths.getExportFile(id, format.getExtension()),
+              version,
+              () -> format.exportCase(fetcher.renderContent())));
+    }
+    addHistory(id);
+    files.add(
+        ReportFile.ofText(
+            ReportPaths.getCasePage(id),
+            List.of(
+                summary,
+                row.group().status(),
+                row.group().note(),
+                row.cases().size(),
+                includesHistories),
+            () -> renderPage(views.viewCase(fetcher.renderContent(), summary, row))));
+  }
+
+  private void addPendingFiles(FindingSummary finding) {
+    String id = finding.id();
+    addHistory(id);
+    if (includesHistories) {
+      files.add(
+          new ReportFile(
+              ReportPaths.getPendingFile(id), finding.bestVersion(), () -> encodeBestSchedule(id)));
+    }
+    files.add(
+        ReportFile.ofText(
+            ReportPaths.getPendingPage(id),
+            List.of(finding, includesHistories),
+            () ->
+                renderPage(
+                    views.viewFinding(
+                        finding, context.schedules().findShortSchedule(finding).orElse(null)))));
+  }
+
+  private void addHistory(String findingId) {
+    if (includesHistories) {
+      files.add(
+          new ReportFile(
+              ReportPaths.getHistoryFile(findingId),
+              findingId,
+              () -> source.downloadFinding(findingId)));
+    }
+  }
+
+  private void addFailureSchedule(TargetFailureSummary failure) {
+    files.add(
+        new ReportFile(
+            ReportPaths.getFailureSchedule(failure.index()),
+            failure.seed(),
+            () -> encodeFailureSchedule(failure)));
+  }
+
+  private void addSummaries() {
+    ReportVerdict verdict = ReportVerdict.judgeReport(report, context.failOn());
+    files.add(
+        ReportFile.ofText(
+            ReportPaths.JSON,
+            List.of(report, includesHistories),
+            () ->
+                new ReportJson(context.schedules(), includesHistories)
+                    .renderReport(report, verdict)));
+    CampaignSummary summary = report.summary();
+    Object version =
+        includesHistories
+            ? report
+            : List.of(
+                report.cases(),
+                summary.state(),
+                (long) summary.elapsedSeconds() / SUMMARY_INTERVAL_SECONDS);
+    files.add(
+        ReportFile.ofText(
+            ReportPaths.JUNIT,
+            version,
+            () -> JunitReport.renderReport(report, context.failOn(), renderCaseTexts())));
+    files.add(
+        ReportFile.ofText(
+            ReportPaths.MARKDOWN,
+            version,
+            () -> MarkdownReport.renderReport(report, verdict, renderCaseTexts())));
+    files.add(ReportFile.ofText(ReportPaths.INDEX, version, () -> renderIndex(verdict)));
+  }
+
+  private String renderIndex(ReportVerdict verdict) throws IOException, InterruptedException {
+    List<CaseView> bestCases = new ArrayList<>();
+    for (GroupRow row : listInlineGroups()) {
+      CaseSummary best = row.findBestCase().orElseThrow();
+      bestCases.add(views.viewCase(context.schedules().getCase(best), best, row));
+    }
+    return Pages.renderCampaign(
+        new CampaignView(report, verdict, bestCases, includesHistories), context.isDashboard());
+  }
+
+  private Map<String, String> renderCaseTexts() throws IOException, InterruptedException {
+    Map<String, String> textsByGroup = new HashMap<>();
+    for (GroupRow row : listInlineGroups()) {
+      CaseSummary best = row.findBestCase().orElseThrow();
+      String command = context.replayCommand().formatForCase(best.id());
+      textsByGroup.put(
+          row.group().id(), CaseText.renderCase(context.schedules().getCase(best), command));
+    }
+    return textsByGroup;
+  }
+
+  private List<GroupRow> listInlineGroups() {
+    return groups.stream()
+        .filter(row -> row.isOpen() && !row.cases().isEmpty())
+        .limit(INLINE_CASE_LIMIT)
+        .toList();
+  }
+
+  private String renderPage(CaseView view) {
+    return Pages.renderCase(view, report.summary().name(), context.isDashboard());
+  }
+
+  private byte[] encodeBestSchedule(String findingId) throws IOException, InterruptedException {
+    Finding finding = FindingFormat.decodeFinding(source.downloadFinding(findingId));
+    return FindingFormat.encodeFinding(
+        new Finding(finding.origin(), source.getBestSchedule(findingId)));
+  }
+
+  private byte[] encodeFailureSchedule(TargetFailureSummary failure)
+      throws IOException, InterruptedException {
+    byte[] encoded = source.downloadTargetFailure(report.summary().id(), failure.index());
+    return Json.MAPPER.writeValueAsBytes(StepCodec.decodeSteps(encoded));
+  }
+}

@@ -1,0 +1,76 @@
+package isofarm.report;
+
+import isofarm.api.report.CampaignReport;
+import isofarm.api.report.ReportSource;
+import isofarm.config.DurableFiles;
+import isofarm.config.InconclusiveException;
+import isofarm.report.ci.FailOn;
+import isofarm.report.table.ReplayCommand;
+import isofarm.report.table.ReportPaths;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Keeps a directory up to date with a campaign's report. Each file is replaced atomically, only
+ * when its content changed, and before any file that refers to it. Not thread-safe.
+ */
+public final class ReportWriter {
+  private final ReportSource source;
+  private final Path directory;
+  private final ReportContext context;
+  private final Map<String, Object> writtenVersions = new HashMap<>();
+
+  public ReportWriter(
+      ReportSource source, Path directory, ReplayCommand replayCommand, Collection<FailOn> failOn) {
+    this.source = source;
+    this.directory = directory.toAbsolutePath().normalize();
+    this.context =
+        new ReportContext(new ScheduleCache(source), replayCommand, List.copyOf(failOn), false);
+  }
+
+  /**
+   * Fetches the report and writes what changed. Full histories are left out until the campaign has
+   * ended, so that a call every second is cheap.
+   */
+  public CampaignReport updateReport(String campaignId) throws IOException, InterruptedException {
+    CampaignReport report = source.getReport(campaignId);
+    writeFiles(report, report.summary().state().hasEnded());
+    return report;
+  }
+
+  /** Fetches the report and writes what changed, full histories included. */
+  public CampaignReport downloadReport(String campaignId) throws IOException, InterruptedException {
+    CampaignReport report = source.getReport(campaignId);
+    writeFiles(report, true);
+    return report;
+  }
+
+  private void writeFiles(CampaignReport report, boolean includesHistories)
+      throws IOException, InterruptedException {
+    for (ReportFile file :
+        new ReportFiles(source, context, report, includesHistories).listFiles()) {
+      if (!file.version().equals(writtenVersions.get(file.path()))) {
+        DurableFiles.writeAtomically(resolvePath(file.path()), file.renderer().renderContent());
+        writtenVersions.put(file.path(), file.version());
+      }
+    }
+    for (var published : report.cases()) {
+      Files.deleteIfExists(resolvePath(ReportPaths.getPendingPage(published.id())));
+      Files.deleteIfExists(resolvePath(ReportPaths.getPendingFile(published.id())));
+    }
+  }
+
+  private Path resolvePath(String reportPath) {
+    Path path = directory.resolve(reportPath).normalize();
+    if (!path.startsWith(directory)) {
+      throw new InconclusiveException(
+          "the coordinator sent an identifier that gives the invalid path '" + reportPath + "'");
+    }
+    return path;
+  }
+}

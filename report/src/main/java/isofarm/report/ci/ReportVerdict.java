@@ -1,0 +1,185 @@
+package isofarm.report.ci;
+
+import static isofarm.report.table.Formats.formatCount;
+import static isofarm.report.table.Formats.formatShare;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+
+import isofarm.api.campaign.CampaignState;
+import isofarm.api.report.CampaignReport;
+import isofarm.api.report.CampaignSummary;
+import isofarm.api.report.CampaignTotals;
+import isofarm.api.report.FindingSummary;
+import isofarm.api.report.GroupStatus;
+import isofarm.api.report.GroupSummary;
+import isofarm.api.report.RetestSummary;
+import isofarm.api.report.SeedCounts;
+import isofarm.api.work.CaseVerdict;
+import isofarm.api.work.FailureKind;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * The outcome of a campaign. journal/exit-codes.md gives the reasons for the rules.
+ *
+ * @param reason one sentence that justifies {@code outcome}
+ */
+public record ReportVerdict(Outcome outcome, String reason) {
+  private static final double COMMIT_RATE_FLOOR = 0.1;
+  private static final double COMPLETED_SEED_FLOOR = 0.8;
+  private static final double TARGET_FAILURE_THRESHOLD = 0.5;
+
+  /** The outcomes in the order of their exit codes. */
+  public enum Outcome {
+    NO_ANOMALY,
+    ANOMALY,
+    INVALID_INPUT,
+    INCONCLUSIVE
+  }
+
+  public int getExitCode() {
+    return outcome.ordinal();
+  }
+
+  public static ReportVerdict judgeReport(CampaignReport report, Collection<FailOn> failOn) {
+    List<GroupSummary> groups =
+        report.groups().stream().filter(group -> failsBuild(group, failOn)).toList();
+    if (!groups.isEmpty()) {
+      return new ReportVerdict(Outcome.ANOMALY, "Anomalies found: " + countByStatus(groups) + ".");
+    }
+    long findingCount =
+        report.pending().stream().filter(finding -> failsBuild(finding, report, failOn)).count();
+    if (findingCount > 0) {
+      return new ReportVerdict(
+          Outcome.ANOMALY,
+          "Anomalies found: "
+              + formatCount(findingCount, "proved finding")
+              + " without a published case.");
+    }
+    CampaignSummary summary = report.summary();
+    if (summary.failure() != null) {
+      boolean isInvalid = summary.failure().kind() == FailureKind.INVALID_SETUP;
+      return new ReportVerdict(
+          isInvalid ? Outcome.INVALID_INPUT : Outcome.INCONCLUSIVE,
+          "The campaign failed: " + summary.failure().cause());
+    }
+    return findIncompleteRun(summary)
+        .or(() -> findUnclassifiedAnomaly(report))
+        .map(cause -> new ReportVerdict(Outcome.INCONCLUSIVE, "Inconclusive: " + cause + "."))
+        .orElseGet(() -> new ReportVerdict(Outcome.NO_ANOMALY, describePass(report)));
+  }
+
+  static boolean failsBuild(GroupSummary group, Collection<FailOn> failOn) {
+    return !group.muted() && matchesAny(failOn, group.status());
+  }
+
+  /** A finding has no group yet; it is certainly new if no failing group has its anomaly type. */
+  static boolean failsBuild(
+      FindingSummary finding, CampaignReport report, Collection<FailOn> failOn) {
+    return matchesAny(failOn, GroupStatus.NEW)
+        && report.groups().stream()
+            .noneMatch(
+                group -> group.status().isFailing() && group.anomaly().equals(finding.anomaly()));
+  }
+
+  private static boolean matchesAny(Collection<FailOn> failOn, GroupStatus status) {
+    return failOn.stream().anyMatch(rule -> rule.matchesStatus(status));
+  }
+
+  /** Returns why the campaign did not check enough for the absence of anomalies to count. */
+  static Optional<String> findIncompleteRun(CampaignSummary summary) {
+    CampaignTotals totals = summary.totals();
+    SeedCounts seeds = summary.seeds();
+    if (summary.state() != CampaignState.FINISHED) {
+      return Optional.of("the campaign's state is " + summary.state());
+    }
+    if (totals.seedCount() == 0) {
+      return Optional.of("no seed completed");
+    }
+    if (seeds.completed() < COMPLETED_SEED_FLOOR * seeds.issued()) {
+      return Optional.of(
+          formatCount(seeds.completed())
+              + " of "
+              + formatCount(seeds.issued(), "seed")
+              + " completed, below the floor of "
+              + formatShare(COMPLETED_SEED_FLOOR));
+    }
+    if (totals.targetFailureCount() > TARGET_FAILURE_THRESHOLD * totals.seedCount()) {
+      return Optional.of(
+          "the target crashed or hung in "
+              + formatCount(totals.targetFailureCount())
+              + " of "
+              + formatCount(totals.seedCount(), "run")
+              + ", above the threshold of "
+              + formatShare(TARGET_FAILURE_THRESHOLD));
+    }
+    double commitRate = totals.statistics().computeCommitRate();
+    if (commitRate < COMMIT_RATE_FLOOR) {
+      return Optional.of(
+          formatShare(commitRate)
+              + " of the transactions committed, below the floor of "
+              + formatShare(COMMIT_RATE_FLOOR));
+    }
+    return Optional.empty();
+  }
+
+  private static Optional<String> findUnclassifiedAnomaly(CampaignReport report) {
+    if (!report.pending().isEmpty()) {
+      return Optional.of(
+          formatCount(report.pending().size(), "proved finding")
+              + " could not be assigned to a group");
+    }
+    long undecidedCount = report.groups().stream().filter(ReportVerdict::isUndecided).count();
+    if (undecidedCount > 0) {
+      return Optional.of(
+          "the retest of " + formatCount(undecidedCount, "group") + " diverged or did not finish");
+    }
+    long sightingCount = report.summary().totals().sightingCount();
+    if (sightingCount > 0 && listFailingGroups(report).isEmpty()) {
+      return Optional.of(formatCount(sightingCount, "sighting") + " led to no saved finding");
+    }
+    return Optional.empty();
+  }
+
+  /** A group that is inconclusive only for lack of a control shows no anomaly on this build. */
+  static boolean isUndecided(GroupSummary group) {
+    return !group.muted()
+        && group.status() == GroupStatus.INCONCLUSIVE
+        && group.retests().stream()
+            .map(RetestSummary::result)
+            .anyMatch(result -> result == null || result.verdict() == CaseVerdict.INCONCLUSIVE);
+  }
+
+  private static String describePass(CampaignReport report) {
+    CampaignTotals totals = report.summary().totals();
+    String extent =
+        " in "
+            + formatCount(totals.statistics().transactionCount(), "transaction")
+            + " from "
+            + formatCount(totals.seedCount(), "seed");
+    List<GroupSummary> ignoredGroups = listFailingGroups(report);
+    return ignoredGroups.isEmpty()
+        ? "No anomaly" + extent + "."
+        : "No other anomaly"
+            + extent
+            + " than "
+            + countByStatus(ignoredGroups)
+            + ", muted or excluded by --fail-on.";
+  }
+
+  private static List<GroupSummary> listFailingGroups(CampaignReport report) {
+    return report.groups().stream().filter(group -> group.status().isFailing()).toList();
+  }
+
+  private static String countByStatus(List<GroupSummary> groups) {
+    return groups.stream()
+        .collect(groupingBy(GroupSummary::status, TreeMap::new, counting()))
+        .entrySet()
+        .stream()
+        .map(entry -> formatCount(entry.getValue(), entry.getKey() + " group"))
+        .collect(joining(", "));
+  }
+}

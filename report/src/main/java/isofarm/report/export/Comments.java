@@ -1,0 +1,27 @@
+package isofarm.report.export;
+
+import static java.util.stream.Collectors.joining;
+
+import isofarm.history.finding.Case;
+import isofarm.report.table.ControlCharacters;
+import isofarm.report.text.CaseText;
+import java.util.TreeMap;
+
+/** Formats the line comments of exported scripts. */
+final class Comments {
+  private Comments() {}
+
+  /** Returns the case's timeline and proof, and the server settings that it was recorded with. */
+  static String describeCase(Case exportedCase, String marker) {
+    StringBuilder text = new StringBuilder(CaseText.describeCase(exportedCase));
+    new TreeMap<>(exportedCase.origin().target().settings())
+        .forEach(
+            (name, value) ->
+                text.append(ControlCharacters.escapeLine("Server setting: " + name + " = " + value))
+                    .append('\n'));
+    return text.toString()
+        .lines()
+        .map(line -> (marker + " " + line).stripTrailing() + "\n")
+        .collect(joining());
+  }
+}

@@ -1,0 +1,62 @@
+package isofarm.report.export;
+
+import isofarm.config.EnumNames;
+import isofarm.config.InvalidInputException;
+import isofarm.config.Protocol;
+import isofarm.history.finding.Case;
+import java.util.List;
+
+/** The forms in which a case runs without isofarm. */
+public enum ExportFormat {
+  PYTHON("py", "Python script"),
+  SQL("sql", "SQL script"),
+  SPEC("spec", "isolationtester spec");
+
+  private final String extension;
+  private final String description;
+
+  ExportFormat(String extension, String description) {
+    this.extension = extension;
+    this.description = description;
+  }
+
+  /** Returns the formats that suit {@code protocol}, the default first. */
+  public static List<ExportFormat> listFormats(Protocol protocol) {
+    return switch (protocol) {
+      case RESP -> List.of(PYTHON);
+      case POSTGRESQL -> List.of(SQL, SPEC);
+      case MYSQL, MARIADB, H2 -> List.of(SQL);
+    };
+  }
+
+  public String exportCase(Case exportedCase) {
+    Protocol protocol = exportedCase.origin().target().protocol();
+    if (!listFormats(protocol).contains(this)) {
+      throw new InvalidInputException(
+          "format "
+              + this
+              + " does not apply to a case with protocol "
+              + protocol
+              + "; expected one of "
+              + listFormats(protocol));
+    }
+    return switch (this) {
+      case PYTHON -> PythonScript.renderScript(exportedCase);
+      case SQL -> SqlScript.renderScript(exportedCase);
+      case SPEC -> IsolationSpec.renderSpec(exportedCase);
+    };
+  }
+
+  public String getExtension() {
+    return extension;
+  }
+
+  public String getDescription() {
+    return description;
+  }
+
+  @Override
+  public String toString() {
+    return EnumNames.formatName(this);
+  }
+}

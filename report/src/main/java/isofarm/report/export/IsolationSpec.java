@@ -1,0 +1,46 @@
+package isofarm.report.export;
+
+import static isofarm.report.export.SqlStatement.terminateSql;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toList;
+
+import isofarm.history.finding.Case;
+import java.util.List;
+import java.util.TreeMap;
+
+/** Renders a PostgreSQL case in the input format of src/test/isolation/isolationtester. */
+final class IsolationSpec {
+  private IsolationSpec() {}
+
+  static String renderSpec(Case exportedCase) {
+    List<SqlStatement> statements =
+        SqlStatement.listStatements(exportedCase.counterexample()).stream()
+            .filter(statement -> statement.sql() != null)
+            .toList();
+    StringBuilder text = new StringBuilder(Comments.describeCase(exportedCase, "#"));
+    statements.stream()
+        .collect(groupingBy(SqlStatement::session, TreeMap::new, toList()))
+        .forEach((session, steps) -> appendSession(text, session, steps));
+    String names =
+        statements.stream().map(statement -> '"' + statement.name() + '"').collect(joining(" "));
+    return text.append("\npermutation ").append(names).append('\n').toString();
+  }
+
+  private static void appendSession(StringBuilder text, int session, List<SqlStatement> steps) {
+    text.append("\nsession \"s").append(session).append("\"\n");
+    for (SqlStatement step : steps) {
+      text.append("# ").append(step.annotation()).append('\n');
+      text.append("step \"")
+          .append(step.name())
+          .append("\" ")
+          .append(formatBlock(requireNonNull(step.sql())));
+    }
+  }
+
+  /** A block ends at its first closing brace, which can occur only inside a string literal. */
+  private static String formatBlock(String sql) {
+    return "{ " + terminateSql(sql).replace("}", "' || chr(125) || '") + " }\n";
+  }
+}

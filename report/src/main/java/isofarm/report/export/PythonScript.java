@@ -1,0 +1,128 @@
+package isofarm.report.export;
+
+import static java.util.stream.Collectors.joining;
+
+import isofarm.config.TargetSpec;
+import isofarm.history.finding.Case;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.proof.Proof;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
+import isofarm.history.step.Transaction;
+import isofarm.history.step.Transactions;
+import isofarm.history.step.Verb;
+import isofarm.report.table.Resources;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/** Renders a RESP case as a Python script: the resource replay.py with the case's data inserted. */
+final class PythonScript {
+  private static final String TEMPLATE = Resources.readText(PythonScript.class, "replay.py");
+  private static final String DATA_MARKER = "# @CASE@\n";
+
+  private PythonScript() {}
+
+  static String renderScript(Case exportedCase) {
+    TargetSpec target = exportedCase.origin().target();
+    Counterexample counterexample = exportedCase.counterexample();
+    StringBuilder data = new StringBuilder(Comments.describeCase(exportedCase, "#"));
+    data.append("#\n# Recorded with: ").append(formatList(target.command(), "")).append('\n');
+    data.append("ANOMALY = ").append(quoteString(counterexample.anomaly().anomaly())).append('\n');
+    data.append("TIMEOUT = ").append(target.statementTimeout().toMillis() / 1000.0).append('\n');
+    data.append("START_TIMEOUT = ").append(target.startTimeout().toMillis() / 1000.0).append('\n');
+    data.append("STEPS = [\n");
+    List<Step> steps = counterexample.steps();
+    Transactions transactions = Transactions.splitSteps(steps);
+    Set<Integer> decisiveSteps = findDecisiveSteps(counterexample, transactions);
+    Reply[] finalReplies = steps.stream().map(Step::reply).toArray(Reply[]::new);
+    for (int index = 0; index < steps.size(); index++) {
+      finalReplies[transactions.getStatementStart(index)] = steps.get(index).reply();
+    }
+    for (int index = 0; index < steps.size(); index++) {
+      data.append(formatStep(steps.get(index), finalReplies[index], decisiveSteps.contains(index)));
+    }
+    return TEMPLATE.replace(DATA_MARKER, data.append("]\n"));
+  }
+
+  /**
+   * Returns the steps whose results imply the anomaly: the cited reads, and the writes and outcomes
+   * of the cited transactions. Transactions that delete count too, since a delete that took effect
+   * could explain an absent key.
+   */
+  private static Set<Integer> findDecisiveSteps(
+      Counterexample counterexample, Transactions transactions) {
+    Proof proof = counterexample.anomaly().proof();
+    Set<Long> citedIds = Set.copyOf(proof.listTransactions());
+    Set<Integer> decisiveSteps = new HashSet<>();
+    proof
+        .listEvidence()
+        .forEach(
+            observation -> decisiveSteps.add(transactions.getStatement(observation).stepIndex()));
+    for (Transaction transaction : transactions.listTransactions()) {
+      if (citedIds.contains((long) transaction.id())
+          || transaction.operations().stream()
+              .anyMatch(each -> each.request().verb() == Verb.DELETE)) {
+        transaction
+            .stepIndexes()
+            .intStream()
+            .filter(index -> isWriteOrCommit(counterexample.steps().get(index).request().verb()))
+            .forEach(decisiveSteps::add);
+      }
+    }
+    return decisiveSteps;
+  }
+
+  private static boolean isWriteOrCommit(Verb verb) {
+    return verb.isWrite() || verb == Verb.COMMIT;
+  }
+
+  private static String formatStep(Step step, Reply finalReply, boolean isDecisive) {
+    return "    Step("
+        + step.session()
+        + ", "
+        + formatList(step.request().listWords(), "")
+        + ", "
+        + formatReply(finalReply)
+        + (step.delay() > 0 ? ", delay=" + step.delay() : "")
+        + (step.raced() ? ", raced=True" : "")
+        + (step.reply().equals(Reply.CLOSED) ? ", closes=True" : "")
+        + (isDecisive ? ", decisive=True" : "")
+        + "),\n";
+  }
+
+  private static String formatReply(Reply reply) {
+    if (reply instanceof Reply.Status status) {
+      return quoteString("+" + status.text());
+    } else if (reply instanceof Reply.Failure failure) {
+      return quoteString("-" + failure.text());
+    } else if (reply instanceof Reply.Value value) {
+      return "b" + quoteString(value.text());
+    } else if (reply instanceof Reply.Rows rows) {
+      return formatList(rows.keysAndValues(), "b");
+    }
+    return "None";
+  }
+
+  private static String formatList(List<String> words, String literalPrefix) {
+    return words.stream()
+        .map(word -> literalPrefix + quoteString(word))
+        .collect(joining(", ", "[", "]"));
+  }
+
+  /** Returns an ASCII literal. Keys and values have one character per byte. */
+  private static String quoteString(String text) {
+    StringBuilder literal = new StringBuilder("\"");
+    for (int offset = 0; offset < text.length(); offset++) {
+      char character = text.charAt(offset);
+      if (character >= ' ' && character <= '~' && character != '"' && character != '\\') {
+        literal.append(character);
+      } else {
+        literal.append(
+            String.format(Locale.ROOT, character <= 0xff ? "\\x%02x" : "\\u%04x", (int) character));
+      }
+    }
+    return literal.append('"').toString();
+  }
+}

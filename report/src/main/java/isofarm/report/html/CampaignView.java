@@ -1,0 +1,36 @@
+package isofarm.report.html;
+
+import static isofarm.report.table.Formats.formatCount;
+
+import isofarm.api.report.CampaignReport;
+import isofarm.api.report.CampaignTotals;
+import isofarm.report.ci.ReportVerdict;
+import isofarm.report.table.Fact;
+import isofarm.report.table.Formats;
+import isofarm.report.table.GroupRow;
+import java.util.List;
+
+/**
+ * A campaign as its page shows it.
+ *
+ * @param bestCases the cases that the page shows in full
+ * @param includesHistories whether the schedules of target failures can be downloaded
+ */
+public record CampaignView(
+    CampaignReport report,
+    ReportVerdict verdict,
+    List<CaseView> bestCases,
+    boolean includesHistories) {
+
+  public List<Fact> listHeadlineFigures() {
+    CampaignTotals totals = report.summary().totals();
+    long openCount = GroupRow.listGroups(report).stream().filter(GroupRow::isOpen).count();
+    return List.of(
+        new Fact("Failing groups", formatCount(openCount)),
+        new Fact("Pending findings", formatCount(report.pending().size())),
+        new Fact("Transactions", formatCount(totals.statistics().transactionCount())),
+        new Fact("Commit rate", Formats.formatShare(totals.statistics().computeCommitRate())),
+        new Fact("Seeds", formatCount(totals.seedCount())),
+        new Fact("Fuzzing time", Formats.formatSeconds(totals.fuzzSeconds())));
+  }
+}

@@ -1,0 +1,24 @@
+package isofarm.report.html;
+
+import isofarm.report.table.Fact;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A case or a pending finding as a page shows it.
+ *
+ * @param schedule null for a pending finding that is still too long to show
+ * @param replayCommand empty while there is no file to replay
+ * @param relatedCases the other cases of the group
+ */
+public record CaseView(
+    String id,
+    String title,
+    List<String> badges,
+    String subtitle,
+    @Nullable ScheduleView schedule,
+    List<Fact> facts,
+    String replayCommand,
+    List<Link> downloads,
+    List<Link> relatedCases,
+    String targetLog) {}

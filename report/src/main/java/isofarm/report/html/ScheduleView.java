@@ -1,0 +1,22 @@
+package isofarm.report.html;
+
+import isofarm.checker.render.ProofSvg;
+import isofarm.history.finding.Counterexample;
+import isofarm.report.timeline.Explanation;
+import isofarm.report.timeline.Timeline;
+
+/**
+ * A schedule with its proof.
+ *
+ * @param cycleSvg markup in which all text from the target is escaped; empty without a cycle
+ */
+public record ScheduleView(Timeline timeline, String cycleSvg, Explanation explanation) {
+  static ScheduleView viewSchedule(Counterexample counterexample) {
+    Timeline timeline = Timeline.layOutSchedule(counterexample);
+    String cycleSvg =
+        counterexample.anomaly().proof().cycle().isEmpty()
+            ? ""
+            : ProofSvg.renderProof(counterexample.anomaly(), timeline::getTransactionName);
+    return new ScheduleView(timeline, cycleSvg, Explanation.explainProof(counterexample, timeline));
+  }
+}

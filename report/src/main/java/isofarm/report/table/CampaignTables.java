@@ -1,0 +1,210 @@
+package isofarm.report.table;
+
+import static isofarm.report.table.Formats.formatCount;
+import static isofarm.report.table.Formats.formatReplays;
+import static isofarm.report.table.Formats.formatSeconds;
+import static java.util.stream.Collectors.joining;
+
+import isofarm.api.report.CampaignReport;
+import isofarm.api.report.CampaignSummary;
+import isofarm.api.report.CampaignTotals;
+import isofarm.api.report.CaseSummary;
+import isofarm.api.report.FindingSummary;
+import isofarm.api.report.GroupSummary;
+import isofarm.api.report.SeedCounts;
+import isofarm.api.report.TargetFailureSummary;
+import isofarm.scheduler.search.RunStatistics;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The tables and facts of one campaign's report. */
+public final class CampaignTables {
+  private CampaignTables() {}
+
+  /** Returns the tables of groups, pending findings and target failures that have rows. */
+  public static List<Table> listTables(CampaignReport report) {
+    return Stream.of(tabulateGroups(report), tabulatePending(report), tabulateFailures(report))
+        .filter(table -> !table.rows().isEmpty())
+        .toList();
+  }
+
+  public static Table tabulateGroups(CampaignReport report) {
+    List<String> headers =
+        List.of(
+            "Status",
+            "Anomaly",
+            "Group",
+            "Best case",
+            "Txns",
+            "Ops",
+            "Label",
+            "Replays",
+            "Cases",
+            "Sightings",
+            "Retest",
+            "Note");
+    return new Table(
+            "Groups",
+            headers,
+            GroupRow.listGroups(report).stream().map(CampaignTables::formatGroup).toList())
+        .removeEmptyColumns();
+  }
+
+  public static Table tabulatePending(CampaignReport report) {
+    List<String> headers =
+        List.of(
+            "State", "Anomaly", "Finding", "Ops found", "Ops now", "Checkpoints", "Seed", "Detail");
+    return new Table(
+            "Pending findings",
+            headers,
+            report.pending().stream().map(CampaignTables::formatFinding).toList())
+        .removeEmptyColumns();
+  }
+
+  private static Table tabulateFailures(CampaignReport report) {
+    return new Table(
+        "Target failures",
+        List.of("Count", "First seed", "Host", "Cause"),
+        report.targetFailures().stream().map(CampaignTables::formatFailure).toList());
+  }
+
+  public static String describeCampaign(CampaignSummary summary) {
+    return (summary.build().isEmpty() ? "" : "Build " + summary.build() + ", ")
+        + summary.isolation()
+        + " checked as "
+        + summary.model();
+  }
+
+  /** Returns what the campaign covered and what became of its seeds. */
+  public static List<Fact> listFacts(CampaignReport report) {
+    CampaignSummary summary = report.summary();
+    CampaignTotals totals = summary.totals();
+    RunStatistics statistics = totals.statistics();
+    List<Fact> facts = new ArrayList<>();
+    facts.add(new Fact("Time", describeTime(summary)));
+    facts.add(new Fact("Seeds", describeSeeds(summary.seeds(), totals)));
+    facts.add(new Fact("Transactions", describeTransactions(statistics)));
+    facts.add(new Fact("Statements", describeStatements(statistics)));
+    if (!report.progress().isEmpty()) {
+      int patternCount = report.progress().get(report.progress().size() - 1).patternCount();
+      facts.add(
+          new Fact("Coverage", formatCount(patternCount, "conflict, wait and abort pattern")));
+    }
+    if (totals.sightingCount() > 0) {
+      facts.add(
+          new Fact(
+              "Sightings",
+              formatCount(totals.sightingCount())
+                  + formatPart(totals.skippedSightingCount(), "beyond the triage budget")
+                  + formatPart(summary.findingCount(), "saved as findings")));
+    }
+    if (summary.unfinishedTaskCount() > 0) {
+      facts.add(
+          new Fact(
+              "Unfinished",
+              formatCount(summary.unfinishedTaskCount(), "shrink, confirmation or retest task")));
+    }
+    return facts;
+  }
+
+  private static String describeTime(CampaignSummary summary) {
+    return formatSeconds(summary.totals().fuzzSeconds())
+        + " of fuzzing, "
+        + formatSeconds(summary.elapsedSeconds())
+        + " in all"
+        + (summary.startedAt() == null ? "" : ", from " + Formats.formatTime(summary.startedAt()))
+        + (summary.deadline() == null ? "" : ", due " + Formats.formatTime(summary.deadline()));
+  }
+
+  private static String describeSeeds(SeedCounts seeds, CampaignTotals totals) {
+    return formatCount(seeds.issued())
+        + " issued, "
+        + formatCount(seeds.completed())
+        + " completed"
+        + formatPart(seeds.leased(), "running")
+        + formatPart(seeds.pending(), "waiting")
+        + formatPart(seeds.failed(), "failed")
+        + formatPart(seeds.abandoned(), "abandoned")
+        + formatPart(seeds.reassigned(), "reassigned")
+        + formatPart(totals.targetFailureCount(), "ended by a target failure")
+        + formatPart(totals.offlineSeedCount(), "more run during coordinator outages");
+  }
+
+  private static String describeTransactions(RunStatistics statistics) {
+    return formatCount(statistics.transactionCount())
+        + formatPart(statistics.committedCount(), "committed")
+        + formatPart(statistics.abortedCount(), "aborted")
+        + formatPart(statistics.rolledBackCount(), "rolled back on purpose")
+        + formatPart(statistics.unknownCount(), "unknown");
+  }
+
+  private static String describeStatements(RunStatistics statistics) {
+    String verbs =
+        statistics.verbCounts().entrySet().stream()
+            .filter(entry -> entry.getValue() > 0)
+            .map(Map.Entry::getKey)
+            .sorted()
+            .map(Enum::name)
+            .collect(joining(" "));
+    return formatCount(statistics.statementCount())
+        + formatPart(statistics.blockedCount(), "blocked")
+        + (verbs.isEmpty() ? "" : " (" + verbs + ")");
+  }
+
+  private static String formatPart(long count, String description) {
+    return count == 0 ? "" : ", " + formatCount(count) + " " + description;
+  }
+
+  private static List<Cell> formatGroup(GroupRow row) {
+    GroupSummary group = row.group();
+    Optional<CaseSummary> best = row.findBestCase();
+    Function<Function<CaseSummary, Cell>, Cell> formatBest =
+        formatter -> best.map(formatter).orElse(Cell.ofText(""));
+    return List.of(
+        Cell.ofBadge(group.muted() ? "muted" : group.status()),
+        Cell.ofText(group.anomaly()),
+        Cell.ofText(group.id()),
+        formatBest.apply(each -> Cell.ofLink(each.id(), ReportPaths.getCasePage(each.id()))),
+        formatBest.apply(each -> Cell.ofCount(each.size().transactionCount())),
+        formatBest.apply(each -> Cell.ofCount(each.size().operationCount())),
+        formatBest.apply(each -> Cell.ofBadge(each.label())),
+        formatBest.apply(each -> Cell.ofNumber(formatReplays(each.replays()))),
+        Cell.ofCount(group.caseIds().size()),
+        Cell.ofCount(group.sightingCount()),
+        Cell.ofText(row.describeRetest()),
+        Cell.ofText(group.note()));
+  }
+
+  private static List<Cell> formatFinding(FindingSummary finding) {
+    return List.of(
+        Cell.ofBadge(finding.state()),
+        Cell.ofText(finding.anomaly()),
+        Cell.ofLink(finding.id(), ReportPaths.getPendingPage(finding.id())),
+        Cell.ofCount(finding.size().operationCount()),
+        Cell.ofCount(finding.bestSize().operationCount()),
+        Cell.ofCount(finding.checkpointCount()),
+        Cell.ofNumber(Long.toString(finding.seed())),
+        Cell.ofText(describeDetail(finding)));
+  }
+
+  private static String describeDetail(FindingSummary finding) {
+    if (finding.failureCause() != null) {
+      return finding.failureCause();
+    }
+    return finding.confirmation() == null
+        ? ""
+        : finding.confirmation().label() + ", " + formatReplays(finding.confirmation().replays());
+  }
+
+  private static List<Cell> formatFailure(TargetFailureSummary failure) {
+    return List.of(
+        Cell.ofCount(failure.count()),
+        Cell.ofNumber(Long.toString(failure.seed())),
+        Cell.ofText(failure.host()),
+        Cell.ofText(failure.cause()));
+  }
+}

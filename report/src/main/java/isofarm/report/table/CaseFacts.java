@@ -1,0 +1,100 @@
+package isofarm.report.table;
+
+import static isofarm.report.table.Formats.formatReplays;
+import static isofarm.report.table.Formats.formatSeconds;
+import static isofarm.report.table.Formats.formatSize;
+
+import isofarm.api.finding.ScheduleSize;
+import isofarm.api.report.CaseSummary;
+import isofarm.api.report.FindingSummary;
+import isofarm.api.work.TaskResult;
+import isofarm.history.finding.Case;
+import isofarm.history.finding.Minimality;
+import isofarm.history.finding.RunOrigin;
+import isofarm.history.proof.Anomaly;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The facts that accompany the schedule of a case or of a pending finding. */
+public final class CaseFacts {
+  private CaseFacts() {}
+
+  public static String describeAnomaly(Anomaly anomaly) {
+    return anomaly.anomaly() + " (" + anomaly.adyaClass() + ")";
+  }
+
+  /** Returns the label, the replay counts and the size. */
+  public static String describeStrength(Case shownCase) {
+    return shownCase.label()
+        + ", reproduced in "
+        + formatReplays(shownCase.replays())
+        + " replays; "
+        + formatSize(ScheduleSize.measureSchedule(shownCase.counterexample()))
+        + (shownCase.minimality() == null ? "" : ", 1-minimal");
+  }
+
+  public static String describeOrigin(RunOrigin origin) {
+    return "build "
+        + origin.build()
+        + ", seed "
+        + origin.seed()
+        + ", "
+        + origin.isolation()
+        + " checked as "
+        + origin.model();
+  }
+
+  public static List<Fact> listFacts(Case shownCase, CaseSummary summary) {
+    List<Fact> facts = new ArrayList<>();
+    facts.add(new Fact("Origin", describeOrigin(shownCase.origin())));
+    facts.add(
+        new Fact(
+            "Timing",
+            "found after "
+                + formatSeconds(summary.acknowledgedAfterSeconds())
+                + ", published after "
+                + formatSeconds(summary.publishedAfterSeconds())));
+    facts.add(describeHistory(summary.findingSize(), summary.findingConfirmation()));
+    Minimality minimality = shownCase.minimality();
+    if (minimality != null) {
+      String text =
+          String.format(
+              Locale.ROOT,
+              "a removal that reproduces in %s of replays is missed with probability at most %.0e",
+              Formats.formatShare(minimality.reproductionFloor()),
+              minimality.errorProbability());
+      facts.add(new Fact("Minimality", text));
+    }
+    if (summary.confirmedSize() != null) {
+      facts.add(new Fact("Smallest confirmed", formatSize(summary.confirmedSize())));
+    }
+    return facts;
+  }
+
+  public static List<Fact> listFacts(FindingSummary finding) {
+    List<Fact> facts = new ArrayList<>();
+    facts.add(
+        new Fact(
+            "Origin",
+            "seed "
+                + finding.seed()
+                + ", found after "
+                + formatSeconds(finding.acknowledgedAfterSeconds())));
+    facts.add(describeHistory(finding.size(), finding.confirmation()));
+    facts.add(new Fact("Shrinking", Formats.formatCount(finding.checkpointCount(), "checkpoint")));
+    if (finding.failureCause() != null) {
+      facts.add(new Fact("Failure", finding.failureCause()));
+    }
+    return facts;
+  }
+
+  private static Fact describeHistory(ScheduleSize size, TaskResult.@Nullable Replayed replayed) {
+    String replays =
+        replayed == null
+            ? ""
+            : "; " + replayed.label() + ", reproduced in " + formatReplays(replayed.replays());
+    return new Fact("Full history", formatSize(size) + replays);
+  }
+}

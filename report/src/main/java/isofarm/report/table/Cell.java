@@ -1,0 +1,38 @@
+package isofarm.report.table;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One table cell.
+ *
+ * @param link a URL relative to the page; only HTML uses it
+ */
+public record Cell(String text, Style style, @Nullable String link) {
+  /** How a cell is aligned and colored. */
+  public enum Style {
+    TEXT,
+    NUMBER,
+    /** The name of a state or a label, which HTML colors by name. */
+    BADGE
+  }
+
+  public static Cell ofText(String text) {
+    return new Cell(text, Style.TEXT, null);
+  }
+
+  static Cell ofCount(long count) {
+    return ofNumber(Formats.formatCount(count));
+  }
+
+  static Cell ofNumber(String text) {
+    return new Cell(text, Style.NUMBER, null);
+  }
+
+  static Cell ofBadge(Object state) {
+    return new Cell(state.toString(), Style.BADGE, null);
+  }
+
+  static Cell ofLink(String text, String link) {
+    return new Cell(text, Style.TEXT, link);
+  }
+}

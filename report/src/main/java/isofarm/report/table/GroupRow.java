@@ -1,0 +1,89 @@
+package isofarm.report.table;
+
+import static java.util.stream.Collectors.toMap;
+
+import isofarm.api.finding.ScheduleSize;
+import isofarm.api.report.CampaignReport;
+import isofarm.api.report.CaseSummary;
+import isofarm.api.report.GroupSummary;
+import isofarm.api.report.RetestSummary;
+import isofarm.api.work.CaseVerdict;
+import isofarm.api.work.TaskResult;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * A group with its cases resolved.
+ *
+ * @param cases this campaign's cases, best first, then the retested cases of earlier campaigns
+ */
+public record GroupRow(GroupSummary group, List<CaseSummary> cases) {
+  private static final Comparator<GroupRow> ORDER =
+      Comparator.comparing((GroupRow row) -> row.group.muted())
+          .thenComparing(row -> row.group.status())
+          .thenComparing(
+              row -> row.findBestCase().map(CaseSummary::size).orElse(new ScheduleSize(0, 0, 0)))
+          .thenComparing(row -> row.group.id());
+
+  /** Returns the groups by status, new first, and then smallest case first. Muted ones are last. */
+  public static List<GroupRow> listGroups(CampaignReport report) {
+    Map<String, CaseSummary> casesById =
+        report.cases().stream().collect(toMap(CaseSummary::id, summary -> summary));
+    return report.groups().stream()
+        .map(group -> new GroupRow(group, listCases(group, casesById)))
+        .sorted(ORDER)
+        .toList();
+  }
+
+  public Optional<CaseSummary> findBestCase() {
+    return cases.stream().findFirst();
+  }
+
+  /** Returns whether the group fails on this campaign's build and is not muted. */
+  public boolean isOpen() {
+    return group.status().isFailing() && !group.muted();
+  }
+
+  /** Describes the retest that matters most; empty if there is none. */
+  public String describeRetest() {
+    return sortRetests(group).findFirst().map(GroupRow::describeResult).orElse("");
+  }
+
+  private static String describeResult(RetestSummary retest) {
+    TaskResult.Retested result = retest.result();
+    if (result == null) {
+      return "unfinished";
+    }
+    String text = result.verdict() + " (" + Formats.formatReplays(result.replays());
+    return result.controlReplays() == null
+        ? text + ")"
+        : text + "; old build " + Formats.formatReplays(result.controlReplays()) + ")";
+  }
+
+  private static List<CaseSummary> listCases(
+      GroupSummary group, Map<String, CaseSummary> casesById) {
+    return Stream.concat(
+            group.caseIds().stream().map(casesById::get).filter(Objects::nonNull),
+            sortRetests(group).map(RetestSummary::retestedCase))
+        .toList();
+  }
+
+  private static Stream<RetestSummary> sortRetests(GroupSummary group) {
+    return group.retests().stream().sorted(Comparator.comparingInt(GroupRow::rankRetest));
+  }
+
+  private static int rankRetest(RetestSummary retest) {
+    CaseVerdict verdict =
+        retest.result() == null ? CaseVerdict.INCONCLUSIVE : retest.result().verdict();
+    return switch (verdict) {
+      case STILL_FAILING -> 0;
+      case INCONCLUSIVE -> 1;
+      case ABSENT -> 2;
+      case FIXED -> 3;
+    };
+  }
+}

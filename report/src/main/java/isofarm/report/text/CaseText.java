@@ -1,0 +1,67 @@
+package isofarm.report.text;
+
+import static isofarm.report.table.ControlCharacters.escapeLine;
+
+import isofarm.history.finding.Case;
+import isofarm.history.finding.Counterexample;
+import isofarm.report.table.CaseFacts;
+import isofarm.report.timeline.Explanation;
+import isofarm.report.timeline.Timeline;
+import java.util.List;
+import java.util.Locale;
+
+/** The terminal form of a case: its timeline, its proof in sentences and its replay command. */
+public final class CaseText {
+  private CaseText() {}
+
+  public static String renderCase(Case shownCase, String replayCommand) {
+    return describeCase(shownCase) + "\n  Replay: " + escapeLine(replayCommand) + "\n";
+  }
+
+  /** Renders a case without a replay command. */
+  public static String describeCase(Case shownCase) {
+    Counterexample counterexample = shownCase.counterexample();
+    return escapeLine(
+            "Case " + shownCase.id() + ": " + CaseFacts.describeAnomaly(counterexample.anomaly()))
+        + "\n  "
+        + CaseFacts.describeStrength(shownCase)
+        + "\n  "
+        + escapeLine(CaseFacts.describeOrigin(shownCase.origin()))
+        + "\n\n"
+        + renderCounterexample(counterexample);
+  }
+
+  /** Renders the timeline, the SQL statements if there are any, and the proof. */
+  public static String renderCounterexample(Counterexample counterexample) {
+    Timeline timeline = Timeline.layOutSchedule(counterexample);
+    StringBuilder text = new StringBuilder(TimelineText.renderTimeline(timeline));
+    appendStatements(text, timeline);
+    Explanation explanation = Explanation.explainProof(counterexample, timeline);
+    List<String> edgeSentences = explanation.edgeSentences();
+    text.append('\n');
+    for (int index = 0; index < edgeSentences.size(); index++) {
+      text.append("  [")
+          .append(index + 1)
+          .append("] ")
+          .append(edgeSentences.get(index))
+          .append('\n');
+    }
+    explanation
+        .closingSentences()
+        .forEach(sentence -> text.append("  ").append(sentence).append('\n'));
+    return text.toString();
+  }
+
+  private static void appendStatements(StringBuilder text, Timeline timeline) {
+    List<Timeline.Event> events =
+        timeline.listEvents().stream().filter(event -> event.sql() != null).toList();
+    if (!events.isEmpty()) {
+      text.append("\n  Step  Session  SQL\n");
+    }
+    for (Timeline.Event event : events) {
+      text.append(
+          String.format(
+              Locale.ROOT, "  %4d  %7d  %s\n", event.stepNumber(), event.session(), event.sql()));
+    }
+  }
+}

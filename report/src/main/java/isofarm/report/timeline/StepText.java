@@ -1,0 +1,72 @@
+package isofarm.report.timeline;
+
+import static java.util.stream.Collectors.joining;
+
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Verb;
+import isofarm.report.table.ControlCharacters;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Formats requests and replies to fit in a table cell. */
+final class StepText {
+  private static final int VALUE_LIMIT = 28;
+  private static final int MESSAGE_LIMIT = 44;
+  private static final int SQL_LIMIT = 400;
+  private static final int ROW_LIMIT = 3;
+
+  private StepText() {}
+
+  static String formatRequest(Request request) {
+    // Every transaction of a run has the same level, which the case's header states.
+    return request.verb() == Verb.BEGIN
+        ? "BEGIN"
+        : request.listWords().stream().map(StepText::formatValue).collect(joining(" "));
+  }
+
+  static String formatReply(Reply reply) {
+    if (reply instanceof Reply.Status status) {
+      return abbreviateText(status.text(), MESSAGE_LIMIT);
+    } else if (reply instanceof Reply.Failure failure) {
+      return abbreviateText(failure.text(), MESSAGE_LIMIT);
+    } else if (reply instanceof Reply.Value value) {
+      return formatValue(value.text());
+    } else if (reply instanceof Reply.Rows rows) {
+      return formatRows(rows.keysAndValues());
+    }
+    return "nil";
+  }
+
+  static String formatSql(String sql) {
+    return abbreviateText(sql, SQL_LIMIT);
+  }
+
+  private static String formatRows(List<String> keysAndValues) {
+    int rowCount = keysAndValues.size() / 2;
+    return IntStream.range(0, Math.min(rowCount, ROW_LIMIT))
+        .mapToObj(
+            row ->
+                formatValue(keysAndValues.get(2 * row))
+                    + "="
+                    + formatValue(keysAndValues.get(2 * row + 1)))
+        .collect(joining(" ", "{", rowCount > ROW_LIMIT ? " ... " + rowCount + " rows}" : "}"));
+  }
+
+  private static String formatValue(String value) {
+    String text = abbreviateText(value, VALUE_LIMIT);
+    if (value.length() > VALUE_LIMIT) {
+      text += "(" + value.length() + "B)";
+    }
+    return value.isEmpty() || value.equals("nil") || text.contains(" ") ? "\"" + text + "\"" : text;
+  }
+
+  /** Keeps both ends, because a list grows at its end and generated keys share long prefixes. */
+  private static String abbreviateText(String text, int limit) {
+    int endLength = limit / 2 - 4;
+    return ControlCharacters.escapeLine(
+        text.length() <= limit
+            ? text
+            : text.substring(0, endLength) + "..." + text.substring(text.length() - endLength));
+  }
+}

@@ -1,0 +1,82 @@
+package isofarm.report.timeline;
+
+import static java.util.stream.Collectors.joining;
+
+import isofarm.history.finding.Counterexample;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A schedule laid out with one column per session. All text is free of control characters.
+ *
+ * @param sessions the sessions that have an event, ascending
+ * @param transactionNames {@code T1}, {@code T2} and so on in BEGIN order, by transaction id
+ */
+public record Timeline(List<Integer> sessions, List<Row> rows, Map<Long, String> transactionNames) {
+  /** One line of the table. */
+  public sealed interface Row {}
+
+  /**
+   * A released step, or the late reply of a blocked one.
+   *
+   * @param stepNumber one-based
+   * @param transaction the id that proofs use; null for a step outside any transaction
+   * @param result empty for a plain {@code +OK}
+   * @param edgeIndexes the edges of the cycle that cite this step
+   */
+  public record Event(
+      Kind kind,
+      int stepNumber,
+      int session,
+      @Nullable Long transaction,
+      String request,
+      String result,
+      boolean isFailure,
+      @Nullable String sql,
+      boolean isEvidence,
+      List<Integer> edgeIndexes)
+      implements Row {}
+
+  /** Consecutive steps of transactions that the proof does not cite. */
+  public record Fold(String description) implements Row {}
+
+  /** What an event shows. */
+  public enum Kind {
+    BEGIN,
+    STATEMENT,
+    END,
+    BLOCKED,
+    WOKEN
+  }
+
+  /** Lays out {@code counterexample}, folding uncited transactions if it is long or wide. */
+  public static Timeline layOutSchedule(Counterexample counterexample) {
+    return new TimelineBuilder(counterexample, true).buildTimeline();
+  }
+
+  /** Lays out every step of {@code counterexample}. */
+  public static Timeline layOutUnfolded(Counterexample counterexample) {
+    return new TimelineBuilder(counterexample, false).buildTimeline();
+  }
+
+  public String getTransactionName(long transaction) {
+    return transactionNames.getOrDefault(transaction, "T?");
+  }
+
+  /** Returns the transaction, the request, the result and the one-based numbers of the edges. */
+  public String describeEvent(Event event) {
+    String edgeNumbers =
+        event.edgeIndexes().stream()
+            .map(index -> Integer.toString(index + 1))
+            .collect(joining(","));
+    return (event.transaction() == null ? "" : getTransactionName(event.transaction()) + " ")
+        + event.request()
+        + (event.result().isEmpty() ? "" : " " + event.result())
+        + (edgeNumbers.isEmpty() ? "" : " [" + edgeNumbers + "]");
+  }
+
+  public List<Event> listEvents() {
+    return rows.stream().filter(Event.class::isInstance).map(Event.class::cast).toList();
+  }
+}

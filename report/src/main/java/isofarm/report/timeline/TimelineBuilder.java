@@ -1,0 +1,161 @@
+package isofarm.report.timeline;
+
+import static isofarm.report.table.Formats.formatCount;
+
+import isofarm.history.finding.Counterexample;
+import isofarm.history.proof.Observation;
+import isofarm.history.proof.Proof;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
+import isofarm.history.step.Transaction;
+import isofarm.history.step.Transactions;
+import isofarm.history.step.Verb;
+import isofarm.report.timeline.Timeline.Event;
+import isofarm.report.timeline.Timeline.Kind;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Lays out one schedule. */
+final class TimelineBuilder {
+  private static final int UNFOLDED_STEP_LIMIT = 48;
+  private static final int UNFOLDED_SESSION_LIMIT = 5;
+  private static final int UNFOLDED_MAINTENANCE_LIMIT = 4;
+
+  private final List<Step> steps;
+  private final Transactions transactions;
+  private final Set<Long> citedTransactions;
+  private final boolean foldsTransactions;
+  private final boolean foldsMaintenance;
+  private final Map<Integer, SortedSet<Integer>> edgesByCitedStep = new HashMap<>();
+  private final Map<Integer, List<Integer>> wokenStepsByStep = new HashMap<>();
+  private final Map<Long, String> transactionNames = new HashMap<>();
+  private final SortedSet<Integer> sessions = new TreeSet<>();
+  private final List<Timeline.Row> rows = new ArrayList<>();
+  private final List<Integer> foldedSteps = new ArrayList<>();
+
+  TimelineBuilder(Counterexample counterexample, boolean mayFold) {
+    steps = counterexample.steps();
+    transactions = Transactions.splitSteps(steps);
+    Proof proof = counterexample.anomaly().proof();
+    citedTransactions = new HashSet<>(proof.listTransactions());
+    foldsTransactions =
+        mayFold
+            && (steps.size() > UNFOLDED_STEP_LIMIT
+                || steps.stream().map(Step::session).distinct().count() > UNFOLDED_SESSION_LIMIT);
+    foldsMaintenance =
+        foldsTransactions
+            && steps.stream().filter(step -> step.request().verb() == Verb.MAINTAIN).count()
+                > UNFOLDED_MAINTENANCE_LIMIT;
+    proof.observations().forEach(this::citeObservation);
+    for (int edgeIndex = 0; edgeIndex < proof.cycle().size(); edgeIndex++) {
+      for (Observation observation : proof.cycle().get(edgeIndex).evidence()) {
+        citeObservation(observation).add(edgeIndex);
+      }
+    }
+  }
+
+  Timeline buildTimeline() {
+    for (int stepIndex = 0; stepIndex < steps.size(); stepIndex++) {
+      addStep(stepIndex);
+      for (int wokenIndex : wokenStepsByStep.getOrDefault(stepIndex, List.of())) {
+        addWakeUp(wokenIndex);
+      }
+    }
+    closeFold();
+    return new Timeline(List.copyOf(sessions), rows, transactionNames);
+  }
+
+  private SortedSet<Integer> citeObservation(Observation observation) {
+    int stepIndex = transactions.getStatement(observation).stepIndex();
+    return edgesByCitedStep.computeIfAbsent(stepIndex, unused -> new TreeSet<>());
+  }
+
+  private @Nullable Long findTransaction(int stepIndex) {
+    Transaction transaction = transactions.findTransactionOfStep(stepIndex);
+    return transaction == null ? null : (long) transaction.id();
+  }
+
+  private void addStep(int stepIndex) {
+    Step step = steps.get(stepIndex);
+    Verb verb = step.request().verb();
+    if (transactions.findTransaction(stepIndex) != null) {
+      transactionNames.put((long) stepIndex, "T" + (transactionNames.size() + 1));
+    }
+    if (isFolded(stepIndex)) {
+      foldedSteps.add(stepIndex);
+    } else if (step.isBlocked()) {
+      addEvent(Kind.BLOCKED, stepIndex, step.raced() ? "(races)" : "(blocks)");
+      int wakeIndex = Math.min(stepIndex + step.delay(), steps.size() - 1);
+      wokenStepsByStep.computeIfAbsent(wakeIndex, unused -> new ArrayList<>()).add(stepIndex);
+    } else {
+      Kind kind =
+          switch (verb) {
+            case BEGIN -> Kind.BEGIN;
+            case COMMIT, ROLLBACK -> Kind.END;
+            default -> Kind.STATEMENT;
+          };
+      addEvent(
+          kind,
+          stepIndex,
+          step.reply().equals(Reply.OK) ? "" : "-> " + StepText.formatReply(step.reply()));
+    }
+  }
+
+  private void addWakeUp(int stepIndex) {
+    Step step = steps.get(stepIndex);
+    String cause = step.raced() || step.reply().equals(Reply.CLOSED) ? "ends" : "wakes";
+    addEvent(
+        Kind.WOKEN,
+        stepIndex,
+        "(step " + (stepIndex + 1) + " " + cause + ") -> " + StepText.formatReply(step.reply()));
+  }
+
+  private boolean isFolded(int stepIndex) {
+    return steps.get(transactions.getStatementStart(stepIndex)).request().verb() == Verb.MAINTAIN
+        ? foldsMaintenance
+        : foldsTransactions && !citedTransactions.contains(findTransaction(stepIndex));
+  }
+
+  private void addEvent(Kind kind, int stepIndex, String result) {
+    closeFold();
+    Step step = steps.get(stepIndex);
+    SortedSet<Integer> edgeIndexes = edgesByCitedStep.get(stepIndex);
+    boolean isWakeUp = kind == Kind.WOKEN;
+    sessions.add(step.session());
+    rows.add(
+        new Event(
+            kind,
+            stepIndex + 1,
+            step.session(),
+            findTransaction(stepIndex),
+            isWakeUp ? step.request().verb().name() : StepText.formatRequest(step.request()),
+            result,
+            kind != Kind.BLOCKED && step.reply() instanceof Reply.Failure,
+            isWakeUp || step.sql() == null ? null : StepText.formatSql(step.sql()),
+            edgeIndexes != null && !isWakeUp,
+            edgeIndexes == null || isWakeUp ? List.of() : List.copyOf(edgeIndexes)));
+  }
+
+  private void closeFold() {
+    if (foldedSteps.isEmpty()) {
+      return;
+    }
+    long transactionCount =
+        foldedSteps.stream().map(this::findTransaction).filter(Objects::nonNull).distinct().count();
+    rows.add(
+        new Timeline.Fold(
+            formatCount(foldedSteps.size(), "step")
+                + (transactionCount == 0
+                    ? " outside transactions"
+                    : " of " + formatCount(transactionCount, "other transaction"))));
+    foldedSteps.clear();
+  }
+}

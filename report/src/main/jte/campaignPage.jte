@@ -1,0 +1,54 @@
+@import isofarm.api.report.CampaignReport
+@import isofarm.api.report.CampaignSummary
+@import isofarm.config.Durations
+@import isofarm.config.EnumNames
+@import isofarm.report.html.CampaignView
+@import isofarm.report.html.CaseView
+@import isofarm.report.html.Link
+@import isofarm.report.table.CampaignTables
+@import isofarm.report.table.ControlCharacters
+@import isofarm.report.table.ReportPaths
+@import java.util.List
+@param CampaignView campaign
+@param boolean isDashboard
+!{CampaignReport report = campaign.report();}
+!{CampaignSummary summary = report.summary();}
+!{List<Link> parents = isDashboard ? List.of(new Link("Cluster", "../../index.html")) : List.of();}
+@template.layout(title = summary.name(), parents = parents, body = @`
+  <header>
+    <h1>${summary.name()}</h1>
+    <span class="badge ${summary.state().toString()}">${summary.state().toString()}</span>
+    <span class="links">
+      @for(String path : List.of(ReportPaths.JSON, ReportPaths.JUNIT, ReportPaths.MARKDOWN))
+        <a class="button" href="${path}" download>${path}</a>
+      @endfor
+    </span>
+    <p>${ControlCharacters.escapeLine(CampaignTables.describeCampaign(summary))}</p>
+  </header>
+  @if(summary.state().hasEnded())
+    <p class="verdict ${EnumNames.formatName(campaign.verdict().outcome())}">${ControlCharacters.escapeLine(campaign.verdict().reason())}</p>
+  @else
+    <p class="verdict">
+      In progress, with up to ${Durations.formatDuration(summary.duration())} of fuzzing. Reload for newer results.
+      <progress max="${summary.duration().toSeconds()}" value="${summary.totals().fuzzSeconds()}"></progress>
+    </p>
+  @endif
+  @template.facts(facts = campaign.listHeadlineFigures(), style = "tiles")
+  @if(!report.groups().isEmpty())
+    <h2>Groups</h2>
+    @template.table(table = CampaignTables.tabulateGroups(report))
+  @endif
+  @for(CaseView view : campaign.bestCases())
+    @template.caseCard(view = view, root = "")
+  @endfor
+  @if(!report.pending().isEmpty())
+    <h2>Pending findings</h2>
+    @template.table(table = CampaignTables.tabulatePending(report))
+  @endif
+  @if(!report.targetFailures().isEmpty())
+    <h2>Target failures</h2>
+    @template.targetFailures(campaign = campaign)
+  @endif
+  <h2>What was covered</h2>
+  @template.coverage(report = report)
+`)

@@ -1,0 +1,41 @@
+"use strict";
+
+// Marks one edge in the cycle picture, its sentence, and the timeline cells that are its evidence.
+function highlightEdge(article, edge) {
+  for (const element of article.querySelectorAll("[data-edge]")) {
+    element.classList.toggle("active", element.dataset.edge.split(" ").includes(edge));
+  }
+}
+
+function highlightTransaction(article, transaction) {
+  for (const element of article.querySelectorAll("[data-transaction]")) {
+    element.classList.toggle("selected", element.dataset.transaction === transaction);
+  }
+}
+
+function highlightTarget(article, target) {
+  const edge = target.closest("[data-edge]");
+  const vertex = target.closest("svg [data-transaction]");
+  highlightEdge(article, edge?.dataset.edge.split(" ")[0]);
+  highlightTransaction(article, vertex?.dataset.transaction);
+}
+
+async function copyCommand(button) {
+  const code = button.previousElementSibling;
+  getSelection().selectAllChildren(code);
+  // The Clipboard API exists only in secure contexts; elsewhere the selection remains.
+  try {
+    await navigator.clipboard.writeText(code.textContent);
+    button.textContent = "Copied";
+  } catch {
+    button.textContent = "Selected";
+  }
+}
+
+for (const article of document.querySelectorAll("article.case")) {
+  article.addEventListener("mouseover", (event) => highlightTarget(article, event.target));
+  article.addEventListener("focusin", (event) => highlightTarget(article, event.target));
+}
+for (const button of document.querySelectorAll("button.copy")) {
+  button.addEventListener("click", () => copyCommand(button));
+}
