@@ -1,0 +1,59 @@
+package isofarm.replication.gate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The system property {@code isofarm.simulationSeeds} sets the number of executions. */
+class GateSimulationTest {
+  private static final int SEED_COUNT = Integer.getInteger("isofarm.simulationSeeds", 3000);
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void gateKeepsRaftSafeAndLive(int size) {
+    long recoveredCount = 0;
+    for (long seed = 0; seed < SEED_COUNT; seed++) {
+      try {
+        recoveredCount += new GateSimulation(size, GateDefect.NONE, seed).runSimulation();
+      } catch (GateSimulation.Violation e) {
+        throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
+      }
+    }
+    System.out.printf("%d replicas: %d recovered rollbacks%n", size, recoveredCount);
+    assertThat(recoveredCount).isGreaterThan(SEED_COUNT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "3, NO_GATE",
+    "5, NO_GATE",
+    "5, COUNTS_CLOSED_ACKNOWLEDGEMENTS",
+    "3, COLD_START_WITH_MAJORITY",
+    "5, COLD_START_WITH_MAJORITY"
+  })
+  void simulationDetectsADefect(int size, GateDefect defect) {
+    List<String> violations =
+        LongStream.range(0, SEED_COUNT)
+            .mapToObj(seed -> findViolation(size, defect, seed))
+            .flatMap(Optional::stream)
+            .filter(violation -> violation.contains("committed"))
+            .toList();
+
+    System.out.printf("%d replicas, %s: %d seeds lose an entry%n", size, defect, violations.size());
+    assertThat(violations).isNotEmpty();
+  }
+
+  private static Optional<String> findViolation(int size, GateDefect defect, long seed) {
+    try {
+      new GateSimulation(size, defect, seed).runSimulation();
+      return Optional.empty();
+    } catch (GateSimulation.Violation e) {
+      return Optional.of(e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package isofarm.replication.server;
+
+import static isofarm.replication.fixture.LocalGroup.TUNING;
+import static isofarm.replication.fixture.LocalGroup.awaitCondition;
+import static isofarm.replication.fixture.LocalGroup.retryUntilAcknowledged;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import isofarm.replication.BlobHash;
+import isofarm.replication.Peer;
+import isofarm.replication.Replica;
+import isofarm.replication.ReplicationException;
+import isofarm.replication.fixture.GroupFiles;
+import isofarm.replication.fixture.LocalGroup;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RecoveryTest {
+  @TempDir Path root;
+
+  enum DiskFault {
+    OLD_DISK,
+    EMPTY_DISK,
+    CORRUPT_LOG,
+    CORRUPT_SNAPSHOT,
+    CORRUPT_VOTE_FILE,
+    CORRUPT_BLOB
+  }
+
+  @ParameterizedTest
+  @EnumSource(DiskFault.class)
+  void replicaHasAllEntriesAndBlobsWhenItOpens(DiskFault fault) throws IOException {
+    try (LocalGroup group = LocalGroup.startGroup(root, 3, TUNING)) {
+      GroupFiles files = group.getFiles();
+      String id = group.listFollowerIds().get(0);
+      group.stopReplica(id);
+      files.backUpDisk(id);
+      byte[] content = "history".getBytes(UTF_8);
+      BlobHash hash = group.commitBlob(content);
+      group.startAll();
+      List<String> entries = group.commitEntries("entry", 70);
+      awaitCondition().until(() -> group.listEntries(id).containsAll(entries));
+      group.stopReplica(id);
+
+      switch (fault) {
+        case OLD_DISK -> files.restoreDisk(id);
+        case EMPTY_DISK -> files.eraseDisk(id);
+        case CORRUPT_LOG ->
+            GroupFiles.corruptFile(files.findFiles(id, "log_inprogress").get(0), 20);
+        case CORRUPT_SNAPSHOT -> GroupFiles.corruptFile(files.findFiles(id, "snapshot").get(0), 20);
+        case CORRUPT_VOTE_FILE -> Files.write(files.findFiles(id, "raft-meta").get(0), new byte[9]);
+        case CORRUPT_BLOB -> GroupFiles.corruptFile(files.getBlobFile(id, hash), 3);
+      }
+      group.startAll();
+
+      assertThat(group.listEntries(id)).containsSubsequence(entries);
+      assertThat(files.getBlobFile(id, hash)).hasBinaryContent(content);
+    }
+  }
+
+  /** Without the gate, the two replicas that lack the entry would elect a leader and erase it. */
+  @Test
+  void rolledBackReplicaDoesNotFormAMajorityWithALaggingOne() throws IOException {
+    try (LocalGroup group = LocalGroup.startGroup(root, 3, TUNING)) {
+      group.stopReplica("b");
+      group.getFiles().backUpDisk("b");
+      group.startAll();
+      group.stopReplica("c");
+      group.commitEntry("only on a and b");
+      group.stopAll();
+      group.getFiles().restoreDisk("b");
+
+      Replica rolledBack = group.startReplica("b");
+      Replica lagging = group.startReplica("c");
+      group.awaitClosed("b", "no reply from a");
+      awaitCondition()
+          .during(TUNING.electionTimeout().multipliedBy(5))
+          .until(() -> rolledBack.getStatus().leaderId() == null && !lagging.getStatus().isOpen());
+      assertThatThrownBy(() -> rolledBack.submitReadBarrier().join())
+          .hasCauseInstanceOf(ReplicationException.Unavailable.class);
+
+      group.startAll();
+      assertThat(group.readLedger()).contains("only on a and b");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5})
+  void wholeGroupRestartWithAnErasedMinorityLosesNothing(int size) throws IOException {
+    try (LocalGroup group = LocalGroup.startGroup(root, size, TUNING)) {
+      List<String> entries = group.commitEntries("entry", 60);
+      BlobHash hash = group.commitBlob("history".getBytes(UTF_8));
+      group.stopAll();
+      for (String id : GroupFiles.createIds(size / 2)) {
+        group.getFiles().eraseDisk(id);
+      }
+      group.startAll();
+
+      assertThat(group.readLedger()).containsSubsequence(entries);
+      assertThat(group.getFiles().getBlobFile("a", hash)).hasContent("history");
+    }
+  }
+
+  @Test
+  void forcedColdStartProceedsWithAMajority() throws IOException {
+    try (LocalGroup group = LocalGroup.startGroup(root, 3, TUNING)) {
+      group.stopReplica("c");
+      List<String> entries = group.commitEntries("entry", 60);
+      group.stopAll();
+      group.getFiles().eraseDisk("b");
+
+      group.startReplica("a").forceColdStart();
+      group.startReplica("b").forceColdStart();
+      group.awaitOpen("a");
+      group.awaitOpen("b");
+
+      assertThat(group.readLedger()).containsSubsequence(entries);
+    }
+  }
+
+  @Test
+  void corruptMajorityStaysClosedUntilForced() throws IOException {
+    try (LocalGroup group = LocalGroup.startGroup(root, 1, TUNING)) {
+      group.commitEntries("entry", 10);
+      group.stopAll();
+      GroupFiles.corruptFile(group.getFiles().findFiles("a", "log_").get(0), 200);
+
+      Replica replica = group.startReplica("a");
+      group.awaitClosed("a", "acknowledged commands may be lost");
+      assertThat(group.getFiles().getDisk("a").resolve("quarantine")).isNotEmptyDirectory();
+
+      replica.forceColdStart();
+      group.awaitOpen("a");
+    }
+  }
+
+  @Test
+  void deadReplicaIsReplacedByOneWithANewAddress() throws IOException {
+    try (LocalGroup group = LocalGroup.startGroup(root, 3, TUNING)) {
+      List<String> entries = group.commitEntries("entry", 60);
+      BlobHash hash = group.commitBlob("history".getBytes(UTF_8));
+      List<Peer> members = new ArrayList<>(group.getPeers().subList(0, 2));
+      members.addAll(GroupFiles.allocatePeers(List.of("d")));
+      group.stopReplica("c");
+
+      group.startReplica("d", members, TUNING);
+      retryUntilAcknowledged(() -> group.awaitLeader().changeMembership(members).get());
+      assertThat(group.getFiles().getBlobFile("d", hash)).hasContent("history");
+      group.stopReplica("a");
+      group.commitEntry("on b and d");
+
+      // Replica a has an empty disk and a configuration that still names c.
+      group.stopAll();
+      group.getFiles().eraseDisk("a");
+      group.startReplica("a");
+      group.startReplica("b");
+      group.startReplica("d", members, TUNING);
+      group.awaitOpen("a");
+      assertThat(group.listEntries("a")).containsSubsequence(entries).contains("on b and d");
+      assertThat(group.getReplica("a").getStatus().members()).isEqualTo(members);
+
+      group.startReplica("c");
+      group.awaitClosed("c", "member");
+    }
+  }
+
+  @Test
+  void newAddressUnderAnOldIdIsRefused() throws IOException {
+    try (LocalGroup group = LocalGroup.startGroup(root, 1, TUNING)) {
+      List<Peer> moved = GroupFiles.allocatePeers(List.of("a"));
+
+      assertThatThrownBy(() -> group.awaitLeader().changeMembership(moved))
+          .hasMessageContaining("needs a new id");
+    }
+  }
+}
