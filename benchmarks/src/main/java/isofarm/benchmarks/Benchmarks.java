@@ -1,5 +1,6 @@
 package isofarm.benchmarks;
 
+import isofarm.benchmarks.search.SearchBenchmark;
 import isofarm.benchmarks.standin.StandinBenchmark;
 import isofarm.cli.CommandRunner;
 import java.nio.file.Path;
@@ -25,6 +26,7 @@ public final class Benchmarks {
     // Checker.
     // Execution.
     // Search.
+    commandLine.addSubcommand(new SearchBenchmark());
     // Shrinker.
     // Coordinator.
     System.exit(CommandRunner.executeCommand(commandLine, arguments));

@@ -1,6 +1,7 @@
 package isofarm.cli;
 
 import isofarm.cli.command.DoctorCommand;
+import isofarm.cli.command.FuzzCommand;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.LinkedHashMap;
@@ -28,6 +29,7 @@ public final class Main {
   private static Map<String, Class<?>> listSubcommands() {
     Map<String, Class<?>> commands = new LinkedHashMap<>();
     // One machine.
+    commands.put("fuzz", FuzzCommand.class);
     // Histories and cases.
     // A long-lived cluster.
     // Tools.

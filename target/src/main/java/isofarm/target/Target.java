@@ -1,6 +1,7 @@
 package isofarm.target;
 
 import isofarm.config.TargetSpec;
+import java.time.Duration;
 
 /** One build of the database under test. Thread-safe. */
 public final class Target implements AutoCloseable {
@@ -8,6 +9,7 @@ public final class Target implements AutoCloseable {
   private final InstanceFactory factory;
   private final Runnable cleanup;
   private final InstanceLimit instanceLimit;
+  private volatile Duration startTime = Duration.ZERO;
 
   /** Creates a target that runs {@code cleanup} when it is closed. */
   public Target(TargetSpec spec, InstanceFactory factory, Runnable cleanup) {
@@ -28,7 +30,15 @@ public final class Target implements AutoCloseable {
    * @throws InconclusiveException if the database does not start
    */
   public Instance startInstance() throws InterruptedException {
-    return factory.startInstance();
+    long startNanos = System.nanoTime();
+    Instance instance = factory.startInstance();
+    startTime = Duration.ofNanos(System.nanoTime() - startNanos);
+    return instance;
+  }
+
+  /** Returns how long the latest instance took to start; zero before the first. */
+  public Duration getStartTime() {
+    return startTime;
   }
 
   InstanceLimit getInstanceLimit() {

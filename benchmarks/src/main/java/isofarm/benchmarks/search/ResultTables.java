@@ -1,0 +1,97 @@
+package isofarm.benchmarks.search;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+
+/**
+ * Prints trial results as Markdown tables with a row for each bug and a column for each variant.
+ */
+final class ResultTables {
+  private final List<Subject> subjects;
+  private final List<Variant> variants;
+  private final List<TrialResult> results;
+
+  ResultTables(List<Subject> subjects, List<Variant> variants, List<TrialResult> results) {
+    this.subjects = subjects;
+    this.variants = variants;
+    this.results = results;
+  }
+
+  /** Prints the median, the worst value and the misses; a bug that is deep has an asterisk. */
+  void printTable(String title, String format, ToDoubleFunction<TrialResult> metric) {
+    System.out.printf("%n%s: median / worst (misses)%n%n", title);
+    printRow("bug", Variant::name);
+    printRow("---", variant -> "---:");
+    for (Subject subject : subjects) {
+      printRow(
+          subject.name() + (subject.isDeep() ? " *" : ""),
+          variant -> formatCell(selectTrials(subject, variant), format, metric));
+    }
+    printMeans("geometric mean, deep (*)", Subject::isDeep, format, metric);
+    printMeans("geometric mean, all", subject -> true, format, metric);
+  }
+
+  private void printMeans(
+      String label,
+      Predicate<Subject> filter,
+      String format,
+      ToDoubleFunction<TrialResult> metric) {
+    List<Subject> selected = subjects.stream().filter(filter).toList();
+    if (selected.size() < 2) {
+      return;
+    }
+    double reference = computeGeometricMean(selected, variants.get(0), metric);
+    printRow(
+        label,
+        variant -> {
+          double mean = computeGeometricMean(selected, variant, metric);
+          return String.format(format + " (%.2fx)", mean, mean / reference);
+        });
+  }
+
+  private double computeGeometricMean(
+      List<Subject> selected, Variant variant, ToDoubleFunction<TrialResult> metric) {
+    return Math.exp(
+        selected.stream()
+            .mapToDouble(subject -> Math.log(computeMedian(selectTrials(subject, variant), metric)))
+            .average()
+            .orElseThrow());
+  }
+
+  private static String formatCell(
+      List<TrialResult> trials, String format, ToDoubleFunction<TrialResult> metric) {
+    long missCount = trials.stream().filter(TrialResult::isMiss).count();
+    double worst = trials.stream().mapToDouble(metric).max().orElseThrow();
+    return (2 * missCount >= trials.size() ? ">" : "")
+        + String.format(format, computeMedian(trials, metric))
+        + (trials.size() == 1
+            ? ""
+            : " / " + (missCount > 0 ? ">" : "") + String.format(format, worst))
+        + (missCount > 0 ? " (" + missCount + ")" : "");
+  }
+
+  private static double computeMedian(
+      List<TrialResult> trials, ToDoubleFunction<TrialResult> metric) {
+    double[] values = trials.stream().mapToDouble(metric).toArray();
+    Arrays.sort(values);
+    return (values[values.length / 2] + values[(values.length - 1) / 2]) / 2;
+  }
+
+  private List<TrialResult> selectTrials(Subject subject, Variant variant) {
+    return results.stream()
+        .filter(result -> result.bug().equals(subject.name()))
+        .filter(result -> result.variant().equals(variant.name()))
+        .toList();
+  }
+
+  private void printRow(String label, Function<Variant, String> formatCell) {
+    System.out.println(
+        variants.stream()
+            .map(formatCell)
+            .collect(Collectors.joining(" | ", "| " + label + " | ", " |")));
+  }
+}

@@ -1,0 +1,64 @@
+package isofarm.cli.command;
+
+import isofarm.checker.render.ProofText;
+import isofarm.checker.verifier.ProofVerifier;
+import isofarm.config.InconclusiveException;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Finding;
+import isofarm.history.finding.RunOrigin;
+import isofarm.history.format.FindingFormat;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.step.Step;
+import isofarm.history.step.Transactions;
+import isofarm.scheduler.search.RunListener;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Verifies, stores and prints a run's first sighting of each signature. */
+final class FindingWriter implements RunListener {
+  private final RunOrigin origin;
+  private final Path outputDirectory;
+  private final Set<String> signatures = new HashSet<>();
+
+  FindingWriter(RunOrigin origin, Path outputDirectory) {
+    this.origin = origin;
+    this.outputDirectory = outputDirectory;
+  }
+
+  @Override
+  public void acceptAnomalies(List<Step> steps, List<Anomaly> anomalies) {
+    for (Anomaly anomaly : anomalies) {
+      if (signatures.add(anomaly.signature())) {
+        int lastIndex = Transactions.splitSteps(steps).findLastProofStep(anomaly.proof());
+        writeFinding(new Counterexample(steps.subList(0, lastIndex + 1), anomaly));
+      }
+    }
+  }
+
+  private void writeFinding(Counterexample counterexample) {
+    Anomaly anomaly = counterexample.anomaly();
+    Optional<String> rejection =
+        ProofVerifier.verifyProof(counterexample.steps(), origin.model(), anomaly);
+    if (rejection.isPresent()) {
+      throw new InconclusiveException(
+          "the verifier rejected a proof of " + anomaly.anomaly() + ": " + rejection.get());
+    }
+    Path file = outputDirectory.resolve(signatures.size() + "-" + anomaly.anomaly() + ".finding");
+    try {
+      FindingFormat.writeFinding(file, new Finding(origin, counterexample));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    System.out.printf(
+        "%s (%s) after %,d statements: %s%n",
+        anomaly.anomaly(), anomaly.adyaClass(), counterexample.steps().size(), file);
+    for (String sentence : ProofText.describeProof(anomaly, id -> "T" + id)) {
+      System.out.println("  " + sentence);
+    }
+  }
+}

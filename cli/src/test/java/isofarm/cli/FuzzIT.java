@@ -1,0 +1,119 @@
+package isofarm.cli;
+
+import static isofarm.cli.IsofarmProcess.runIsofarm;
+import static isofarm.cli.IsofarmProcess.writeStandinCampaign;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.cli.IsofarmProcess.Result;
+import isofarm.history.format.FindingFormat;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FuzzIT {
+  @TempDir Path directory;
+
+  private Result runFuzz(Path campaign, String output, Object... options) throws Exception {
+    List<Object> arguments =
+        new ArrayList<>(List.of("fuzz", campaign, "--seed", 5, "--out", output));
+    arguments.addAll(List.of(options));
+    return runIsofarm(directory, arguments.toArray());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--engine snapshot, snapshot-isolation",
+    "--engine serializable, serializable",
+    "--engine locking, serializable",
+    "--engine serializable --features none, serializable"
+  })
+  void correctEngineGivesNoAnomaly(String arguments, String isolation) throws Exception {
+    Result result = runFuzz(writeStandinCampaign(directory, arguments, isolation), "out");
+
+    assertThat(result.exitCode()).as(result.stdout() + result.stderr()).isZero();
+    assertThat(directory.resolve("out/history.jsonl")).isNotEmptyFile();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "snapshot, lost-update, snapshot-isolation",
+    "snapshot, read-skew, snapshot-isolation",
+    "serializable, write-skew, serializable"
+  })
+  void bugGivesAFinding(String engine, String bug, String isolation) throws Exception {
+    Path campaign =
+        writeStandinCampaign(directory, "--engine " + engine + " --bug " + bug, isolation);
+
+    Result result = runFuzz(campaign, "out");
+
+    assertThat(result.exitCode()).as(result.stderr()).isEqualTo(1);
+    try (Stream<Path> files = Files.list(directory.resolve("out"))) {
+      assertThat(files.filter(file -> file.toString().endsWith(".finding")))
+          .map(file -> FindingFormat.readFinding(file).counterexample().anomaly().anomaly())
+          .contains(bug);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"serializable", "locking"})
+  void seedGivesOneScheduleIn20ConcurrentRuns(String engine) throws Exception {
+    Path campaign =
+        writeStandinCampaign(directory, "--engine " + engine, "serializable", "operations: 1000");
+
+    // Five runs at once keep a small machine's cores busy.
+    for (int batch = 0; batch < 20; batch += 5) {
+      List<IsofarmProcess> processes = new ArrayList<>();
+      for (int index = batch; index < batch + 5; index++) {
+        processes.add(
+            IsofarmProcess.startIsofarm(
+                directory, "fuzz", campaign, "--seed", 5, "--out", "out" + index));
+      }
+      for (IsofarmProcess process : processes) {
+        assertThat(process.waitForExit().exitCode()).isZero();
+      }
+    }
+
+    Path first = directory.resolve("out0/schedule.jsonl");
+    assertThat(Files.readAllLines(first)).hasSizeGreaterThan(1_000);
+    assertThat(IntStream.range(1, 20).mapToObj(index -> "out" + index + "/schedule.jsonl"))
+        .allSatisfy(file -> assertThat(directory.resolve(file)).hasSameBinaryContentAs(first));
+  }
+
+  @Test
+  void storedParametersRepeatTheRun() throws Exception {
+    Path campaign = writeStandinCampaign(directory, "--engine locking", "serializable");
+
+    runFuzz(campaign, "first", "--operations", 300);
+    runFuzz(campaign, "second", "--parameters", "first/run.json");
+
+    assertThat(directory.resolve("second/history.jsonl"))
+        .hasSameBinaryContentAs(directory.resolve("first/history.jsonl"));
+  }
+
+  @Test
+  void runWithoutCommitsIsInconclusive() throws Exception {
+    Result result =
+        runFuzz(writeStandinCampaign(directory, "--timer-aborts 100", "serializable"), "out");
+
+    assertThat(result.exitCode()).isEqualTo(3);
+    assertThat(result.stderr()).contains("of the transactions committed");
+  }
+
+  @Test
+  void unknownStrategyIsInvalidInput() throws Exception {
+    Path campaign =
+        writeStandinCampaign(directory, "--engine locking", "serializable", "strategy: fastest");
+
+    Result result = runFuzz(campaign, "out");
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.stderr()).contains("fastest", "portfolio").hasLineCount(1);
+  }
+}

@@ -1,0 +1,110 @@
+package isofarm.scheduler.search;
+
+import isofarm.checker.Checker;
+import isofarm.config.Campaign;
+import isofarm.config.ConsistencyModel;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.step.Step;
+import isofarm.scheduler.execution.Executor;
+import isofarm.target.Instance;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Executes one run and checks it at growing prefixes, so that a slow target reports early. The
+ * prefix lengths are fixed, which makes the sightings as deterministic as the schedule.
+ */
+public final class SeedRunner {
+  private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(200);
+  private static final int FIRST_CHECK_STEP_COUNT = 128;
+
+  /** Below this length checks are denser, because their cost is negligible. */
+  private static final int DOUBLING_STEP_COUNT = 8_192;
+
+  /** Identifies a sighting across prefixes, whose proofs may cite different witnesses. */
+  private record SightingKey(String anomaly, List<Long> transactions) {}
+
+  private final ConsistencyModel model;
+  private final RunGenerator generator;
+  private final Executor executor;
+  private final RunListener listener;
+  private final Set<SightingKey> reportedSightings = new HashSet<>();
+
+  private SeedRunner(
+      ConsistencyModel model, RunGenerator generator, Instance instance, RunListener listener) {
+    this.model = model;
+    this.generator = generator;
+    this.listener = listener;
+    executor = new Executor(instance, generator.getSource());
+  }
+
+  /**
+   * Runs {@code seed} on {@code instance}, which must be fresh. The caller closes the instance.
+   *
+   * @param startTime how long an instance takes to start, which later run lengths amortize
+   */
+  public static RunResult runSeed(
+      Instance instance,
+      Duration startTime,
+      Campaign campaign,
+      long seed,
+      RunParameters parameters,
+      RunListener listener)
+      throws InterruptedException {
+    long startNanos = System.nanoTime();
+    RunGenerator generator = new RunGenerator(campaign, instance.getInfo(), seed, parameters);
+    SeedRunner runner = new SeedRunner(campaign.model(), generator, instance, listener);
+    runner.executeRun(parameters.timeLimit());
+    List<Step> steps = runner.executor.getSteps();
+    List<Anomaly> anomalies = runner.checkPrefix(steps);
+    return new RunResult(
+        steps,
+        anomalies,
+        runner.reportedSightings.size(),
+        generator.summarizeCounts(),
+        generator.createFeedback(startTime, Duration.ofNanos(System.nanoTime() - startNanos)),
+        runner.executor.getFailure());
+  }
+
+  private void executeRun(Duration timeLimit) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    int checkStepCount = FIRST_CHECK_STEP_COUNT;
+    while (executor.executeSteps(checkStepCount, PROGRESS_INTERVAL)) {
+      int stepCount = executor.getStepCount();
+      if (stepCount >= checkStepCount) {
+        checkPrefix(executor.getSteps());
+        checkStepCount = stepCount + (stepCount < DOUBLING_STEP_COUNT ? stepCount / 2 : stepCount);
+      }
+      if (!listener.acceptProgress(generator.summarizeCounts())
+          || Duration.ofNanos(System.nanoTime() - startNanos).compareTo(timeLimit) >= 0) {
+        return;
+      }
+    }
+  }
+
+  private List<Anomaly> checkPrefix(List<Step> steps) {
+    List<Anomaly> anomalies = Checker.checkSteps(steps, model).anomalies();
+    List<Anomaly> newAnomalies = new ArrayList<>();
+    for (Anomaly anomaly : anomalies) {
+      List<Long> transactions = listCulprits(anomaly);
+      if (reportedSightings.add(new SightingKey(anomaly.anomaly(), transactions))) {
+        newAnomalies.add(anomaly);
+        generator.recordSighting(transactions.get(transactions.size() - 1).intValue());
+      }
+    }
+    if (!newAnomalies.isEmpty()) {
+      listener.acceptAnomalies(steps, newAnomalies);
+    }
+    return anomalies;
+  }
+
+  /** Returns the cycle's transactions, or all cited ones if there is no cycle, ascending. */
+  private static List<Long> listCulprits(Anomaly anomaly) {
+    return anomaly.proof().cycle().isEmpty()
+        ? anomaly.proof().listTransactions()
+        : anomaly.proof().cycle().stream().map(edge -> edge.from()).sorted().toList();
+  }
+}
