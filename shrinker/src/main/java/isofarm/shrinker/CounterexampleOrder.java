@@ -4,6 +4,7 @@ import isofarm.history.finding.Counterexample;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
+import isofarm.shrinker.edit.Schedule;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -18,16 +19,23 @@ public final class CounterexampleOrder {
   public static final Comparator<Counterexample> BY_SIZE =
       Comparator.comparing(example -> measureSize(example.steps()), Arrays::compare);
 
+  private static final Comparator<List<Step>> STEP_ORDER =
+      Comparator.comparing(CounterexampleOrder::measureSize, Arrays::compare)
+          .thenComparing(CounterexampleOrder::measureReadability, Arrays::compare)
+          .thenComparing(CounterexampleOrder::formatRequests);
+
   /** Refines {@link #BY_SIZE} by readability, and then by the text of the requests. */
   public static final Comparator<Counterexample> TOTAL =
-      BY_SIZE
-          .thenComparing(example -> measureReadability(example.steps()), Arrays::compare)
-          .thenComparing(example -> formatRequests(example.steps()));
+      Comparator.comparing(Counterexample::steps, STEP_ORDER);
 
   private CounterexampleOrder() {}
 
   public static boolean isSmaller(Counterexample candidate, Counterexample stored) {
     return TOTAL.compare(candidate, stored) < 0;
+  }
+
+  static boolean isSmaller(Schedule candidate, Schedule current) {
+    return STEP_ORDER.compare(candidate.getSteps(), current.getSteps()) < 0;
   }
 
   private static long[] measureSize(List<Step> steps) {

@@ -50,5 +50,19 @@ public sealed interface ShrinkResult {
   record NotReproducible(ReplayCost cost) implements ShrinkResult {}
 
   /** A schedule and the replay series that it passed. */
-  record ConfirmedSchedule(Counterexample counterexample, ReplayCounts replays) {}
+  record ConfirmedSchedule(Counterexample counterexample, ReplayCounts replays) {
+    /** Returns this schedule as a case that is not minimal and accompanies {@code flakyCase}. */
+    public Case toCase(Case flakyCase) {
+      return new Case(
+          flakyCase.id(),
+          flakyCase.group(),
+          flakyCase.origin(),
+          counterexample,
+          Confirmation.chooseLabel(counterexample.anomaly(), true),
+          replays,
+          null,
+          flakyCase.publishedAfterSeconds(),
+          "");
+    }
+  }
 }

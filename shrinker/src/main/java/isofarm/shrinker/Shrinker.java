@@ -1,22 +1,182 @@
 package isofarm.shrinker;
 
+import isofarm.config.ConsistencyModel;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
+import isofarm.history.finding.Minimality;
+import isofarm.scheduler.replay.ReplayMode;
 import isofarm.scheduler.replay.Replayer;
+import isofarm.shrinker.AnomalyMatcher.Criterion;
+import isofarm.shrinker.ShrinkProgress.Stage;
+import isofarm.shrinker.ShrinkResult.ConfirmedSchedule;
+import isofarm.shrinker.edit.Recording;
+import isofarm.shrinker.edit.Rewrites;
+import isofarm.shrinker.edit.Schedule;
+import isofarm.shrinker.edit.Units;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Turns a finding into a labeled, 1-minimal case. */
+/** Turns a finding into a labeled, 1-minimal case. The package overview lists the stages. */
 public final class Shrinker {
-  private Shrinker() {}
+  /** The larger schedules that get a series of their own when the minimal case is flaky. */
+  private static final int MAXIMUM_FALLBACK_SERIES = 2;
 
-  /** Shrinks {@code finding}, resuming from {@code checkpoint} if that still reproduces. */
-  @SuppressWarnings("DoNotCallSuggester")
+  private static final int MAXIMUM_FALLBACK_STEPS = 5000;
+
+  private final ConsistencyModel model;
+  private final ShrinkListener listener;
+  private final ProgressTracker progress;
+  private final TrialRunner runner;
+  private final ScheduleSearch search;
+
+  /** Every series so far, since no schedule gets a second one. */
+  private final List<CaseSeries> completedSeries = new ArrayList<>();
+
+  private Shrinker(
+      Finding finding,
+      @Nullable Counterexample checkpoint,
+      Replayer replayer,
+      ShrinkListener listener) {
+    this.listener = listener;
+    model = finding.origin().model();
+    List<Counterexample> sources =
+        checkpoint == null
+            ? List.of(finding.counterexample())
+            : List.of(checkpoint, finding.counterexample());
+    progress = new ProgressTracker(listener, sources.get(0).countOperations());
+    runner = new TrialRunner(replayer, progress::reportCost);
+    Checkpoints checkpoints = new Checkpoints(runner, model, listener, sources.get(0));
+    search = new ScheduleSearch(runner, model, sources, checkpoints, progress);
+  }
+
+  /**
+   * Shrinks {@code finding}, resuming from {@code checkpoint} if that still reproduces. An
+   * interrupt ends the shrink and cancels its queued replays.
+   */
   public static ShrinkResult shrinkFinding(
       Finding finding,
       @Nullable Counterexample checkpoint,
       Replayer replayer,
       ShrinkListener listener)
       throws InterruptedException {
-    throw new UnsupportedOperationException("shrinkFinding is not implemented");
+    return new Shrinker(finding, checkpoint, replayer, listener).shrinkToCase();
+  }
+
+  private ShrinkResult shrinkToCase() throws InterruptedException {
+    while (true) {
+      Optional<Recording> reduced = search.findReducedRecording();
+      if (reduced.isEmpty()) {
+        return new ShrinkResult.NotReproducible(runner.getCost());
+      }
+      CaseSeries series = labelRecording(reduced.get());
+      Recording recording = series.getTypicalRecording();
+      Minimality minimality =
+          RepeatPolicy.chooseMinimality(
+              recording.toCounterexample().countOperations(), series.getCounts());
+      AbsenceCheck.Result removals = checkRemovals(recording, minimality);
+      if (removals.reproduction() == null) {
+        return createResult(series, removals.isDiverged() ? null : minimality);
+      }
+      search.continueFrom(removals.reproduction(), series.getCounts());
+    }
+  }
+
+  /** Runs the series. A flaky schedule is replaced by an equally small one that is not. */
+  private CaseSeries labelRecording(Recording recording) throws InterruptedException {
+    progress.enterStage(Stage.CONFIRMING);
+    CaseSeries series = runSeriesOnce(recording);
+    if (series.isPassed()) {
+      return series;
+    }
+    for (Recording alternative : listEquallySmallAlternatives(recording)) {
+      CaseSeries alternativeSeries = runSeriesOnce(alternative);
+      if (alternativeSeries.isPassed()) {
+        return alternativeSeries;
+      }
+    }
+    return series;
+  }
+
+  /** Returns a variant that needs no abort by a timer, if {@code recording} has such an abort. */
+  private List<Recording> listEquallySmallAlternatives(Recording recording)
+      throws InterruptedException {
+    Schedule explicit = Rewrites.makeAbortsExplicit(recording.schedule());
+    if (explicit.hasSameRequests(recording.schedule())) {
+      return List.of();
+    }
+    Reduction probe = new Reduction(runner, model, recording, ReplayMode.FRESH, unused -> {});
+    return probe.testPersistently(explicit).stream().toList();
+  }
+
+  private CaseSeries runSeriesOnce(Recording recording) throws InterruptedException {
+    for (CaseSeries series : completedSeries) {
+      if (series.getTypicalRecording().schedule().hasSameRequests(recording.schedule())) {
+        return series;
+      }
+    }
+    CaseSeries series = CaseSeries.runSeries(runner, model, recording);
+    completedSeries.add(series);
+    if (series.isPassed()) {
+      listener.acceptConfirmed(series.getTypicalRecording().toCounterexample(), series.getCounts());
+    }
+    return series;
+  }
+
+  private AbsenceCheck.Result checkRemovals(Recording recording, Minimality minimality)
+      throws InterruptedException {
+    progress.enterStage(Stage.CHECKING_MINIMALITY);
+    Iterator<Schedule> removals =
+        new Units(recording)
+            .listAllUnits()
+            .intStream()
+            .mapToObj(unit -> recording.schedule().removeUnits(IntSet.of(unit)))
+            .filter(
+                each -> !ReplyEnumeration.isImpossible(each.getSteps(), model, recording.anomaly()))
+            .iterator();
+    return AbsenceCheck.checkAbsence(
+        runner,
+        new AnomalyMatcher(model, recording, Criterion.TYPE),
+        removals,
+        RepeatPolicy.countRepeats(minimality));
+  }
+
+  private ShrinkResult createResult(CaseSeries series, @Nullable Minimality minimality)
+      throws InterruptedException {
+    ConfirmedSchedule smallestConfirmed = series.isPassed() ? null : findSmallestConfirmed();
+    progress.enterStage(Stage.GROUPING);
+    Recording recording = series.getTypicalRecording();
+    return new ShrinkResult.Shrunk(
+        recording.toCounterexample(),
+        series.getLabel(),
+        series.getCounts(),
+        minimality,
+        series.getTargetLog(),
+        Grouping.computeGroupKey(search.normalizeCase(recording, series.getCounts())),
+        smallestConfirmed,
+        runner.getCost());
+  }
+
+  private @Nullable ConfirmedSchedule findSmallestConfirmed() throws InterruptedException {
+    progress.enterStage(Stage.CONFIRMING);
+    int seriesLimit = completedSeries.size() + MAXIMUM_FALLBACK_SERIES;
+    for (Recording milestone : search.listMilestones()) {
+      if (completedSeries.size() == seriesLimit
+          || milestone.schedule().countSteps() > MAXIMUM_FALLBACK_STEPS
+          || runSeriesOnce(milestone).isPassed()) {
+        break;
+      }
+    }
+    return completedSeries.stream()
+        .filter(CaseSeries::isPassed)
+        .map(
+            each ->
+                new ConfirmedSchedule(
+                    each.getTypicalRecording().toCounterexample(), each.getCounts()))
+        .min((a, b) -> CounterexampleOrder.TOTAL.compare(a.counterexample(), b.counterexample()))
+        .orElse(null);
   }
 }

@@ -17,4 +17,9 @@ public record RunOrigin(
     String build,
     TargetSpec target,
     IsolationLevel isolation,
-    ConsistencyModel model) {}
+    ConsistencyModel model) {
+  /** Returns the origin of a schedule that was recorded again on {@code newTarget}. */
+  public RunOrigin withTarget(TargetSpec newTarget, String newBuild) {
+    return new RunOrigin(seed, parameters, newBuild, newTarget, isolation, model);
+  }
+}

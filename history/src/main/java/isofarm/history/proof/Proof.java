@@ -17,6 +17,11 @@ public record Proof(List<Edge> cycle, List<Observation> observations) {
         .toList();
   }
 
+  /** Returns the cycle's transactions, or all cited ones if there is no cycle, ascending. */
+  public List<Long> listCoreTransactions() {
+    return cycle.isEmpty() ? listTransactions() : cycle.stream().map(Edge::from).sorted().toList();
+  }
+
   /** Returns the cycle's transactions and their witnesses, ascending. */
   public List<Long> listTransactions() {
     return Stream.concat(

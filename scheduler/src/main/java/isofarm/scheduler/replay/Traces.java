@@ -2,6 +2,7 @@ package isofarm.scheduler.replay;
 
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -14,6 +15,20 @@ public final class Traces {
     return first.size() == second.size()
         && IntStream.range(0, first.size())
             .allMatch(index -> areEqualSteps(first.get(index), second.get(index)));
+  }
+
+  /** Returns a 64-bit hash that equal traces share. It is valid within one process. */
+  public static long hashTrace(List<Step> steps) {
+    long hash = steps.size();
+    for (Step step : steps) {
+      Object reply =
+          step.reply() instanceof Reply.Failure failure ? getErrorCode(failure) : step.reply();
+      for (int part :
+          new int[] {step.session(), step.request().hashCode(), step.delay(), reply.hashCode()}) {
+        hash = HashCommon.murmurHash3(hash + part);
+      }
+    }
+    return hash;
   }
 
   private static boolean areEqualSteps(Step first, Step second) {

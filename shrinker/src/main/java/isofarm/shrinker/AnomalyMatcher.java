@@ -1,0 +1,108 @@
+package isofarm.shrinker;
+
+import isofarm.checker.Checker;
+import isofarm.checker.verifier.ProofVerifier;
+import isofarm.config.ConsistencyModel;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
+import isofarm.history.step.Transaction;
+import isofarm.history.step.Transactions;
+import isofarm.scheduler.replay.Replay;
+import isofarm.shrinker.edit.Recording;
+import isofarm.shrinker.edit.Schedule;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** Decides whether a replay reproduces the anomaly of a reference recording. */
+final class AnomalyMatcher {
+  /** What a replay must have in common with the reference. */
+  enum Criterion {
+    /** The signature, on any transactions. This is the definition of "reproduced". */
+    SIGNATURE,
+    /** The anomaly type, on any transactions. 1-minimality is defined by this. */
+    TYPE,
+    /** The anomaly type on the reference's own transactions, so that the cause stays the same. */
+    OWN_TYPE,
+    /** Any anomaly on the reference's own transactions. */
+    OWN_TRANSACTIONS
+  }
+
+  private static final Reply UNKNOWN_OUTCOME = new Reply.Failure("UNKNOWN");
+
+  private final ConsistencyModel model;
+  private final Anomaly reference;
+  private final IntSet ownTransactionIds;
+  private final Criterion criterion;
+
+  AnomalyMatcher(ConsistencyModel model, Recording reference, Criterion criterion) {
+    this.model = model;
+    this.reference = reference.anomaly();
+    this.ownTransactionIds = reference.getProofTransactionIds();
+    this.criterion = criterion;
+  }
+
+  /** Returns the recording of {@code replay} with its best matching anomaly, if there is one. */
+  Optional<Recording> matchReplay(Schedule schedule, Replay replay) {
+    Schedule recorded = schedule.mapReplay(replay);
+    List<Anomaly> anomalies = Checker.checkSteps(replay.steps(), model).anomalies();
+    Optional<Recording> match = chooseMatch(recorded, anomalies);
+    if (match.isPresent() || anomalies.isEmpty()) {
+      return match;
+    }
+    return chooseMatch(recorded, checkOwnTransactions(recorded));
+  }
+
+  private Optional<Recording> chooseMatch(Schedule recorded, List<Anomaly> anomalies) {
+    return anomalies.stream()
+        .filter(anomaly -> isMatch(recorded, anomaly))
+        .sorted(
+            Comparator.comparing((Anomaly anomaly) -> !anomaly.isConfirmable())
+                .thenComparing(anomaly -> !anomaly.signature().equals(reference.signature()))
+                .thenComparing(anomaly -> anomaly.proof().listTransactions().size()))
+        .filter(anomaly -> ProofVerifier.verifyProof(recorded.getSteps(), model, anomaly).isEmpty())
+        .findFirst()
+        .map(anomaly -> new Recording(recorded, anomaly));
+  }
+
+  private boolean isMatch(Schedule recorded, Anomaly anomaly) {
+    boolean hasSameType = anomaly.anomaly().equals(reference.anomaly());
+    return switch (criterion) {
+      case SIGNATURE -> anomaly.signature().equals(reference.signature());
+      case TYPE -> hasSameType;
+      case OWN_TYPE ->
+          hasSameType
+              && (anomaly.isConfirmable() || !reference.isConfirmable())
+              && isOwn(recorded, anomaly);
+      case OWN_TRANSACTIONS -> isOwn(recorded, anomaly);
+    };
+  }
+
+  private boolean isOwn(Schedule recorded, Anomaly anomaly) {
+    return ownTransactionIds.containsAll(
+        recorded.mapTransactionIds(anomaly.proof().listCoreTransactions()));
+  }
+
+  /**
+   * The checker reports a bounded number of anomalies, so others can displace the reference's. A
+   * transaction with an unknown outcome is no cycle vertex, but its writes are still explained.
+   */
+  private List<Anomaly> checkOwnTransactions(Schedule recorded) {
+    List<Step> masked = new ArrayList<>(recorded.getSteps());
+    boolean isChanged = false;
+    for (Transaction transaction : Transactions.splitSteps(masked).listTransactions()) {
+      if (transaction.isCommitted()
+          && !ownTransactionIds.contains(recorded.getId(transaction.id()))) {
+        int commitIndex = transaction.stepIndexes().getInt(transaction.stepIndexes().size() - 1);
+        Step end = masked.get(commitIndex);
+        masked.set(
+            commitIndex, new Step(end.session(), end.request(), UNKNOWN_OUTCOME, end.delay()));
+        isChanged = true;
+      }
+    }
+    return isChanged ? Checker.checkSteps(masked, model).anomalies() : List.of();
+  }
+}

@@ -1,0 +1,129 @@
+package isofarm.shrinker;
+
+import isofarm.scheduler.replay.ReplayMode;
+import isofarm.shrinker.TrialRunner.Trial;
+import isofarm.shrinker.edit.Cuts;
+import isofarm.shrinker.edit.Recording;
+import isofarm.shrinker.edit.Rewrites;
+import isofarm.shrinker.edit.Schedule;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a small cut that reproduces. A miss can mean that the cut is too narrow, that the bug is
+ * flaky, or that the reused instance differs from a fresh one. Each pair of a cut and a replay mode
+ * is therefore retried, and the pair with the lowest cost times squared attempt number runs next.
+ */
+final class CutSearch {
+  /** A recording of a cut, and the mode in which it reproduced. */
+  record Hit(Recording recording, ReplayMode mode) {}
+
+  /** A start takes as long as 300 statements on a slow target and 5,000 on the stand-in. */
+  private static final long START_COST_IN_STATEMENTS = 1000;
+
+  /** A cut up to this many steps gets all attempts; a longer one gets proportionally fewer. */
+  private static final int SHORT_CUT_STEP_COUNT = 2000;
+
+  /** The cost factor of a cut with explicit aborts, which only a noisy target needs. */
+  private static final int EXPLICIT_ABORT_WEIGHT = 8;
+
+  private static final int ACCELERATED_ATTEMPTS_PER_FRESH = 3;
+  private static final int MINIMUM_FRESH_ATTEMPTS = 3;
+
+  private final TrialRunner runner;
+  private final AnomalyMatcher matcher;
+  private final Set<ReplayMode> modes;
+  private final int maximumAttempts;
+  private final List<Candidate> candidates = new ArrayList<>();
+  private @Nullable Hit bestHit;
+
+  CutSearch(
+      TrialRunner runner, AnomalyMatcher matcher, Set<ReplayMode> modes, int maximumAttempts) {
+    this.runner = runner;
+    this.matcher = matcher;
+    this.modes = modes;
+    this.maximumAttempts = maximumAttempts;
+  }
+
+  Optional<Hit> searchCuts(Cuts cuts) throws InterruptedException {
+    addCandidates(cuts.cutToProof(), 1);
+    // The first attempt runs alone: it usually succeeds, and then nothing else is worth a start.
+    runner.runTrials(List.of(findCheapest().orElseThrow().createTrial()).iterator());
+    if (bestHit == null) {
+      for (Schedule cut : cuts.listWiderCuts()) {
+        addCandidates(cut, 1);
+        Schedule explicit = Rewrites.makeAbortsExplicit(cut);
+        if (cut.countSteps() <= SHORT_CUT_STEP_COUNT && !explicit.hasSameRequests(cut)) {
+          addCandidates(explicit, EXPLICIT_ABORT_WEIGHT);
+        }
+      }
+      runner.runTrials(
+          () -> bestHit != null ? null : findCheapest().map(Candidate::createTrial).orElse(null));
+    }
+    return Optional.ofNullable(bestHit);
+  }
+
+  private void addCandidates(Schedule cut, int weight) {
+    for (ReplayMode mode : ReplayMode.values()) {
+      if (modes.contains(mode)) {
+        candidates.add(new Candidate(cut, mode, weight));
+      }
+    }
+  }
+
+  private Optional<Candidate> findCheapest() {
+    return candidates.stream()
+        .filter(Candidate::hasAttemptsLeft)
+        .min(Comparator.comparingLong(Candidate::computePriority));
+  }
+
+  private void acceptHit(Hit hit) {
+    if (bestHit == null
+        || hit.recording().schedule().countSteps() < bestHit.recording().schedule().countSteps()) {
+      bestHit = hit;
+    }
+  }
+
+  private final class Candidate {
+    private final Schedule cut;
+    private final ReplayMode mode;
+    private final int weight;
+    private long attemptCount;
+
+    Candidate(Schedule cut, ReplayMode mode, int weight) {
+      this.cut = cut;
+      this.mode = mode;
+      this.weight = weight;
+    }
+
+    boolean hasAttemptsLeft() {
+      boolean isFresh = mode == ReplayMode.FRESH;
+      long limit =
+          (long) (isFresh ? maximumAttempts / ACCELERATED_ATTEMPTS_PER_FRESH : maximumAttempts)
+              * SHORT_CUT_STEP_COUNT
+              / Math.max(SHORT_CUT_STEP_COUNT, cut.countSteps())
+              / weight;
+      return attemptCount < Math.max(isFresh && weight == 1 ? MINIMUM_FRESH_ATTEMPTS : 1, limit);
+    }
+
+    long computePriority() {
+      long cost = cut.countSteps() + (mode == ReplayMode.FRESH ? START_COST_IN_STATEMENTS : 0);
+      return weight * cost * (attemptCount + 1) * (attemptCount + 1);
+    }
+
+    Trial createTrial() {
+      attemptCount++;
+      return new Trial(
+          cut,
+          mode,
+          replay ->
+              matcher
+                  .matchReplay(cut, replay)
+                  .ifPresent(recording -> acceptHit(new Hit(recording, mode))));
+    }
+  }
+}
