@@ -2,6 +2,7 @@ package isofarm.cli;
 
 import isofarm.cli.command.DoctorCommand;
 import isofarm.cli.command.FuzzCommand;
+import isofarm.cli.command.ProxyCommand;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.LinkedHashMap;
@@ -34,6 +35,7 @@ public final class Main {
     // A long-lived cluster.
     // Tools.
     commands.put("doctor", DoctorCommand.class);
+    commands.put("proxy", ProxyCommand.class);
     commands.put("standin", StandinHelpCommand.class);
     commands.put("completion", AutoComplete.GenerateCompletion.class);
     return commands;

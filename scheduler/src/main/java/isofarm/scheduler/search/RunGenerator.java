@@ -3,6 +3,7 @@ package isofarm.scheduler.search;
 import isofarm.config.Campaign;
 import isofarm.config.EnumNames;
 import isofarm.scheduler.execution.StatementSource;
+import isofarm.scheduler.proxy.ProxySource;
 import isofarm.scheduler.search.dispatch.DispatchLimits;
 import isofarm.scheduler.search.dispatch.Dispatcher;
 import isofarm.scheduler.search.dispatch.Plan;
@@ -19,12 +20,13 @@ import isofarm.target.TargetInfo;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The statements of one run, and the statistics and feedback of their replies. Does no I/O. */
 final class RunGenerator {
   private final PatternCoverage coverage = new PatternCoverage();
   private final RoundCredits credits = new RoundCredits();
-  private final Dispatcher dispatcher;
+  private final @Nullable Dispatcher dispatcher;
   private final RunTally tally;
 
   RunGenerator(Campaign campaign, TargetInfo info, long seed, RunParameters parameters) {
@@ -45,6 +47,12 @@ final class RunGenerator {
             : new ContinuousPlan(workload, sampler, strategy, limits);
     dispatcher = new Dispatcher(plan, limits, random);
     tally = new RunTally(dispatcher, coverage);
+  }
+
+  /** Creates a run whose statements come from external clients. */
+  RunGenerator(ProxySource proxy) {
+    dispatcher = null;
+    tally = new RunTally(proxy, coverage);
   }
 
   StatementSource getSource() {
@@ -68,7 +76,7 @@ final class RunGenerator {
         startTime,
         runTime,
         (int) statistics.operationCount(),
-        dispatcher.getSpanLimit(),
+        dispatcher == null ? 0 : dispatcher.getSpanLimit(),
         coverage.collectPatterns().toByteArray(),
         credits.computeShares((int) statistics.statementCount()));
   }

@@ -24,4 +24,9 @@ public interface RunListener {
   default boolean acceptProgress(RunStatistics statistics) {
     return true;
   }
+
+  /** Returns whether an interrupt ends the run like a time limit, instead of discarding it. */
+  default boolean keepsInterruptedRun() {
+    return false;
+  }
 }

@@ -73,6 +73,11 @@ final class RunTally implements StatementSource {
     source.acceptReply(session, reply);
   }
 
+  @Override
+  public boolean isAwaitingInput() {
+    return source.isAwaitingInput();
+  }
+
   RunStatistics summarizeCounts() {
     Map<Verb, Long> counts = new EnumMap<>(Verb.class);
     long operationCount = 0;

@@ -6,6 +6,7 @@ import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.step.Step;
 import isofarm.scheduler.execution.Executor;
+import isofarm.scheduler.proxy.ProxySource;
 import isofarm.target.Instance;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -54,19 +55,48 @@ public final class SeedRunner {
       RunParameters parameters,
       RunListener listener)
       throws InterruptedException {
-    long startNanos = System.nanoTime();
+    if (!campaign.search().clientCommand().isEmpty()) {
+      return ClientSeedRunner.runSeed(instance, startTime, campaign, seed, parameters, listener);
+    }
     RunGenerator generator = new RunGenerator(campaign, instance.getInfo(), seed, parameters);
-    SeedRunner runner = new SeedRunner(campaign.model(), generator, instance, listener);
-    runner.executeRun(parameters.timeLimit());
-    List<Step> steps = runner.executor.getSteps();
-    List<Anomaly> anomalies = runner.checkPrefix(steps);
+    return new SeedRunner(campaign.model(), generator, instance, listener)
+        .completeRun(startTime, parameters.timeLimit());
+  }
+
+  /**
+   * Runs the statements of the clients of {@code proxy} on {@code instance}, which must be fresh.
+   */
+  public static RunResult runClients(
+      Instance instance,
+      Duration startTime,
+      ConsistencyModel model,
+      ProxySource proxy,
+      Duration timeLimit,
+      RunListener listener)
+      throws InterruptedException {
+    return new SeedRunner(model, new RunGenerator(proxy), instance, listener)
+        .completeRun(startTime, timeLimit);
+  }
+
+  private RunResult completeRun(Duration startTime, Duration timeLimit)
+      throws InterruptedException {
+    long startNanos = System.nanoTime();
+    try {
+      executeRun(timeLimit);
+    } catch (InterruptedException e) {
+      if (!listener.keepsInterruptedRun()) {
+        throw e;
+      }
+    }
+    List<Step> steps = executor.getSteps();
+    List<Anomaly> anomalies = checkPrefix(steps);
     return new RunResult(
         steps,
         anomalies,
-        runner.reportedSightings.size(),
+        reportedSightings.size(),
         generator.summarizeCounts(),
         generator.createFeedback(startTime, Duration.ofNanos(System.nanoTime() - startNanos)),
-        runner.executor.getFailure());
+        executor.getFailure());
   }
 
   private void executeRun(Duration timeLimit) throws InterruptedException {

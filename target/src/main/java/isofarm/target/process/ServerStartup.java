@@ -5,7 +5,6 @@ import isofarm.config.InconclusiveException;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
-import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 
@@ -14,7 +13,6 @@ final class ServerStartup {
   private static final long MIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long MAX_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
-  private static final int MESSAGE_LOG_LINES = 15;
 
   private final TargetProcess process;
   private final Duration timeout;
@@ -78,13 +76,7 @@ final class ServerStartup {
   }
 
   private InconclusiveException createFailure(String reason) {
-    List<String> logLines = process.readLog().lines().toList();
-    StringBuilder message = new StringBuilder("the target did not start: " + reason);
-    message.append("\n  command: ").append(String.join(" ", process.getCommand()));
-    for (String line :
-        logLines.subList(Math.max(0, logLines.size() - MESSAGE_LOG_LINES), logLines.size())) {
-      message.append("\n  log: ").append(line);
-    }
-    return new InconclusiveException(message.toString());
+    return new InconclusiveException(
+        "the target did not start: " + reason + process.describeCommandAndLog());
   }
 }

@@ -26,6 +26,7 @@ public final class TargetProcess implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(TargetProcess.class);
   private static final String MARKER_VARIABLE = "ISOFARM_PROCESS";
   private static final int SIGNAL_EXIT_BASE = 128;
+  private static final int MESSAGE_LOG_LINES = 15;
 
   /** A dying process closes its sockets shortly before its exit code is available. */
   private static final Duration EXIT_DELAY = Duration.ofSeconds(1);
@@ -85,9 +86,17 @@ public final class TargetProcess implements AutoCloseable {
     return directory.resolve("data");
   }
 
-  /** Returns the command line after substitution. */
-  public List<String> getCommand() {
-    return command;
+  /**
+   * Returns indented lines for an error message: the command line and the last lines of the log.
+   */
+  public String describeCommandAndLog() {
+    List<String> logLines = readLog().lines().toList();
+    StringBuilder text = new StringBuilder("\n  command: ").append(String.join(" ", command));
+    for (String line :
+        logLines.subList(Math.max(0, logLines.size() - MESSAGE_LOG_LINES), logLines.size())) {
+      text.append("\n  log: ").append(line);
+    }
+    return text.toString();
   }
 
   boolean usesPort() {

@@ -1,0 +1,186 @@
+package isofarm.cli.command;
+
+import isofarm.cli.ExitCodes;
+import isofarm.config.Campaign;
+import isofarm.config.CampaignFile;
+import isofarm.config.ConsistencyModel;
+import isofarm.config.InvalidInputException;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.step.Step;
+import isofarm.scheduler.proxy.ClientProgram;
+import isofarm.scheduler.proxy.ProxySettings;
+import isofarm.scheduler.proxy.ProxySource;
+import isofarm.scheduler.search.ClientSeedRunner;
+import isofarm.scheduler.search.RunListener;
+import isofarm.scheduler.search.RunParameters;
+import isofarm.scheduler.search.RunResult;
+import isofarm.scheduler.search.RunStatistics;
+import isofarm.scheduler.search.SearchGuide;
+import isofarm.scheduler.search.SeedRunner;
+import isofarm.target.Instance;
+import isofarm.target.Target;
+import isofarm.target.Targets;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code isofarm proxy}: schedules, records and checks the statements of external clients. */
+@Command(
+    description = {
+      "Schedule, record and check your own clients on a fresh instance.",
+      "Starts the campaign's client_command if it has one. Writes the same files as fuzz."
+    })
+public final class ProxyCommand implements Callable<Integer> {
+  private static final Duration NO_TIME_LIMIT = Duration.ofDays(3650);
+  private static final int MAX_PORT = 65_535;
+
+  @Parameters(paramLabel = "CAMPAIGN", description = "The campaign file.")
+  private Path campaignFile = Path.of("");
+
+  @Option(names = "--out", paramLabel = "DIR", required = true, description = "Output directory.")
+  private Path outputDirectory = Path.of("");
+
+  @Option(
+      names = "--port",
+      paramLabel = "PORT",
+      description = "The port on 127.0.0.1; default: a free one, which is printed.")
+  private int port;
+
+  @Option(names = "--seed", paramLabel = "S", description = "Fixes the interleaving; default: 0.")
+  private long seed;
+
+  @Option(
+      names = "--sessions",
+      paramLabel = "N",
+      description = "Hold the first statement until N clients have connected.")
+  private int sessionCount;
+
+  @Option(
+      names = "--idle-timeout",
+      paramLabel = "D",
+      description =
+          "How long to wait for a client's next statement, and for a new client after the last has left; default: 1s.")
+  private Duration idleTimeout = ProxySettings.DEFAULT_IDLE_TIMEOUT;
+
+  @Option(
+      names = "--keep-listening",
+      description = "Run until Ctrl-C, also while no client is connected.")
+  private boolean keepsListening;
+
+  private final AtomicBoolean isStopRequested = new AtomicBoolean();
+  private final CompletableFuture<Integer> exitCode = new CompletableFuture<>();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (port < 0 || port > MAX_PORT || sessionCount < 0) {
+      throw new InvalidInputException(
+          "expected --port from 0 to "
+              + MAX_PORT
+              + " and --sessions of at least 0, got "
+              + port
+              + " and "
+              + sessionCount);
+    }
+    Campaign campaign = CampaignFile.readCampaign(campaignFile);
+    Files.createDirectories(outputDirectory);
+    Runtime.getRuntime().addShutdownHook(new Thread(this::finishRunOnSignal, "proxy-shutdown"));
+    try {
+      exitCode.complete(runProxy(campaign));
+      return exitCode.join();
+    } finally {
+      exitCode.cancel(false);
+    }
+  }
+
+  /** Ctrl-C ends the run, and the process only after the recording is checked and written. */
+  private void finishRunOnSignal() {
+    isStopRequested.set(true);
+    if (!exitCode.isDone()) {
+      exitCode.thenAccept(Runtime.getRuntime()::halt).exceptionally(failure -> null).join();
+    }
+  }
+
+  private int runProxy(Campaign campaign) throws IOException, InterruptedException {
+    try (Target target =
+            Targets.openTarget(campaign.target(), Path.of(System.getProperty("java.io.tmpdir")));
+        Instance instance = target.startInstance()) {
+      RunParameters parameters = new SearchGuide(campaign).chooseParameters(seed);
+      RunOutput output =
+          new RunOutput(outputDirectory, campaign, seed, parameters, instance.getInfo().build());
+      List<String> command = campaign.search().clientCommand();
+      int clientCount =
+          sessionCount == 0 && ClientProgram.takesSessionCount(command)
+              ? parameters.sessionCount()
+              : sessionCount;
+      ProxySettings settings =
+          new ProxySettings(
+              port,
+              clientCount,
+              sessionCount > 0 && command.isEmpty(),
+              idleTimeout,
+              Objects.requireNonNullElse(campaign.search().operations(), Integer.MAX_VALUE));
+      try (ProxySource proxy = new ProxySource(instance, campaign, seed, settings);
+          ClientProgram program =
+              command.isEmpty()
+                  ? null
+                  : new ClientProgram(command, campaign, seed, clientCount, proxy)) {
+        if (keepsListening) {
+          proxy.setClientExpectation(() -> true);
+        }
+        System.out.println("listening on 127.0.0.1:" + proxy.getPort());
+        RunResult result =
+            SeedRunner.runClients(
+                instance,
+                target.getStartTime(),
+                campaign.model(),
+                proxy,
+                NO_TIME_LIMIT,
+                createListener(output));
+        if (program != null && !isStopRequested.get()) {
+          program.checkExit();
+        }
+        return reportRun(output, result, campaign.model());
+      }
+    }
+  }
+
+  private RunListener createListener(RunOutput output) {
+    FindingWriter findings = output.createFindingWriter();
+    return new RunListener() {
+      @Override
+      public void acceptAnomalies(List<Step> steps, List<Anomaly> anomalies) {
+        findings.acceptAnomalies(steps, anomalies);
+      }
+
+      @Override
+      public boolean acceptProgress(RunStatistics statistics) {
+        return !isStopRequested.get();
+      }
+
+      @Override
+      public boolean keepsInterruptedRun() {
+        return true;
+      }
+    };
+  }
+
+  private static int reportRun(RunOutput output, RunResult result, ConsistencyModel model)
+      throws IOException {
+    int verdict = output.reportRun(result);
+    String problem = ClientSeedRunner.describeUncheckedKeys(result, model);
+    if (problem == null) {
+      return verdict;
+    }
+    System.err.println("isofarm: " + problem);
+    return verdict == ExitCodes.ANOMALY ? verdict : ExitCodes.INVALID_INPUT;
+  }
+}

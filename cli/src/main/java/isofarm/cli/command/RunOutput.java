@@ -1,0 +1,83 @@
+package isofarm.cli.command;
+
+import isofarm.cli.ExitCodes;
+import isofarm.config.Campaign;
+import isofarm.config.DurableFiles;
+import isofarm.config.Json;
+import isofarm.history.finding.RunOrigin;
+import isofarm.history.format.ScheduleFormat;
+import isofarm.scheduler.search.RunParameters;
+import isofarm.scheduler.search.RunResult;
+import isofarm.scheduler.search.RunStatistics;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** The files and the verdict of one run outside a cluster. */
+final class RunOutput {
+  /** Below this commit rate a run without an anomaly is inconclusive. */
+  private static final double MINIMUM_COMMIT_RATE = 0.05;
+
+  /** The content of run.json. */
+  private record RunFile(
+      long seed, RunParameters parameters, String build, RunStatistics statistics) {}
+
+  private final Path outputDirectory;
+  private final RunParameters parameters;
+  private final RunOrigin origin;
+
+  RunOutput(
+      Path outputDirectory, Campaign campaign, long seed, RunParameters parameters, String build) {
+    this.outputDirectory = outputDirectory;
+    this.parameters = parameters;
+    origin =
+        new RunOrigin(
+            seed,
+            Json.MAPPER.valueToTree(parameters),
+            build,
+            campaign.target(),
+            campaign.isolation(),
+            campaign.model());
+  }
+
+  FindingWriter createFindingWriter() {
+    return new FindingWriter(origin, outputDirectory);
+  }
+
+  /** Writes the run's files, prints its summary and returns the exit code. */
+  int reportRun(RunResult result) throws IOException {
+    ScheduleFormat.writeSchedule(outputDirectory.resolve("schedule.jsonl"), result.steps());
+    ScheduleFormat.writeHistory(outputDirectory.resolve("history.jsonl"), result.steps());
+    DurableFiles.writeAtomically(
+        outputDirectory.resolve("run.json"),
+        Json.MAPPER
+            .writerWithDefaultPrettyPrinter()
+            .writeValueAsBytes(
+                new RunFile(origin.seed(), parameters, origin.build(), result.statistics())));
+    return printVerdict(result);
+  }
+
+  private int printVerdict(RunResult result) {
+    RunStatistics statistics = result.statistics();
+    System.out.printf(
+        "seed %d: %,d statements, %,d transactions, %,d committed, %,d sightings%n",
+        origin.seed(),
+        statistics.statementCount(),
+        statistics.transactionCount(),
+        statistics.committedCount(),
+        result.sightingCount());
+    boolean hasFewCommits = statistics.computeCommitRate() < MINIMUM_COMMIT_RATE;
+    if (result.failure() != null) {
+      System.err.println("isofarm: " + result.failure().cause());
+      System.err.print(result.failure().log().indent(2));
+    } else if (hasFewCommits) {
+      System.err.printf(
+          "isofarm: under %.0f%% of the transactions committed%n", 100 * MINIMUM_COMMIT_RATE);
+    }
+    if (result.sightingCount() > 0) {
+      return ExitCodes.ANOMALY;
+    }
+    return result.failure() != null || hasFewCommits
+        ? ExitCodes.INCONCLUSIVE
+        : ExitCodes.NO_ANOMALY;
+  }
+}
