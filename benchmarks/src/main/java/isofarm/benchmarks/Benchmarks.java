@@ -23,6 +23,7 @@ public final class Benchmarks {
     // Stand-in.
     commandLine.addSubcommand(new StandinBenchmark());
     // Campaigns.
+    commandLine.addSubcommand(new CampaignBenchmark());
     // Checker.
     // Execution.
     // Search.

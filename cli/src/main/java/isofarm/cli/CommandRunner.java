@@ -1,5 +1,6 @@
 package isofarm.cli;
 
+import isofarm.api.ApiException;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.Durations;
 import isofarm.config.InconclusiveException;
@@ -64,7 +65,9 @@ public final class CommandRunner {
             || failure instanceof UncheckedIOException)) {
       return reportFailure(cause);
     }
-    if (failure instanceof InvalidInputException || failure instanceof InconclusiveException) {
+    boolean isInvalidInput =
+        failure instanceof InvalidInputException || failure instanceof ApiException;
+    if (isInvalidInput || failure instanceof InconclusiveException) {
       System.err.println("isofarm: " + failure.getMessage());
     } else if (failure instanceof IOException) {
       System.err.println("isofarm: I/O error: " + failure);
@@ -74,8 +77,6 @@ public final class CommandRunner {
       System.err.print("isofarm: internal error: ");
       failure.printStackTrace(System.err);
     }
-    return failure instanceof InvalidInputException
-        ? ExitCodes.INVALID_INPUT
-        : ExitCodes.INCONCLUSIVE;
+    return isInvalidInput ? ExitCodes.INVALID_INPUT : ExitCodes.INCONCLUSIVE;
   }
 }

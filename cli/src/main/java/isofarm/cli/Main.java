@@ -1,8 +1,13 @@
 package isofarm.cli;
 
+import isofarm.cli.command.CancelCommand;
 import isofarm.cli.command.DoctorCommand;
 import isofarm.cli.command.FuzzCommand;
 import isofarm.cli.command.ProxyCommand;
+import isofarm.cli.command.RunCommand;
+import isofarm.cli.command.StatusCommand;
+import isofarm.cli.command.SubmitCommand;
+import isofarm.cli.command.WorkerCommand;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.LinkedHashMap;
@@ -31,8 +36,13 @@ public final class Main {
     Map<String, Class<?>> commands = new LinkedHashMap<>();
     // One machine.
     commands.put("fuzz", FuzzCommand.class);
+    commands.put("run", RunCommand.class);
     // Histories and cases.
     // A long-lived cluster.
+    commands.put("worker", WorkerCommand.class);
+    commands.put("submit", SubmitCommand.class);
+    commands.put("status", StatusCommand.class);
+    commands.put("cancel", CancelCommand.class);
     // Tools.
     commands.put("doctor", DoctorCommand.class);
     commands.put("proxy", ProxyCommand.class);

@@ -40,6 +40,24 @@ public record Campaign(
         null);
   }
 
+  /**
+   * Returns whether {@code other} searches the same target in the same way, whatever its time
+   * limits.
+   */
+  public boolean hasSameSubject(Campaign other) {
+    return equals(
+        new Campaign(
+            other.name,
+            other.target,
+            other.isolation,
+            other.model,
+            other.search,
+            duration,
+            drainTimeout,
+            deadline,
+            webhook));
+  }
+
   public Campaign withTarget(TargetSpec newTarget) {
     return new Campaign(
         name, newTarget, isolation, model, search, duration, drainTimeout, deadline, webhook);

@@ -49,7 +49,8 @@ public record TargetSpec(
         null);
   }
 
-  public TargetSpec withDirectory(Path newDirectory) {
+  /** Returns this target with its bundle already unpacked in {@code newDirectory}. */
+  public TargetSpec withUnpackedBundle(Path newDirectory) {
     return new TargetSpec(
         protocol,
         command,
@@ -61,6 +62,6 @@ public record TargetSpec(
         statementTimeout,
         stopTimeout,
         maxInstances,
-        bundle);
+        null);
   }
 }

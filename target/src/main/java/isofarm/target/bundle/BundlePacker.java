@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import com.github.luben.zstd.ZstdOutputStream;
 import isofarm.config.InvalidInputException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
 import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
 import org.apache.commons.compress.archivers.tar.TarConstants;
@@ -40,6 +42,13 @@ public final class BundlePacker {
           tar.closeArchiveEntry();
         }
       }
+    }
+  }
+
+  /** Returns the SHA-256 of {@code archive}, which identifies the bundle in a cluster. */
+  public static String hashArchive(Path archive) throws IOException {
+    try (InputStream input = Files.newInputStream(archive)) {
+      return DigestUtils.sha256Hex(input);
     }
   }
 

@@ -1,0 +1,42 @@
+package isofarm.cli.campaign;
+
+import isofarm.api.CoordinatorClient;
+import isofarm.config.TargetSpec;
+import isofarm.target.bundle.BundlePacker;
+import isofarm.target.bundle.BundleUnpacker;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.apache.commons.io.FileUtils;
+import org.jspecify.annotations.Nullable;
+
+/** Ships a campaign's build to the cluster. */
+public final class BundleUpload {
+  private BundleUpload() {}
+
+  /**
+   * Uploads {@code target.bundle} unless the cluster has it, and returns its hash; null if there is
+   * no bundle.
+   */
+  public static @Nullable String uploadBundle(CoordinatorClient client, TargetSpec target)
+      throws IOException, InterruptedException {
+    if (target.bundle() == null) {
+      return null;
+    }
+    Path scratch = Files.createTempDirectory("isofarm-bundle");
+    try {
+      Path content = Path.of(target.bundle());
+      if (!Files.isDirectory(content)) {
+        content = scratch.resolve("content");
+        BundleUnpacker.unpackArchive(Path.of(target.bundle()), content);
+      }
+      Path archive = scratch.resolve("bundle.tar.zst");
+      BundlePacker.packDirectory(content, archive);
+      String hash = BundlePacker.hashArchive(archive);
+      client.uploadBundle(hash, archive);
+      return hash;
+    } finally {
+      FileUtils.deleteDirectory(scratch.toFile());
+    }
+  }
+}

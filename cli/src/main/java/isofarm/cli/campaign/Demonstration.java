@@ -1,0 +1,31 @@
+package isofarm.cli.campaign;
+
+import isofarm.cli.Installation;
+import isofarm.config.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** The campaign of {@code isofarm run} without arguments. */
+public final class Demonstration {
+  /** More cores would not make the demonstration shorter. */
+  public static final int CORE_LIMIT = 8;
+
+  private Demonstration() {}
+
+  /** Writes the campaign file into {@code directory} and returns it. */
+  public static Path writeCampaign(Path directory) throws IOException {
+    String text =
+        """
+        name: demonstration
+        target:
+          command: [%s, standin, --port, "{port}", --data-dir, "{data_dir}",
+                    --engine, serializable, --bug, "lost-update,read-skew,write-skew"]
+        isolation: serializable
+        duration: 5s
+        drain_timeout: 40s
+        """
+            .formatted(Json.MAPPER.writeValueAsString(Installation.getLauncher().toString()));
+    return Files.writeString(Files.createDirectories(directory).resolve("campaign.yaml"), text);
+  }
+}

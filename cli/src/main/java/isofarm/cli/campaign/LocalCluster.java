@@ -1,0 +1,100 @@
+package isofarm.cli.campaign;
+
+import isofarm.api.CoordinatorClient;
+import isofarm.api.status.Member;
+import isofarm.config.DirectoryLocks;
+import isofarm.coordinator.setup.ClusterConfig;
+import isofarm.coordinator.setup.ClusterDirectory;
+import isofarm.coordinator.setup.ClusterInitializer;
+import isofarm.coordinator.setup.Role;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+
+/**
+ * Three coordinator processes and some workers on loopback. Their state is in one directory; their
+ * secrets are not, so that the directory can be published.
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final int REPLICA_COUNT = 3;
+
+  private final Path directory;
+  private final FileChannel directoryLock;
+  private final Path configDirectory;
+  private final List<ChildProcess> replicas = new ArrayList<>();
+  private final List<ChildProcess> workers = new ArrayList<>();
+  private boolean isClosed;
+
+  public LocalCluster(Path directory) throws IOException {
+    this.directory = Files.createDirectories(directory).toAbsolutePath();
+    directoryLock =
+        DirectoryLocks.lockDirectory(
+            directory, "another run uses " + directory + "; choose another --out");
+    configDirectory = Files.createTempDirectory("isofarm-config");
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close, "cluster-shutdown"));
+  }
+
+  /** Starts the replicas and returns a client with the admin token. */
+  public synchronized CoordinatorClient startReplicas() throws IOException {
+    List<Member> members = ClusterInitializer.allocateLoopbackMembers(REPLICA_COUNT);
+    ClusterDirectory cluster =
+        ClusterInitializer.initializeDirectory(
+            configDirectory, ClusterConfig.forMembers(members, false));
+    for (Member member : members) {
+      replicas.add(startChild("coordinator", member.id(), List.of("--id", member.id())));
+    }
+    return cluster.openClient(Role.ADMIN);
+  }
+
+  public synchronized void startWorkers(WorkerLayout layout) throws IOException {
+    for (int index = 0; index < layout.workerCount(); index++) {
+      workers.add(startChild("worker", "w" + (index + 1), layout.listWorkerOptions(index)));
+    }
+  }
+
+  /** Returns the directory to pass as {@code --config} to other commands while the cluster runs. */
+  public Path getConfigDirectory() {
+    return configDirectory;
+  }
+
+  /** Restarts the processes that died, or throws if one keeps failing. */
+  public synchronized void superviseProcesses() throws IOException, InterruptedException {
+    while (isClosed) {
+      // The shutdown hook has run, and the JVM is about to halt.
+      wait();
+    }
+    for (ChildProcess child : Stream.concat(replicas.stream(), workers.stream()).toList()) {
+      child.restartIfExited();
+    }
+  }
+
+  private ChildProcess startChild(String command, String name, List<Object> options)
+      throws IOException {
+    List<Object> arguments =
+        new ArrayList<>(
+            List.of(command, "--config", configDirectory, "--data", directory.resolve(name)));
+    arguments.addAll(options);
+    return new ChildProcess(command + " " + name, directory.resolve(name + ".log"), arguments);
+  }
+
+  @Override
+  public synchronized void close() {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    ChildProcess.stopProcesses(workers);
+    ChildProcess.stopProcesses(replicas);
+    try (directoryLock) {
+      FileUtils.deleteDirectory(configDirectory.toFile());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

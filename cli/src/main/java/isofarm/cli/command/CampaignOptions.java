@@ -1,0 +1,42 @@
+package isofarm.cli.command;
+
+import isofarm.config.Campaign;
+import isofarm.config.CampaignFile;
+import isofarm.config.InvalidInputException;
+import isofarm.scheduler.search.SearchGuide;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that {@code run} and {@code submit} share. */
+final class CampaignOptions {
+  @Option(
+      names = "--duration",
+      paramLabel = "D",
+      description = "How long to fuzz, instead of the campaign's duration.")
+  private @Nullable Duration duration;
+
+  @Option(names = "--seed", paramLabel = "S", description = "The first seed (default: random).")
+  private @Nullable Long seed;
+
+  Campaign readCampaign(Path file) {
+    Campaign campaign = CampaignFile.readCampaign(file);
+    try {
+      SearchGuide.validateStrategy(campaign.search().strategy());
+    } catch (InvalidInputException e) {
+      throw new InvalidInputException(file + ": " + e.getMessage(), e);
+    }
+    return duration == null ? campaign : campaign.withDuration(duration);
+  }
+
+  boolean hasSeed() {
+    return seed != null;
+  }
+
+  long chooseBaseSeed() {
+    // Seeds stay below 2^53, so that every JSON reader keeps them exact.
+    return seed != null ? seed : ThreadLocalRandom.current().nextLong(1L << 48);
+  }
+}

@@ -1,0 +1,124 @@
+package isofarm.cli.command;
+
+import static java.util.Objects.requireNonNull;
+
+import isofarm.api.CoordinatorClient;
+import isofarm.api.campaign.Submission;
+import isofarm.api.report.CampaignSummary;
+import isofarm.cli.ExitCodes;
+import isofarm.cli.campaign.BundleUpload;
+import isofarm.cli.campaign.CampaignFollower;
+import isofarm.config.Campaign;
+import isofarm.config.InvalidInputException;
+import isofarm.coordinator.setup.Role;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code isofarm submit}. */
+@Command(
+    name = "submit",
+    description = "Submit a campaign to a cluster and print its id, or wait for its result.")
+public final class SubmitCommand implements Callable<Integer> {
+  @Parameters(arity = "0..1", paramLabel = "CAMPAIGN", description = "The campaign file.")
+  private @Nullable Path campaignFile;
+
+  @Option(
+      names = "--wait",
+      description = "Wait for the end, write the report and exit with the campaign's exit code.")
+  private boolean isWaiting;
+
+  @Option(
+      names = "--attach",
+      paramLabel = "ID",
+      description = "Wait for a campaign that was submitted earlier, by id or name.")
+  private @Nullable String attachedId;
+
+  @Option(
+      names = "--out",
+      paramLabel = "DIR",
+      description = "The report's directory when waiting (default: isofarm-out/ID).")
+  private @Nullable Path outputDirectory;
+
+  @Option(
+      names = "--key",
+      paramLabel = "KEY",
+      description =
+          "An idempotency key, such as the CI job's id. By default, submitting a campaign that is already running attaches to it.")
+  private @Nullable String idempotencyKey;
+
+  @Option(
+      names = "--queue",
+      description = "Start after all earlier campaigns end, instead of sharing the workers.")
+  private boolean isQueued;
+
+  @Mixin private CampaignOptions campaignOptions = new CampaignOptions();
+
+  @Mixin private FailOnOption failOn = new FailOnOption();
+
+  @Mixin private ClusterOptions clusterOptions = new ClusterOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if ((campaignFile == null) == (attachedId == null)) {
+      throw new InvalidInputException("expected either CAMPAIGN or --attach ID");
+    }
+    if (campaignFile == null) {
+      CoordinatorClient client = clusterOptions.openClient(Role.READ);
+      return followCampaign(
+          client, client.getReport(requireNonNull(attachedId)).summary().id(), List.of());
+    }
+    Campaign campaign = campaignOptions.readCampaign(campaignFile);
+    CoordinatorClient client = clusterOptions.openClient(Role.ADMIN);
+    String campaignId = submitCampaign(client, campaign);
+    if (!isWaiting) {
+      System.out.println(campaignId);
+      return ExitCodes.NO_ANOMALY;
+    }
+    System.err.println(
+        "campaign "
+            + campaignId
+            + "; after an interruption, continue with `submit --attach "
+            + campaignId
+            + "`");
+    return followCampaign(client, campaignId, List.of("--campaign", campaignFile.toString()));
+  }
+
+  private String submitCampaign(CoordinatorClient client, Campaign campaign)
+      throws IOException, InterruptedException {
+    String bundleHash = BundleUpload.uploadBundle(client, campaign.target());
+    if (idempotencyKey == null && !campaignOptions.hasSeed()) {
+      for (CampaignSummary running : client.listCampaigns()) {
+        if (!running.state().hasEnded()
+            && Objects.equals(running.bundleHash(), bundleHash)
+            && client.getDefinition(running.id()).campaign().hasSameSubject(campaign)) {
+          System.err.println(
+              "campaign "
+                  + running.id()
+                  + " already runs this target with these settings; pass --key to start another");
+          return running.id();
+        }
+      }
+    }
+    String key = idempotencyKey != null ? idempotencyKey : UUID.randomUUID().toString();
+    return client.submitCampaign(
+        new Submission(
+            key, campaign, campaignOptions.chooseBaseSeed(), bundleHash, isQueued, false));
+  }
+
+  private int followCampaign(
+      CoordinatorClient client, String campaignId, List<String> replayOptions)
+      throws IOException, InterruptedException {
+    Path directory = outputDirectory != null ? outputDirectory : Path.of("isofarm-out", campaignId);
+    return new CampaignFollower(client, () -> {})
+        .followCampaign(campaignId, directory, replayOptions, failOn.getRules());
+  }
+}

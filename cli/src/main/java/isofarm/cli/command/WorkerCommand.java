@@ -1,0 +1,116 @@
+package isofarm.cli.command;
+
+import static java.util.Objects.requireNonNullElse;
+
+import isofarm.cli.ExitCodes;
+import isofarm.config.InvalidInputException;
+import isofarm.coordinator.setup.Role;
+import isofarm.target.CpuAffinity;
+import isofarm.worker.Worker;
+import isofarm.worker.WorkerConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code isofarm worker}. */
+@Command(
+    name = "worker",
+    description = "Run a worker, which fuzzes and shrinks for a cluster until it is stopped.")
+public final class WorkerCommand implements Callable<Integer> {
+  private static final long MEBIBYTE = 1 << 20;
+
+  @Option(
+      names = "--data",
+      paramLabel = "DIR",
+      description =
+          "The directory of the spool, the bundles and the instances (default: ${DEFAULT-VALUE}).")
+  private Path dataDirectory = Path.of("isofarm-worker");
+
+  @Option(
+      names = "--slots",
+      paramLabel = "K",
+      converter = PositiveCount.class,
+      description =
+          "The number of target instances to fuzz (default: one on each core, and more while cores are idle).")
+  private @Nullable Integer slotCount;
+
+  @Option(
+      names = "--max-slots",
+      paramLabel = "K",
+      converter = PositiveCount.class,
+      description = "The number of slots up to which the worker grows while cores are idle.")
+  private @Nullable Integer maxSlotCount;
+
+  @Option(
+      names = "--cores",
+      paramLabel = "CORE",
+      split = ",",
+      description =
+          "The cores to pin slots to, one each (default: all, unless --slots asks for another number).")
+  private List<Integer> cores = new ArrayList<>();
+
+  @Option(
+      names = "--spool-limit",
+      paramLabel = "MIB",
+      converter = PositiveCount.class,
+      description =
+          "The size of unsent findings at which fuzzing pauses (default: ${DEFAULT-VALUE}).")
+  private int spoolMebibytes = 1024;
+
+  @Option(
+      names = "--cache-limit",
+      paramLabel = "MIB",
+      converter = PositiveCount.class,
+      description = "The size above which unused bundles are removed (default: ${DEFAULT-VALUE}).")
+  private int cacheMebibytes = 8192;
+
+  @Option(
+      names = "--name",
+      description = "The worker's name in the status (default: the host name).")
+  private @Nullable String name;
+
+  @Mixin private ClusterOptions clusterOptions = new ClusterOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
+    try (Worker worker =
+        Worker.startWorker(buildConfig(), clusterOptions.openClient(Role.WORKER))) {
+      Runtime.getRuntime().addShutdownHook(new Thread(worker::close, "worker-shutdown"));
+      worker.awaitTermination();
+    }
+    return ExitCodes.NO_ANOMALY;
+  }
+
+  private WorkerConfig buildConfig() throws IOException {
+    List<Integer> allowedCores = CpuAffinity.listAllowedCores();
+    if (!allowedCores.containsAll(cores)) {
+      throw new InvalidInputException("--cores must be among " + allowedCores + ", got " + cores);
+    }
+    int slots =
+        requireNonNullElse(
+            slotCount, cores.isEmpty() ? Runtime.getRuntime().availableProcessors() : cores.size());
+    int maxSlots =
+        requireNonNullElse(
+            maxSlotCount, slotCount == null ? slots * WorkerConfig.MAX_SLOTS_PER_CORE : slots);
+    if (maxSlots < slots) {
+      throw new InvalidInputException(
+          "--max-slots must be at least " + slots + ", got " + maxSlots);
+    }
+    return new WorkerConfig(
+        dataDirectory.toAbsolutePath(),
+        name != null ? name : Files.readString(Path.of("/proc/sys/kernel/hostname")).strip(),
+        slots,
+        maxSlots,
+        cores.isEmpty() && slots == allowedCores.size() ? allowedCores : cores,
+        spoolMebibytes * MEBIBYTE,
+        cacheMebibytes * MEBIBYTE);
+  }
+}

@@ -1,0 +1,91 @@
+package isofarm.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import java.time.Instant;
+import java.util.concurrent.ThreadLocalRandom;
+import org.junit.jupiter.api.Test;
+
+class ArchitectureTest {
+  private static final JavaClasses PRODUCT =
+      new ClassFileImporter()
+          .withImportOption(location -> !location.contains("/test-classes/"))
+          .importPackages("isofarm");
+  private static final String[] PURE_PACKAGES = {
+    "isofarm.checker..",
+    "isofarm.shrinker..",
+    "isofarm.scheduler.search.*..",
+    "isofarm.coordinator.state.."
+  };
+
+  @Test
+  void modulesHaveNoCycle() {
+    slices().matching("isofarm.(*)..").should().beFreeOfCycles().check(PRODUCT);
+  }
+
+  @Test
+  void onlyCliKnowsStandin() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages("isofarm.standin..", "isofarm.cli..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("isofarm.standin..")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void standinNeedsOnlyJdk() {
+    classes()
+        .that()
+        .resideInAPackage("isofarm.standin..")
+        .should()
+        .onlyDependOnClassesThat()
+        .resideInAnyPackage("isofarm.standin..", "java..", "org.jspecify..", "")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void verifierSharesNoCodeWithChecker() {
+    noClasses()
+        .that()
+        .resideInAPackage("isofarm.checker.verifier..")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching("isofarm\\.checker\\.(?!verifier\\.).*")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void algorithmsDoNoInputOrOutput() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(PURE_PACKAGES)
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("java.nio.file..", "java.nio.channels..", "java.net.http..")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void algorithmsReadNoClockOrGlobalRandomSource() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(PURE_PACKAGES)
+        .should()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(Instant.class, "now")
+        .orShould()
+        .callMethod(ThreadLocalRandom.class, "current")
+        .orShould()
+        .callMethod(Math.class, "random")
+        .check(PRODUCT);
+  }
+}

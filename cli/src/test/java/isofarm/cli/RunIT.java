@@ -1,0 +1,218 @@
+package isofarm.cli;
+
+import static isofarm.cli.IsofarmProcess.runIsofarm;
+import static isofarm.cli.IsofarmProcess.startIsofarm;
+import static isofarm.cli.IsofarmProcess.writeStandinCampaign;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import isofarm.config.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.StreamSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The main job, through {@code isofarm run} and real processes. */
+class RunIT {
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+  @TempDir Path directory;
+
+  private JsonNode readReport() throws IOException {
+    return Json.MAPPER.readTree(directory.resolve("out/report.json").toFile());
+  }
+
+  private List<JsonNode> listCases() throws IOException {
+    return StreamSupport.stream(readReport().get("cases").spliterator(), false).toList();
+  }
+
+  private IsofarmProcess startCampaign(Path campaign, String duration) throws IOException {
+    return startIsofarm(
+        directory,
+        "run",
+        campaign,
+        "--out",
+        "out",
+        "--duration",
+        duration,
+        "--workers",
+        2,
+        "--slots",
+        1,
+        "--seed",
+        1);
+  }
+
+  private IsofarmProcess.Result runCampaign(Path campaign, String duration) throws Exception {
+    try (IsofarmProcess run = startCampaign(campaign, duration)) {
+      return run.waitForExit();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "snapshot, snapshot-isolation, lost-update, lost-update",
+    "snapshot, snapshot-isolation, read-skew, read-skew",
+    "serializable, serializable, write-skew, write-skew",
+    "locking, serializable, early-lock-release, ''"
+  })
+  void publishesShortCaseThatReplaysOnlyWithBug(
+      String engine, String isolation, String bug, String expectedAnomaly) throws Exception {
+    Path buggy = writeStandinCampaign(directory, "--engine " + engine + " --bug " + bug, isolation);
+    IsofarmProcess.Result result = runCampaign(buggy, "4s");
+    assertThat(result.exitCode()).as(result.stderr()).isEqualTo(1);
+    JsonNode published =
+        listCases().stream()
+            .filter(
+                row ->
+                    row.get("anomaly").asText().contains(expectedAnomaly)
+                        && row.get("label").asText().equals("confirmed"))
+            .min(Comparator.comparingInt(row -> row.get("operation_count").asInt()))
+            .orElseThrow();
+    assertThat(published.get("minimal").asBoolean()).isTrue();
+    assertThat(published.get("operation_count").asInt()).isBetween(2, 6);
+    assertThat(result.stdout()).contains("replay out/cases/");
+    Path caseFile = directory.resolve("out").resolve(published.get("file").asText());
+    assertThat(runIsofarm(directory, "replay", caseFile, "--campaign", buggy).exitCode())
+        .isEqualTo(1);
+    assertThat(
+            runIsofarm(
+                    directory,
+                    "replay",
+                    caseFile,
+                    "--campaign",
+                    writeStandinCampaign(directory, "--engine " + engine, isolation))
+                .exitCode())
+        .isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "snapshot, snapshot-isolation",
+    "serializable, serializable",
+    "locking, serializable"
+  })
+  void findsNothingInCorrectEngine(String engine, String isolation) throws Exception {
+    IsofarmProcess.Result result =
+        runCampaign(writeStandinCampaign(directory, "--engine " + engine, isolation), "5s");
+    assertThat(result.exitCode()).as(result.stdout() + result.stderr()).isZero();
+    assertThat(readReport().get("cases")).isEmpty();
+    assertThat(readReport().get("pending")).isEmpty();
+    assertThat(readReport().at("/totals/transaction_count").asLong()).isPositive();
+  }
+
+  @Test
+  void resumesUnfinishedShrinks() throws Exception {
+    Path campaign =
+        writeStandinCampaign(
+            directory,
+            "--engine snapshot --bug lost-update --start-delay 500ms",
+            "snapshot-isolation");
+    JsonNode interruptedReport;
+    try (IsofarmProcess run = startCampaign(campaign, "10s")) {
+      await()
+          .atMost(TIMEOUT)
+          .ignoreExceptions()
+          .until(() -> !readReport().get("pending").isEmpty());
+      interruptedReport = readReport();
+      stopAndAwaitDescendants(run, "KILL");
+    }
+    IsofarmProcess.Result result = runCampaign(campaign, "10s");
+    assertThat(result.exitCode()).as(result.stderr()).isEqualTo(1);
+    assertThat(result.stderr()).contains("resuming campaign");
+    assertThat(listCases())
+        .extracting(row -> row.get("id"))
+        .contains(interruptedReport.at("/pending/0/id"));
+  }
+
+  @Test
+  void stopsEveryProcessOnInterrupt() throws Exception {
+    try (IsofarmProcess run =
+        startCampaign(writeStandinCampaign(directory, "--engine locking", "serializable"), "1h")) {
+      await()
+          .atMost(TIMEOUT)
+          .ignoreExceptions()
+          .until(() -> readReport().at("/totals/seed_count").asInt() > 0);
+      stopAndAwaitDescendants(run, "INT");
+    }
+  }
+
+  private static void stopAndAwaitDescendants(IsofarmProcess run, String signal) throws Exception {
+    List<ProcessHandle> descendants = run.getHandle().descendants().toList();
+    assertThat(descendants).hasSizeGreaterThan(5);
+    assertThat(
+            new ProcessBuilder("sh", "-c", "kill -" + signal + " " + run.getHandle().pid())
+                .start()
+                .waitFor())
+        .isZero();
+    run.waitForExit();
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> descendants.stream().noneMatch(process -> process.info().command().isPresent()));
+  }
+
+  @Test
+  void refusesBadCampaignFile() throws Exception {
+    IsofarmProcess.Result result =
+        runCampaign(
+            writeStandinCampaign(directory, "--engine locking", "serializable", "sesions: 8"),
+            "1h");
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.stderr()).hasLineCount(1).contains(".yaml:5: unknown key 'sesions'");
+  }
+
+  @Test
+  void reportsCommandThatDoesNotStart() throws Exception {
+    Path campaign =
+        Files.writeString(
+            directory.resolve("c.yaml"),
+            "target:\n  command: [./missing-server, \"{port}\"]\nisolation: serializable\n");
+    IsofarmProcess.Result result = runCampaign(campaign, "1h");
+    assertThat(result.exitCode()).isEqualTo(3);
+    assertThat(result.stderr())
+        .containsOnlyOnce("isofarm: ")
+        .contains("missing-server")
+        .doesNotContain("\tat ");
+  }
+
+  @Test
+  void reportsUnsupportedLevel() throws Exception {
+    IsofarmProcess.Result result =
+        runCampaign(writeStandinCampaign(directory, "--engine snapshot", "serializable"), "1h");
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.stderr())
+        .containsOnlyOnce("isofarm: ")
+        .contains("serializable")
+        .doesNotContain("\tat ");
+  }
+
+  @Test
+  void shipsBundleToWorkers() throws Exception {
+    Path server =
+        Files.writeString(
+            Files.createDirectory(directory.resolve("dist")).resolve("server"),
+            "#!/bin/sh\npwd >> '"
+                + directory.resolve("directories")
+                + "'\nexec '"
+                + IsofarmProcess.LAUNCHER
+                + "' standin \"$@\"\n");
+    assertThat(server.toFile().setExecutable(true)).isTrue();
+    Path campaign =
+        Files.writeString(
+            directory.resolve("c.yaml"),
+            "target:\n  bundle: dist\n  command: [./server, --port, \"{port}\"]\nisolation: serializable\n");
+    assertThat(runCampaign(campaign, "2s").exitCode()).isZero();
+    assertThat(Files.readAllLines(directory.resolve("directories")))
+        .isNotEmpty()
+        .allMatch(line -> line.matches(".*/w[12]/bundles/[0-9a-f]{64}"));
+  }
+}

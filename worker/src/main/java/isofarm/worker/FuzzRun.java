@@ -1,0 +1,175 @@
+package isofarm.worker;
+
+import isofarm.api.finding.Shape;
+import isofarm.api.work.TargetCrash;
+import isofarm.api.work.Task;
+import isofarm.api.work.TaskResult;
+import isofarm.config.Campaign;
+import isofarm.config.Json;
+import isofarm.history.finding.Finding;
+import isofarm.history.finding.RunOrigin;
+import isofarm.history.format.FindingFormat;
+import isofarm.history.format.StepCodec;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.step.Step;
+import isofarm.scheduler.search.RunListener;
+import isofarm.scheduler.search.RunResult;
+import isofarm.scheduler.search.RunStatistics;
+import isofarm.scheduler.search.SeedRunner;
+import isofarm.shrinker.TriageResult;
+import isofarm.target.Instance;
+import isofarm.target.TargetFailure;
+import isofarm.worker.build.SlotInstances;
+import isofarm.worker.outbox.Outbox;
+import isofarm.worker.outbox.Sighting;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One seed on one fresh instance, with the triage and delivery of its sightings. */
+final class FuzzRun implements RunListener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FuzzRun.class);
+
+  /** A run triages at its end, and also this often while it lasts. */
+  private static final Duration TRIAGE_INTERVAL = Duration.ofSeconds(3);
+
+  /** Triage gets this share of the time spent fuzzing, so that a flood cannot stop the search. */
+  private static final int FUZZ_TIME_PER_TRIAGE_TIME = 4;
+
+  private final SlotInstances instances;
+  private final Outbox outbox;
+  private final HeldTask held;
+  private final Task.Fuzz task;
+  private final List<Anomaly> untriaged = new ArrayList<>();
+  private final List<CompletableFuture<Void>> deliveries = new ArrayList<>();
+  private List<Step> steps = List.of();
+  private String build = "";
+  private long startNanos;
+  private long lastTriageNanos;
+
+  private int triagedCount;
+
+  FuzzRun(SlotInstances instances, Outbox outbox, HeldTask held, Task.Fuzz task) {
+    this.instances = instances;
+    this.outbox = outbox;
+    this.held = held;
+    this.task = task;
+  }
+
+  /** Runs the seed. The future completes once its sightings are settled. */
+  CompletableFuture<TaskResult> runSeed() throws IOException, InterruptedException {
+    RunResult run = executeRun();
+    steps = run.steps();
+    triageSightings();
+    TargetFailure failure = run.failure();
+    TaskResult result =
+        new TaskResult.Fuzzed(
+            build,
+            run.statistics(),
+            run.feedback(),
+            run.sightingCount(),
+            run.sightingCount() - triagedCount,
+            failure == null
+                ? null
+                : new TargetCrash(
+                    failure.cause(), failure.log(), StepCodec.encodeSteps(run.steps())));
+    return CompletableFuture.allOf(deliveries.toArray(CompletableFuture[]::new))
+        .thenApply(unused -> result);
+  }
+
+  private RunResult executeRun() throws InterruptedException {
+    Instance instance = instances.pool().acquireFreshInstance();
+    boolean isReusable = false;
+    try {
+      build = instance.getInfo().build();
+      startNanos = System.nanoTime();
+      lastTriageNanos = startNanos;
+      RunResult run =
+          SeedRunner.runSeed(
+              instance,
+              instances.build().target().getStartTime(),
+              instances.getCampaign(),
+              task.seed(),
+              task.parameters(),
+              this);
+      isReusable = run.failure() == null && !untriaged.isEmpty();
+      return run;
+    } finally {
+      if (isReusable) {
+        instances.pool().releaseInstance(instance);
+      } else {
+        instances.pool().discardInstance(instance);
+      }
+    }
+  }
+
+  @Override
+  public void acceptAnomalies(List<Step> stepsSoFar, List<Anomaly> anomalies) {
+    steps = stepsSoFar;
+    untriaged.addAll(anomalies);
+
+    boolean hasSpareInstance = instances.getCampaign().target().maxInstances() == null;
+    if (hasSpareInstance && System.nanoTime() - lastTriageNanos > TRIAGE_INTERVAL.toNanos()) {
+      try {
+        triageSightings();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  @Override
+  public boolean acceptProgress(RunStatistics statistics) {
+    held.recordProgress();
+    return !held.isEnding() && System.nanoTime() - startNanos < task.timeLimit().toNanos();
+  }
+
+  private void triageSightings() throws IOException, InterruptedException {
+    if (untriaged.isEmpty()) {
+      return;
+    }
+    long triageStartNanos = System.nanoTime();
+    Duration budget =
+        Duration.ofNanos((triageStartNanos - lastTriageNanos) / FUZZ_TIME_PER_TRIAGE_TIME);
+    TriageResult triaged =
+        instances
+            .triage()
+            .triageSightings(steps, List.copyOf(untriaged), instances.replayer(), budget);
+    triagedCount += untriaged.size() - triaged.skippedCount();
+    untriaged.clear();
+    held.recordProgress();
+    Campaign campaign = instances.getCampaign();
+    RunOrigin origin =
+        new RunOrigin(
+            task.seed(),
+            Json.MAPPER.valueToTree(task.parameters()),
+            build,
+            campaign.target(),
+            campaign.isolation(),
+            campaign.model());
+    List<Sighting> sightings =
+        triaged.offers().stream()
+            .map(
+                offer ->
+                    new Sighting(
+                        new Shape(offer.shape(), offer.reduced() != null),
+                        () -> FindingFormat.encodeFinding(new Finding(origin, offer.prefix()))))
+            .toList();
+    if (!sightings.isEmpty()) {
+      deliveries.add(outbox.sendSightings(task.campaignId(), sightings));
+    }
+    lastTriageNanos = System.nanoTime();
+    LOGGER.debug(
+        "seed {}: offered {} shapes in {} ms",
+        task.seed(),
+        sightings.size(),
+        (lastTriageNanos - triageStartNanos) / 1_000_000);
+  }
+}

@@ -1,0 +1,97 @@
+package isofarm.worker;
+
+import isofarm.api.work.Heartbeat;
+import isofarm.api.work.HeartbeatReply;
+import isofarm.api.work.Task;
+import isofarm.api.work.WorkerIdentity;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+
+/** What the slots and the heartbeat thread of one worker share. */
+final class WorkerState {
+  private final String id = UUID.randomUUID().toString();
+  private final String host;
+  private final Map<Long, HeldTask> tasks = new ConcurrentHashMap<>();
+  private final Set<String> trialIds = ConcurrentHashMap.newKeySet();
+  private final AtomicLong requestCount = new AtomicLong();
+  private final AtomicLong offlineResultCount = new AtomicLong();
+  private volatile List<String> fuzzingCampaignIds = List.of();
+  private volatile int slotCount;
+  private volatile boolean isStopping;
+
+  WorkerState(String host, int slotCount) {
+    this.host = host;
+    this.slotCount = slotCount;
+  }
+
+  WorkerIdentity getIdentity() {
+    return new WorkerIdentity(id, host, slotCount);
+  }
+
+  /** Returns an identifier that is unique in the cluster. */
+  String createUniqueId() {
+    return id + "-" + requestCount.incrementAndGet();
+  }
+
+  long takeOfflineSequenceNumber() {
+    return offlineResultCount.getAndIncrement();
+  }
+
+  List<Heartbeat.HeldTask> listProgress() {
+    return tasks.values().stream().map(HeldTask::describeProgress).toList();
+  }
+
+  int getSlotCount() {
+    return slotCount;
+  }
+
+  void setSlotCount(int count) {
+    slotCount = count;
+  }
+
+  boolean isStopping() {
+    return isStopping;
+  }
+
+  void beginStopping() {
+    isStopping = true;
+  }
+
+  HeldTask holdTask(Task task) {
+    HeldTask held = new HeldTask(task);
+    tasks.put(task.taskId(), held);
+    return held;
+  }
+
+  void forgetTask(long taskId) {
+    tasks.remove(taskId);
+  }
+
+  /** Returns the mutable set of trials that slots are replaying for other workers. */
+  Set<String> getTrialIds() {
+    return trialIds;
+  }
+
+  boolean isFuzzing(String campaignId) {
+    return fuzzingCampaignIds.contains(campaignId);
+  }
+
+  Heartbeat buildHeartbeat(int spooledFindingCount, long diskBytes) {
+    return new Heartbeat(
+        getIdentity(), listProgress(), List.copyOf(trialIds), spooledFindingCount, diskBytes);
+  }
+
+  void applyReply(HeartbeatReply reply) {
+    fuzzingCampaignIds = reply.fuzzingCampaignIds();
+    Stream.concat(reply.droppedTaskIds().stream(), reply.expiringTaskIds().stream())
+        .map(tasks::get)
+        .filter(Objects::nonNull)
+        .forEach(HeldTask::requestEnd);
+  }
+}

@@ -1,0 +1,93 @@
+package isofarm.worker.build;
+
+import static java.util.Objects.requireNonNullElse;
+
+import isofarm.api.campaign.CampaignDefinition;
+import isofarm.config.TargetSpec;
+import isofarm.target.Targets;
+import isofarm.worker.outbox.CoordinatorLink;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Collectors;
+
+/**
+ * The builds that the slots of one worker use. A build is open while a slot holds it. Thread-safe.
+ */
+public final class Builds implements AutoCloseable {
+  private final CoordinatorLink link;
+  private final BundleCache bundles;
+  private final Path instanceDirectory;
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Map<String, Build> builds = new ConcurrentHashMap<>();
+  private final Map<String, Integer> holderCounts = new ConcurrentHashMap<>();
+
+  public Builds(CoordinatorLink link, Path workerDirectory, long cacheLimit) {
+    this.link = link;
+    bundles = new BundleCache(workerDirectory.resolve("bundles"), link, cacheLimit);
+    instanceDirectory = workerDirectory.resolve("instances");
+  }
+
+  /** Returns the campaign's build, fetching its definition and its bundle if necessary. */
+  Build acquireBuild(String campaignId) throws IOException, InterruptedException {
+    lock.lockInterruptibly();
+    try {
+      Build build = builds.get(campaignId);
+      if (build == null) {
+        build = openBuild(link.awaitCall(client -> client.getDefinition(campaignId)));
+        builds.put(campaignId, build);
+      }
+      holderCounts.merge(campaignId, 1, Integer::sum);
+      return build;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  void releaseBuild(Build build) {
+    String campaignId = build.definition().id();
+    lock.lock();
+    try {
+      if (holderCounts.computeIfPresent(
+              campaignId, (unused, count) -> count == 1 ? null : count - 1)
+          == null) {
+        builds.remove(campaignId);
+        build.target().close();
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Returns how many slots the open builds' {@code max_instances} can keep busy. */
+  public int countUsableSlots() {
+    return builds.values().stream()
+        .mapToInt(
+            build -> requireNonNullElse(build.target().getSpec().maxInstances(), Integer.MAX_VALUE))
+        .max()
+        .orElse(Integer.MAX_VALUE);
+  }
+
+  private Build openBuild(CampaignDefinition definition) throws IOException, InterruptedException {
+    TargetSpec spec = definition.campaign().target();
+    String hash = definition.bundleHash();
+    if (hash != null) {
+      Set<String> usedHashes =
+          builds.values().stream()
+              .map(build -> build.definition().bundleHash())
+              .filter(Objects::nonNull)
+              .collect(Collectors.toSet());
+      spec = spec.withUnpackedBundle(bundles.fetchBundle(hash, usedHashes));
+    }
+    return new Build(definition, Targets.openTarget(spec, instanceDirectory));
+  }
+
+  @Override
+  public void close() {
+    builds.values().forEach(build -> build.target().close());
+  }
+}

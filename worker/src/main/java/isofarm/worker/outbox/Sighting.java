@@ -1,0 +1,11 @@
+package isofarm.worker.outbox;
+
+import isofarm.api.finding.Shape;
+import java.util.function.Supplier;
+
+/**
+ * A triaged sighting to offer.
+ *
+ * @param encoder produces the finding in {@code FindingFormat} form; a duplicate is never encoded
+ */
+public record Sighting(Shape shape, Supplier<byte[]> encoder) {}

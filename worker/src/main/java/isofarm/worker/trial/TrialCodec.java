@@ -1,0 +1,51 @@
+package isofarm.worker.trial;
+
+import isofarm.config.Json;
+import isofarm.history.format.StepCodec;
+import isofarm.scheduler.replay.Replay;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The content of a trial's result. Empty content means that the helper could not run the trial. */
+final class TrialCodec {
+  static final byte[] FAILURE = {};
+
+  private record Content(
+      byte[] steps,
+      int[] sourceIndexes,
+      int firstDivergentStep,
+      @Nullable String targetFailure,
+      String targetLog) {}
+
+  private TrialCodec() {}
+
+  static byte[] encodeReplay(Replay replay) throws IOException {
+    return Json.MAPPER.writeValueAsBytes(
+        new Content(
+            StepCodec.encodeSteps(replay.steps()),
+            replay.sourceIndexes(),
+            replay.firstDivergentStep(),
+            replay.targetFailure(),
+            replay.targetLog()));
+  }
+
+  static Optional<Replay> decodeReplay(byte[] bytes) {
+    if (bytes.length == 0) {
+      return Optional.empty();
+    }
+    try {
+      Content content = Json.MAPPER.readValue(bytes, Content.class);
+      return Optional.of(
+          new Replay(
+              StepCodec.decodeSteps(content.steps()),
+              content.sourceIndexes(),
+              content.firstDivergentStep(),
+              content.targetFailure(),
+              content.targetLog()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

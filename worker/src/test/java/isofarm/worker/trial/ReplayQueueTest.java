@@ -1,0 +1,48 @@
+package isofarm.worker.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.scheduler.replay.Replay;
+import isofarm.scheduler.replay.ReplayMode;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class ReplayQueueTest {
+  private final ReplayQueue queue = new ReplayQueue("owner");
+
+  private String postOneJob() throws InterruptedException {
+    return queue.takeChanges(1).postedJobs().keySet().iterator().next();
+  }
+
+  @Test
+  void ignoresRemoteResultOfJobThatWasTakenBack() throws InterruptedException {
+    CompletableFuture<Replay> result = queue.addJob(List.of(), ReplayMode.FRESH);
+    String trialId = postOneJob();
+    assertThat(queue.takeLocalJob(0).result).isSameAs(result);
+    assertThat(queue.takePostedJob(trialId)).isEmpty();
+    assertThat(queue.takeChanges(1).cancelledIds()).containsExactly(trialId);
+  }
+
+  @Test
+  void postsLostJobAgainUnderNewId() throws InterruptedException {
+    CompletableFuture<Replay> result = queue.addJob(List.of(), ReplayMode.FRESH);
+    String lostId = postOneJob();
+    queue.returnJob(lostId, false);
+    assertThat(queue.takeChanges(0).cancelledIds()).containsExactly(lostId);
+    String newId = postOneJob();
+    assertThat(newId).isNotEqualTo(lostId);
+    assertThat(queue.takePostedJob(newId).orElseThrow().result).isSameAs(result);
+  }
+
+  @Test
+  void skipsCancelledAndPostedJobsLocally() throws InterruptedException {
+    var unused = queue.addJob(List.of(), ReplayMode.FRESH);
+    postOneJob();
+    queue.addJob(List.of(), ReplayMode.FRESH).cancel(false);
+    CompletableFuture<Replay> expected = queue.addJob(List.of(), ReplayMode.ACCELERATED);
+    assertThat(queue.takeLocalJob(Long.MAX_VALUE).result).isSameAs(expected);
+  }
+}
