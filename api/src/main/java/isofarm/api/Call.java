@@ -2,8 +2,10 @@ package isofarm.api;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import isofarm.config.Json;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.http.HttpRequest;
+import java.nio.file.Path;
 import java.time.Duration;
 
 /**
@@ -19,6 +21,10 @@ record Call(String method, String path, HttpRequest.BodyPublisher body, Duration
     return new Call(method, path, HttpRequest.BodyPublishers.noBody(), Duration.ZERO);
   }
 
+  static Call putFile(String path, Path file) throws IOException {
+    return new Call("PUT", path, HttpRequest.BodyPublishers.ofFile(file), Duration.ZERO);
+  }
+
   static Call postJson(String path, Object body) {
     return postJson(path, body, Duration.ZERO);
   }
@@ -26,6 +32,7 @@ record Call(String method, String path, HttpRequest.BodyPublisher body, Duration
   static Call postJson(String path, Object body, Duration maxWait) {
     try {
       byte[] json = Json.MAPPER.writeValueAsBytes(body);
+      ApiLimits.requireWithinLimit(json.length, ApiLimits.MAX_JSON_BYTES);
       return new Call("POST", path, HttpRequest.BodyPublishers.ofByteArray(json), maxWait);
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);

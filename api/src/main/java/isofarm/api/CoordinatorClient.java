@@ -39,7 +39,7 @@ import isofarm.history.finding.Counterexample;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
-import java.net.http.HttpRequest;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -181,6 +181,12 @@ public final class CoordinatorClient implements ReportSource {
     return askReplicas(Call.withoutBody("GET", "/v1/replica"));
   }
 
+  /** Asks one replica for its own status. The future fails if the replica does not answer. */
+  public CompletableFuture<ReplicaSummary> probeReplica(URI endpoint) {
+    return transport.sendToReplica(
+        endpoint, Call.withoutBody("GET", "/v1/replica"), ReplicaSummary.class);
+  }
+
   /** Returns every campaign, newest first. */
   public List<CampaignSummary> listCampaigns() throws InterruptedException {
     return List.of(get("/v1/campaigns", CampaignSummary[].class));
@@ -218,8 +224,8 @@ public final class CoordinatorClient implements ReportSource {
       if (e.getCode() != ErrorCode.NOT_FOUND) {
         throw e;
       }
-      Call call = new Call("PUT", path, HttpRequest.BodyPublishers.ofFile(file), Duration.ZERO);
-      send(call, Identifier.class);
+      ApiLimits.requireWithinLimit(Files.size(file), ApiLimits.MAX_BUNDLE_BYTES);
+      send(Call.putFile(path, file), Identifier.class);
     }
   }
 
@@ -257,6 +263,13 @@ public final class CoordinatorClient implements ReportSource {
   public void downloadBackup(Path file) throws InterruptedException {
     Call call = Call.withoutBody("GET", "/v1/backup");
     transport.sendToLeader(call, BodyReader.forFile(file), retryTimeout);
+  }
+
+  /** Loads a backup into a cluster that has no campaign. */
+  public void restoreBackup(Path file) throws IOException, InterruptedException {
+    // The first request finds the leader, so that the archive is sent only once.
+    listCampaigns();
+    send(Call.putFile("/v1/backup", file), Boolean.class);
   }
 
   private List<ReplicaSummary> askReplicas(Call call) {

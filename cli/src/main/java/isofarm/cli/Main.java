@@ -1,8 +1,12 @@
 package isofarm.cli;
 
+import isofarm.cli.command.AdminCommand;
 import isofarm.cli.command.CancelCommand;
+import isofarm.cli.command.CoordinatorCommand;
 import isofarm.cli.command.DoctorCommand;
 import isofarm.cli.command.FuzzCommand;
+import isofarm.cli.command.GroupCommand;
+import isofarm.cli.command.InitCommand;
 import isofarm.cli.command.ProxyCommand;
 import isofarm.cli.command.RunCommand;
 import isofarm.cli.command.StatusCommand;
@@ -43,6 +47,10 @@ public final class Main {
     commands.put("submit", SubmitCommand.class);
     commands.put("status", StatusCommand.class);
     commands.put("cancel", CancelCommand.class);
+    commands.put("init", InitCommand.class);
+    commands.put("coordinator", CoordinatorCommand.class);
+    commands.put("group", GroupCommand.class);
+    commands.put("admin", AdminCommand.class);
     // Tools.
     commands.put("doctor", DoctorCommand.class);
     commands.put("proxy", ProxyCommand.class);

@@ -72,4 +72,9 @@ public record Campaign(
     return new Campaign(
         name, target, isolation, model, search, newDuration, drainTimeout, deadline, webhook);
   }
+
+  public Campaign withoutWebhook() {
+    return new Campaign(
+        name, target, isolation, model, search, duration, drainTimeout, deadline, null);
+  }
 }

@@ -40,7 +40,7 @@ public sealed interface Task {
    * Replay an earlier campaign's case on this campaign's build.
    *
    * @param controlCampaignId the campaign whose build last showed the case; null if the case is
-   *     already known to be fixed
+   *     already known to be fixed, or if that build is no longer available
    */
   record Retest(long taskId, String campaignId, String caseId, @Nullable String controlCampaignId)
       implements Task {}

@@ -1,0 +1,95 @@
+package isofarm.coordinator.http;
+
+import static io.javalin.http.HandlerType.DELETE;
+import static io.javalin.http.HandlerType.GET;
+import static io.javalin.http.HandlerType.POST;
+import static io.javalin.http.HandlerType.PUT;
+import static isofarm.coordinator.http.RequestBodies.readSmallJson;
+
+import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
+import isofarm.api.ApiLimits;
+import isofarm.api.campaign.GroupEdit;
+import isofarm.api.campaign.Identifier;
+import isofarm.api.campaign.Submission;
+import isofarm.api.status.Member;
+import isofarm.api.status.ReplicaSummary;
+import isofarm.coordinator.leader.Administration;
+import isofarm.coordinator.leader.BackupArchive;
+import isofarm.coordinator.leader.Services;
+import isofarm.coordinator.setup.Role;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+
+/** The routes that only the admin token permits. */
+final class AdminRoutes {
+  private static final Set<Role> ROLES = Set.of(Role.ADMIN);
+
+  private final Services services;
+  private final Router router;
+
+  AdminRoutes(Services services, Router router) {
+    this.services = services;
+    this.router = router;
+  }
+
+  void addRoutes() {
+    Administration admin = services.administration();
+    addRoute(
+        POST,
+        "/v1/campaigns",
+        context -> admin.submitCampaign(readSmallJson(context, Submission.class)));
+    addRoute(
+        POST,
+        "/v1/campaigns/{id}/cancel",
+        context -> admin.cancelCampaign(context.pathParam("id")));
+    addRoute(GET, "/v1/bundles/{hash}", this::findBundle);
+    addRoute(
+        PUT,
+        "/v1/bundles/{hash}",
+        context ->
+            admin.saveBundle(
+                context.pathParam("hash"),
+                RequestBodies.openBody(context, ApiLimits.MAX_BUNDLE_BYTES)));
+    addRoute(
+        POST,
+        "/v1/groups/{id}/edits",
+        context ->
+            admin.editGroup(context.pathParam("id"), readSmallJson(context, GroupEdit.class)));
+    addRoute(DELETE, "/v1/findings/{id}", context -> admin.deleteFinding(context.pathParam("id")));
+    addRoute(
+        POST,
+        "/v1/members",
+        context -> admin.changeMembers(List.of(readSmallJson(context, Member[].class))));
+    addRoute(GET, "/v1/backup", this::writeBackup);
+    addRoute(PUT, "/v1/backup", this::restoreBackup);
+    router.addLocalRoute(POST, "/v1/replica/cold-start", ROLES, unused -> forceColdStart());
+  }
+
+  private <T> void addRoute(HandlerType method, String path, Router.Action<T> action) {
+    router.addLeaderRoute(method, path, ROLES, action);
+  }
+
+  private Object findBundle(Context context) {
+    return new Identifier(
+        services.state().readLocal(view -> view.requireBundle(context.pathParam("hash"))));
+  }
+
+  private Object writeBackup(Context context) throws IOException {
+    services.state().awaitReadBarrier();
+    context.contentType("application/zip");
+    BackupArchive.writeBackup(services.state(), context.res().getOutputStream());
+    return Router.Written.ALREADY;
+  }
+
+  private boolean restoreBackup(Context context) throws IOException {
+    BackupArchive.restoreBackup(services.state(), RequestBodies.openBody(context, Long.MAX_VALUE));
+    return true;
+  }
+
+  private ReplicaSummary forceColdStart() {
+    services.state().getReplica().forceColdStart();
+    return services.monitor().describeReplica();
+  }
+}

@@ -1,0 +1,103 @@
+package isofarm.coordinator.http;
+
+import io.javalin.Javalin;
+import io.javalin.compression.CompressionStrategy;
+import io.javalin.config.JavalinConfig;
+import io.javalin.util.JavalinException;
+import isofarm.config.InconclusiveException;
+import isofarm.coordinator.leader.Services;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Objects;
+import javax.net.ssl.SSLContext;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
+import org.jspecify.annotations.Nullable;
+
+/** The HTTP server of one replica. */
+public final class ApiServer implements AutoCloseable {
+  /** More than the sum of the admission limits, so that heartbeats always find a thread. */
+  private static final int MAX_THREAD_COUNT = 256;
+
+  private static final int ACCEPT_QUEUE_SIZE = 4096;
+
+  /** Longer than a long poll. */
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(90);
+
+  private final Javalin javalin;
+
+  private ApiServer(Javalin javalin) {
+    this.javalin = javalin;
+  }
+
+  /**
+   * Starts listening.
+   *
+   * @param tls null for plain HTTP
+   */
+  public static ApiServer startServer(
+      Services services,
+      Authenticator authenticator,
+      InetSocketAddress address,
+      @Nullable SSLContext tls) {
+    Javalin javalin =
+        Javalin.create(
+            config -> {
+              config.startup.showJavalinBanner = false;
+              config.startup.showOldJavalinVersionWarning = false;
+              config.startup.startupWatcherEnabled = false;
+              config.http.compressionStrategy = CompressionStrategy.NONE;
+              config.jetty.addConnector(
+                  (server, http) -> createConnector(server, http, address, tls));
+              addRoutes(config, services, authenticator);
+            });
+    try {
+      return new ApiServer(javalin.start());
+    } catch (JavalinException e) {
+      javalin.stop();
+      Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+      throw new InconclusiveException("cannot listen at " + address + ": " + cause.getMessage(), e);
+    }
+  }
+
+  @Override
+  public void close() {
+    javalin.stop();
+  }
+
+  private static void addRoutes(
+      JavalinConfig config, Services services, Authenticator authenticator) {
+    QueuedThreadPool threads = new QueuedThreadPool(MAX_THREAD_COUNT);
+    threads.setName("http");
+    config.jetty.threadPool = threads;
+    Metrics metrics = new Metrics(services);
+    config.requestLogger.http((context, unusedMillis) -> metrics.countReply(context.statusCode()));
+    Router router = new Router(config.routes, services.state(), authenticator, threads);
+    new WorkerRoutes(services, router).addRoutes();
+    new ReadRoutes(services, router).addRoutes(metrics);
+    new AdminRoutes(services, router).addRoutes();
+    new DashboardRoutes(authenticator, services.peerClient()).addRoutes(config.routes);
+  }
+
+  private static ServerConnector createConnector(
+      Server server, HttpConfiguration http, InetSocketAddress address, @Nullable SSLContext tls) {
+    SslContextFactory.Server tlsFactory = null;
+    if (tls != null) {
+      tlsFactory = new SslContextFactory.Server();
+      tlsFactory.setSslContext(tls);
+      http.addCustomizer(new SecureRequestCustomizer(false));
+    }
+    ServerConnector connector =
+        new ServerConnector(server, tlsFactory, new HttpConnectionFactory(http));
+    connector.setHost(address.getAddress().getHostAddress());
+    connector.setPort(address.getPort());
+    connector.setAcceptQueueSize(ACCEPT_QUEUE_SIZE);
+    connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
+    return connector;
+  }
+}

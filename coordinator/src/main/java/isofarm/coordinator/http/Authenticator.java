@@ -1,0 +1,77 @@
+package isofarm.coordinator.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.javalin.http.Context;
+import isofarm.api.ApiException;
+import isofarm.api.ErrorCode;
+import isofarm.config.InvalidInputException;
+import isofarm.coordinator.setup.ClusterDirectory;
+import isofarm.coordinator.setup.Role;
+import isofarm.replication.BlobHash;
+import java.io.IOException;
+import java.security.MessageDigest;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+
+/** Maps tokens to roles, in constant time. */
+public final class Authenticator {
+  private static final String BEARER_PREFIX = "Bearer ";
+
+  private final Map<Role, String> tokens;
+
+  private Authenticator(Map<Role, String> tokens) {
+    this.tokens = tokens;
+  }
+
+  public static Authenticator loadTokens(ClusterDirectory directory) throws IOException {
+    Map<Role, String> tokens = new EnumMap<>(Role.class);
+    for (Role role : Role.values()) {
+      tokens.put(role, ClusterDirectory.readToken(directory.getTokenFile(role)));
+    }
+    if (Set.copyOf(tokens.values()).size() < tokens.size()) {
+      throw new InvalidInputException("the token files in " + directory.path() + " must differ");
+    }
+    return new Authenticator(tokens);
+  }
+
+  /** Throws unless the request's bearer token is the admin's or has one of {@code roles}. */
+  void requireRole(Context context, Set<Role> roles) {
+    String header = Objects.requireNonNullElse(context.header("Authorization"), "");
+    boolean isBearer = header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length());
+    Role role =
+        findRole(isBearer ? header.substring(BEARER_PREFIX.length()) : "")
+            .orElseThrow(
+                () -> new ApiException(ErrorCode.UNAUTHENTICATED, "the token is missing or wrong"));
+    if (role != Role.ADMIN && !roles.contains(role)) {
+      throw new ApiException(
+          ErrorCode.FORBIDDEN, "the " + role + " token does not permit this request");
+    }
+  }
+
+  Optional<Role> findRole(String token) {
+    return tokens.entrySet().stream()
+        .filter(entry -> areEqual(token.strip(), entry.getValue()))
+        .map(Map.Entry::getKey)
+        .findFirst();
+  }
+
+  /**
+   * Returns the value of the dashboard's cookie. Browsers send cookies to every port of a host, so
+   * it is derived from the read token instead of being that token.
+   */
+  String computeSessionKey() {
+    return BlobHash.computeHash(("dashboard " + tokens.get(Role.READ)).getBytes(UTF_8)).hex();
+  }
+
+  boolean isSessionKey(String candidate) {
+    return areEqual(candidate, computeSessionKey());
+  }
+
+  private static boolean areEqual(String candidate, String secret) {
+    return MessageDigest.isEqual(candidate.getBytes(UTF_8), secret.getBytes(UTF_8));
+  }
+}

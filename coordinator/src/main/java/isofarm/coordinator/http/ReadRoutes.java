@@ -1,0 +1,123 @@
+package isofarm.coordinator.http;
+
+import static io.javalin.http.HandlerType.GET;
+
+import io.javalin.http.Context;
+import isofarm.api.ApiException;
+import isofarm.api.ErrorCode;
+import isofarm.coordinator.leader.ScheduleStore;
+import isofarm.coordinator.leader.Services;
+import isofarm.coordinator.setup.Role;
+import isofarm.coordinator.state.ReportView;
+import java.io.IOException;
+import java.util.Set;
+import java.util.function.BiFunction;
+
+/** The routes of the read token. Those of the leader are linearizable. */
+final class ReadRoutes {
+  private static final Set<Role> READERS = Set.of(Role.READ);
+  private static final Set<Role> EVERYONE = Set.of(Role.READ, Role.WORKER);
+
+  private final Services services;
+  private final Router router;
+  private final AdmissionLimit reads = new AdmissionLimit("reads", 32, Long.MAX_VALUE);
+  private final AdmissionLimit scheduleReads =
+      new AdmissionLimit("schedule downloads", 16, Long.MAX_VALUE);
+
+  ReadRoutes(Services services, Router router) {
+    this.services = services;
+    this.router = router;
+  }
+
+  void addRoutes(Metrics metrics) {
+    addReportRoute("/v1/campaigns", (reports, unused) -> reports.listCampaigns());
+    addReportRoute(
+        "/v1/campaigns/{id}/report",
+        (reports, context) -> reports.getReport(context.pathParam("id")));
+    addReportRoute(
+        "/v1/campaigns/{id}/seeds",
+        (reports, context) -> reports.getSeeds(context.pathParam("id")));
+    addReportRoute(
+        "/v1/campaigns/{id}/findings",
+        (reports, context) -> reports.listFindings(context.pathParam("id")));
+    addReadRoute("/v1/status", READERS, reads, unused -> services.monitor().describeCluster());
+    addReadRoute(
+        "/v1/campaigns/{id}/target-failures/{index}", READERS, scheduleReads, this::downloadCrash);
+    addScheduleRoutes();
+    addReplicaRoutes(metrics);
+  }
+
+  private void addScheduleRoutes() {
+    ScheduleStore schedules = services.schedules();
+    addScheduleRoute(
+        "/v1/findings/{id}/history",
+        context -> Router.writeFile(context, schedules.fetchHistory(context.pathParam("id"))));
+    addScheduleRoute(
+        "/v1/findings/{id}/best", context -> schedules.readBestSchedule(context.pathParam("id")));
+    addScheduleRoute("/v1/cases/{id}", context -> schedules.readCase(context.pathParam("id")));
+    addScheduleRoute(
+        "/v1/cases/{id}/confirmed",
+        context -> schedules.readConfirmedCase(context.pathParam("id")));
+  }
+
+  private void addReplicaRoutes(Metrics metrics) {
+    router.addLocalRoute(
+        GET, "/v1/replica", EVERYONE, unused -> services.monitor().describeReplica());
+    router.addLocalRoute(GET, "/health/live", EVERYONE, unused -> true);
+    router.addLocalRoute(
+        GET,
+        "/health/ready",
+        EVERYONE,
+        unused -> {
+          if (services.state().requireOpen().leaderId() == null) {
+            throw new ApiException(ErrorCode.UNAVAILABLE, "no leader is known");
+          }
+          return true;
+        });
+    router.addLocalRoute(
+        GET,
+        "/metrics",
+        READERS,
+        context -> {
+          context.contentType(Metrics.CONTENT_TYPE).result(metrics.formatMetrics());
+          return Router.Written.ALREADY;
+        });
+  }
+
+  private Object downloadCrash(Context context) throws IOException {
+    String text = context.pathParam("index");
+    int index = text.matches("\\d{1,9}") ? Integer.parseInt(text) : -1;
+    String hash =
+        services
+            .state()
+            .readLocal(view -> view.getCrashScheduleHash(context.pathParam("id"), index));
+    return Router.writeFile(context, services.schedules().fetchBlob(hash));
+  }
+
+  private void addReportRoute(String path, BiFunction<ReportView, Context, Object> query) {
+    addReadRoute(
+        path,
+        READERS,
+        reads,
+        context -> services.state().readLocal(view -> query.apply(view.getReports(), context)));
+  }
+
+  private <T> void addScheduleRoute(String path, Router.Action<T> action) {
+    addReadRoute(path, EVERYONE, scheduleReads, action);
+  }
+
+  private <T> void addReadRoute(
+      String path, Set<Role> roles, AdmissionLimit limit, Router.Action<T> action) {
+    router.addLeaderRoute(
+        GET,
+        path,
+        roles,
+        context ->
+            limit.runAdmitted(
+                0,
+                () -> {
+                  services.state().awaitReadBarrier();
+                  return action.handleRequest(context);
+                }));
+  }
+}

@@ -1,0 +1,103 @@
+package isofarm.coordinator.http;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import io.javalin.http.Context;
+import isofarm.api.ApiException;
+import isofarm.api.ApiLimits;
+import isofarm.api.ErrorCode;
+import isofarm.config.Json;
+import isofarm.history.step.Step;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Reads request bodies within their limits, and refuses missing fields. */
+final class RequestBodies {
+  /** The limit for bodies that hold no schedule. */
+  static final long MAX_SMALL_BYTES = 1 << 20;
+
+  private static final ClassValue<RecordComponent[]> COMPONENTS =
+      new ClassValue<>() {
+        @Override
+        protected RecordComponent[] computeValue(Class<?> type) {
+          return type.getRecordComponents();
+        }
+      };
+
+  private RequestBodies() {}
+
+  static long getLength(Context context) {
+    return context.req().getContentLengthLong();
+  }
+
+  static InputStream openBody(Context context, long maxByteCount) throws IOException {
+    if (getLength(context) < 0) {
+      throw new ApiException(ErrorCode.INVALID, "the request needs a Content-Length header");
+    }
+    ApiLimits.requireWithinLimit(getLength(context), maxByteCount);
+    return context.req().getInputStream();
+  }
+
+  static <T> T readSmallJson(Context context, Class<T> type) throws IOException {
+    return readJson(context, type, MAX_SMALL_BYTES);
+  }
+
+  static <T> T readLargeJson(Context context, Class<T> type) throws IOException {
+    return readJson(context, type, ApiLimits.MAX_JSON_BYTES);
+  }
+
+  private static <T> T readJson(Context context, Class<T> type, long maxByteCount)
+      throws IOException {
+    try (InputStream body = openBody(context, maxByteCount)) {
+      T value =
+          Json.MAPPER
+              .readerFor(type)
+              .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+              .readValue(body);
+      requireComplete(value, "body");
+      return value;
+    } catch (JsonProcessingException e) {
+      // Jackson wraps a failure of the connection, which the client must be free to retry.
+      if (e.getCause() instanceof IOException cause
+          && !(cause instanceof JsonProcessingException)) {
+        throw cause;
+      }
+      throw new ApiException(ErrorCode.INVALID, "malformed request: " + e.getOriginalMessage());
+    }
+  }
+
+  /** Throws if {@code value} has a null element, or a null component that is not nullable. */
+  private static void requireComplete(@Nullable Object value, String name) {
+    if (value == null) {
+      throw new ApiException(
+          ErrorCode.INVALID, "malformed request: " + name + " is missing or null");
+    }
+    if (value instanceof Collection<?> elements) {
+      elements.forEach(element -> requireComplete(element, name));
+    } else if (value instanceof Object[] elements) {
+      requireComplete(Arrays.asList(elements), name);
+    } else if (value instanceof Map<?, ?> entries) {
+      requireComplete(entries.values(), name);
+    } else if (value instanceof Record && !(value instanceof Step)) {
+      for (RecordComponent component : COMPONENTS.get(value.getClass())) {
+        Object child = readComponent(value, component);
+        if (child != null || !component.getAnnotatedType().isAnnotationPresent(Nullable.class)) {
+          requireComplete(child, component.getName());
+        }
+      }
+    }
+  }
+
+  private static @Nullable Object readComponent(Object owner, RecordComponent component) {
+    try {
+      return component.getAccessor().invoke(owner);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("a wire record is not public: " + owner.getClass(), e);
+    }
+  }
+}

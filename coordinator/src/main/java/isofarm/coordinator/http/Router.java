@@ -1,0 +1,155 @@
+package isofarm.coordinator.http;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
+import isofarm.api.ApiError;
+import isofarm.api.ApiException;
+import isofarm.api.ErrorCode;
+import isofarm.config.InvalidInputException;
+import isofarm.config.Json;
+import isofarm.coordinator.leader.ReplicatedState;
+import isofarm.coordinator.setup.Role;
+import isofarm.replication.ReplicationException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Registers routes with their access rule, and writes their replies and errors. */
+final class Router {
+  private static final Logger LOG = LoggerFactory.getLogger(Router.class);
+
+  private final RoutesConfig routes;
+  private final ReplicatedState state;
+  private final Authenticator authenticator;
+  private final java.util.concurrent.Executor executor;
+
+  /** Returns a value to send as JSON, a future of such a value, or {@link Written#ALREADY}. */
+  interface Action<T> {
+    T handleRequest(Context context) throws Exception;
+  }
+
+  /** The reply of an action that has written the response itself. */
+  enum Written {
+    ALREADY
+  }
+
+  Router(
+      RoutesConfig routes,
+      ReplicatedState state,
+      Authenticator authenticator,
+      java.util.concurrent.Executor executor) {
+    this.routes = routes;
+    this.state = state;
+    this.authenticator = authenticator;
+    this.executor = executor;
+    routes.exception(Exception.class, (failure, context) -> writeFailure(context, failure));
+    routes.exception(
+        io.javalin.http.HttpResponseException.class,
+        (failure, context) ->
+            writeFailure(
+                context,
+                new ApiException(
+                    ErrorCode.NOT_FOUND, "no route " + context.method() + " " + context.path())));
+  }
+
+  /** Adds a route that only the leader answers. The admin token is always permitted. */
+  <T> void addLeaderRoute(HandlerType method, String path, Set<Role> roles, Action<T> action) {
+    addLocalRoute(
+        method,
+        path,
+        roles,
+        context -> {
+          state.requireLeader();
+          return action.handleRequest(context);
+        });
+  }
+
+  /** Adds a route that every replica answers. */
+  <T> void addLocalRoute(HandlerType method, String path, Set<Role> roles, Action<T> action) {
+    routes.addHttpHandler(
+        method,
+        path,
+        context -> {
+          authenticator.requireRole(context, roles);
+          Object reply = action.handleRequest(context);
+          if (reply instanceof CompletableFuture<?> future) {
+            context.future(
+                () ->
+                    future.handleAsync(
+                        (value, failure) -> writeOutcome(context, value, failure), executor));
+          } else if (reply != Written.ALREADY) {
+            writeJson(context, reply);
+          }
+        });
+  }
+
+  /** Streams a file on the calling thread, so that an admission limit covers the transfer. */
+  static Written writeFile(Context context, Path file) throws IOException {
+    context.contentType("application/octet-stream");
+    context.res().setContentLengthLong(Files.size(file));
+    Files.copy(file, context.res().getOutputStream());
+    return Written.ALREADY;
+  }
+
+  private Written writeOutcome(
+      Context context, @Nullable Object value, @Nullable Throwable failure) {
+    if (failure == null) {
+      writeJson(context, requireNonNull(value));
+    } else {
+      writeFailure(context, failure);
+    }
+    return Written.ALREADY;
+  }
+
+  private static void writeJson(Context context, Object value) {
+    try {
+      context.contentType("application/json").result(Json.MAPPER.writeValueAsBytes(value));
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void writeFailure(Context context, Throwable failure) {
+    if (failure.getCause() != null
+        && (failure instanceof CompletionException || failure instanceof UncheckedIOException)) {
+      writeFailure(context, failure.getCause());
+      return;
+    }
+    ErrorCode code = classifyFailure(failure);
+    if (code == ErrorCode.INTERNAL) {
+      LOG.error("{} {} failed", context.method(), context.path(), failure);
+    }
+    if (!context.res().isCommitted()) {
+      String message = Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+      context.status(code.getHttpStatus());
+      writeJson(
+          context,
+          new ApiError(code, message, code == ErrorCode.NOT_LEADER ? state.findLeader() : null));
+    }
+  }
+
+  private static ErrorCode classifyFailure(Throwable failure) {
+    if (failure instanceof ApiException refusal) {
+      return refusal.getCode();
+    } else if (failure instanceof InvalidInputException) {
+      return ErrorCode.INVALID;
+    } else if (failure instanceof ReplicationException.NotLeader) {
+      return ErrorCode.NOT_LEADER;
+    } else if (failure instanceof ReplicationException.DiskFull) {
+      return ErrorCode.DISK_FULL;
+    }
+    return failure instanceof IOException ? ErrorCode.UNAVAILABLE : ErrorCode.INTERNAL;
+  }
+}

@@ -1,0 +1,157 @@
+package isofarm.coordinator.http;
+
+import static io.javalin.http.HandlerType.DELETE;
+import static io.javalin.http.HandlerType.GET;
+import static io.javalin.http.HandlerType.POST;
+import static isofarm.coordinator.http.RequestBodies.readLargeJson;
+import static isofarm.coordinator.http.RequestBodies.readSmallJson;
+
+import io.javalin.http.Context;
+import isofarm.api.ApiLimits;
+import isofarm.api.campaign.CampaignDefinition;
+import isofarm.api.finding.Checkpoint;
+import isofarm.api.finding.FindingUpload;
+import isofarm.api.finding.Offer;
+import isofarm.api.trial.TrialBatch;
+import isofarm.api.trial.TrialBatchReply;
+import isofarm.api.trial.TrialClaim;
+import isofarm.api.trial.TrialPoll;
+import isofarm.api.work.Heartbeat;
+import isofarm.api.work.LeaseRequest;
+import isofarm.api.work.OfflineResult;
+import isofarm.api.work.TaskReport;
+import isofarm.coordinator.leader.FindingIntake;
+import isofarm.coordinator.leader.Services;
+import isofarm.coordinator.leader.TaskDispatcher;
+import isofarm.coordinator.leader.TrialQueue;
+import isofarm.coordinator.setup.Role;
+import java.util.Set;
+
+/** The routes of the worker token. */
+final class WorkerRoutes {
+  private static final Set<Role> ROLES = Set.of(Role.WORKER);
+
+  /** A body up to this size needs no admission unless its route blocks. */
+  private static final long MAX_UNLIMITED_BYTES = 64 << 10;
+
+  private final Services services;
+  private final Router router;
+  private final AdmissionLimit uploads = new AdmissionLimit("uploads", 48, 128L << 20);
+  private final AdmissionLimit largeMessages = new AdmissionLimit("large messages", 48, 128L << 20);
+  private final AdmissionLimit bundleDownloads =
+      new AdmissionLimit("bundle downloads", 32, Long.MAX_VALUE);
+
+  WorkerRoutes(Services services, Router router) {
+    this.services = services;
+    this.router = router;
+  }
+
+  void addRoutes() {
+    addTaskRoutes();
+    addFindingRoutes();
+    addTrialRoutes();
+    router.addLeaderRoute(GET, "/v1/campaigns/{id}/definition", ROLES, this::getDefinition);
+    router.addLeaderRoute(GET, "/v1/bundles/{hash}/content", ROLES, this::downloadBundle);
+  }
+
+  private void addTaskRoutes() {
+    TaskDispatcher dispatcher = services.dispatcher();
+    router.addLeaderRoute(
+        POST,
+        "/v1/heartbeats",
+        ROLES,
+        context -> dispatcher.acceptHeartbeat(readSmallJson(context, Heartbeat.class)));
+    addMessageRoute(
+        "/v1/leases", context -> dispatcher.leaseTask(readLargeJson(context, LeaseRequest.class)));
+    addMessageRoute(
+        "/v1/results",
+        context -> dispatcher.reportResult(readLargeJson(context, TaskReport.class)));
+    addMessageRoute(
+        "/v1/campaigns/{id}/offline-results",
+        context ->
+            dispatcher.reportOffline(
+                context.pathParam("id"), readLargeJson(context, OfflineResult.class)));
+    router.addLeaderRoute(
+        DELETE,
+        "/v1/workers/{id}",
+        ROLES,
+        context -> dispatcher.removeWorker(context.pathParam("id")));
+  }
+
+  private void addFindingRoutes() {
+    FindingIntake findings = services.findings();
+    router.addLeaderRoute(
+        POST,
+        "/v1/campaigns/{id}/offers",
+        ROLES,
+        context ->
+            findings.answerOffer(context.pathParam("id"), readSmallJson(context, Offer.class)));
+    addUploadRoute(
+        "/v1/campaigns/{id}/findings",
+        context ->
+            findings.saveFinding(
+                context.pathParam("id"), readLargeJson(context, FindingUpload.class)));
+    addUploadRoute(
+        "/v1/findings/{id}/checkpoints",
+        context ->
+            findings.saveCheckpoint(
+                context.pathParam("id"), readLargeJson(context, Checkpoint.class)));
+  }
+
+  private void addTrialRoutes() {
+    TrialQueue trials = services.trials();
+    addMessageRoute(
+        "/v1/trials",
+        context -> {
+          TrialBatchReply reply = trials.postTrials(readLargeJson(context, TrialBatch.class));
+          services.dispatcher().wakeIdleSlots();
+          return reply;
+        });
+    addMessageRoute(
+        "/v1/trials/polls", context -> trials.pollResults(readSmallJson(context, TrialPoll.class)));
+    addMessageRoute(
+        "/v1/trials/claims",
+        context -> trials.claimNextTrial(readLargeJson(context, TrialClaim.class)));
+  }
+
+  private <T> void addUploadRoute(String path, Router.Action<T> action) {
+    router.addLeaderRoute(
+        POST,
+        path,
+        ROLES,
+        context ->
+            uploads.runAdmitted(getAdmittedLength(context), () -> action.handleRequest(context)));
+  }
+
+  private <T> void addMessageRoute(String path, Router.Action<T> action) {
+    router.addLeaderRoute(
+        POST,
+        path,
+        ROLES,
+        context ->
+            RequestBodies.getLength(context) <= MAX_UNLIMITED_BYTES
+                ? action.handleRequest(context)
+                : largeMessages.runAdmitted(
+                    getAdmittedLength(context), () -> action.handleRequest(context)));
+  }
+
+  private static long getAdmittedLength(Context context) {
+    long length = Math.max(0, RequestBodies.getLength(context));
+    ApiLimits.requireWithinLimit(length, ApiLimits.MAX_JSON_BYTES);
+    return length;
+  }
+
+  /** The webhook URL is often a secret, and workers do not need it. */
+  private CampaignDefinition getDefinition(Context context) {
+    CampaignDefinition definition =
+        services.state().readLocal(view -> view.getDefinition(context.pathParam("id")));
+    return new CampaignDefinition(
+        definition.id(), definition.campaign().withoutWebhook(), definition.bundleHash());
+  }
+
+  private Object downloadBundle(Context context) throws Exception {
+    String hash = services.state().readLocal(view -> view.requireBundle(context.pathParam("hash")));
+    return bundleDownloads.runAdmitted(
+        0, () -> Router.writeFile(context, services.schedules().fetchBlob(hash)));
+  }
+}

@@ -1,0 +1,116 @@
+package isofarm.coordinator.leader;
+
+import isofarm.api.ApiException;
+import isofarm.api.ErrorCode;
+import isofarm.api.campaign.GroupEdit;
+import isofarm.api.campaign.Identifier;
+import isofarm.api.campaign.Submission;
+import isofarm.api.status.Member;
+import isofarm.config.Campaign;
+import isofarm.config.TargetSpec;
+import isofarm.coordinator.command.Command;
+import isofarm.coordinator.setup.ClusterConfig;
+import isofarm.replication.Peer;
+import isofarm.scheduler.search.RunParameters;
+import isofarm.scheduler.search.SearchGuide;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** The operations of the admin token. Each blocks until it is committed. */
+public final class Administration {
+  private static final int MAX_NAME_LENGTH = 256;
+  private static final int MAX_NOTE_LENGTH = 16_384;
+  private static final Duration MAX_DURATION = Duration.ofDays(3650);
+  private static final Instant MAX_DEADLINE = Instant.parse("9999-01-01T00:00:00Z");
+
+  private final ReplicatedState state;
+  private final ClusterConfig config;
+
+  Administration(ReplicatedState state, ClusterConfig config) {
+    this.state = state;
+    this.config = config;
+  }
+
+  public Identifier submitCampaign(Submission submission) {
+    Inputs.requireName("idempotency_key", submission.idempotencyKey(), 4 * MAX_NAME_LENGTH);
+    validateCampaign(submission.campaign());
+    return state.submitCommand(new Command.Submit(submission), Identifier.class).join();
+  }
+
+  public Identifier cancelCampaign(String campaignId) {
+    return state.submitCommand(new Command.Cancel(campaignId), Identifier.class).join();
+  }
+
+  public Identifier saveBundle(String expectedHash, InputStream content) throws IOException {
+    String hash = state.getReplica().stageBlob(content).hex();
+    Inputs.require(
+        hash.equals(expectedHash), "the bundle's SHA-256 is " + hash + ", not " + expectedHash);
+    state.submitCommand(new Command.AddBundle(hash), List.of(hash), Boolean.class).join();
+    return new Identifier(hash);
+  }
+
+  public Identifier editGroup(String groupId, GroupEdit edit) {
+    Inputs.require(
+        !(edit instanceof GroupEdit.Annotate annotate
+            && annotate.note().length() > MAX_NOTE_LENGTH),
+        "note must have at most " + MAX_NOTE_LENGTH + " characters");
+    return state.submitCommand(new Command.EditGroup(groupId, edit), Identifier.class).join();
+  }
+
+  public Identifier deleteFinding(String findingId) {
+    state.submitCommand(new Command.DeleteFinding(findingId), Boolean.class).join();
+    return new Identifier(findingId);
+  }
+
+  public List<Member> changeMembers(List<Member> members) {
+    ClusterConfig newConfig = new ClusterConfig(ClusterConfig.FORMAT, members, config.tls());
+    Map<String, URI> endpoints =
+        members.stream().collect(Collectors.toMap(Member::id, newConfig::formatEndpoint));
+    List<Peer> peers = members.stream().map(ClusterConfig::convertToPeer).toList();
+    for (Peer current : state.getReplica().getStatus().members()) {
+      Inputs.require(
+          !endpoints.containsKey(current.id()) || peers.contains(current),
+          "replica " + current.id() + " has another address; a new address needs a new id");
+    }
+    // The endpoints go first, because this replica may not be a member afterwards.
+    state.submitCommand(new Command.SetEndpoints(endpoints), Boolean.class).join();
+    state.getReplica().changeMembership(peers).join();
+    return members;
+  }
+
+  private static void validateCampaign(Campaign campaign) {
+    Inputs.requireName("campaign.name", campaign.name(), MAX_NAME_LENGTH);
+    // Every later lease request asks the guide, so a campaign that it refuses must not get in.
+    SearchGuide.validateStrategy(campaign.search().strategy());
+    RunParameters unused = new SearchGuide(campaign).chooseParameters(0);
+    TargetSpec target = campaign.target();
+    for (Duration duration :
+        List.of(
+            campaign.duration(),
+            campaign.drainTimeout(),
+            target.startTimeout(),
+            target.statementTimeout())) {
+      Inputs.require(
+          !duration.isNegative() && duration.compareTo(MAX_DURATION) <= 0,
+          "durations must be 0 to " + MAX_DURATION.toDays() + " days, got " + duration);
+    }
+    Instant deadline = campaign.deadline();
+    Inputs.require(
+        deadline == null || (deadline.isAfter(Instant.EPOCH) && deadline.isBefore(MAX_DEADLINE)),
+        "deadline must be between 1970 and 9999");
+    if (campaign.webhook() != null) {
+      try {
+        HttpRequest.newBuilder(URI.create(campaign.webhook())).build();
+      } catch (IllegalArgumentException e) {
+        throw new ApiException(ErrorCode.INVALID, "webhook must be an http or https URL");
+      }
+    }
+  }
+}

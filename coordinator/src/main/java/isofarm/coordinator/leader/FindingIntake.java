@@ -1,0 +1,137 @@
+package isofarm.coordinator.leader;
+
+import isofarm.api.ApiException;
+import isofarm.api.ErrorCode;
+import isofarm.api.campaign.CampaignDefinition;
+import isofarm.api.campaign.Identifier;
+import isofarm.api.finding.Checkpoint;
+import isofarm.api.finding.FindingUpload;
+import isofarm.api.finding.Offer;
+import isofarm.api.finding.OfferReply;
+import isofarm.api.finding.ScheduleSize;
+import isofarm.checker.verifier.ProofVerifier;
+import isofarm.config.ConsistencyModel;
+import isofarm.coordinator.command.Command;
+import isofarm.coordinator.command.ScheduleRef;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Finding;
+import isofarm.history.finding.Label;
+import isofarm.history.finding.ReplayCounts;
+import isofarm.history.finding.RunOrigin;
+import isofarm.history.format.FindingFormat;
+import isofarm.replication.BlobHash;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Verifies findings and checkpoints (P2), and commits them with their blobs (P1). */
+public final class FindingIntake {
+  private static final Logger LOG = LoggerFactory.getLogger(FindingIntake.class);
+
+  /** A decoded history takes about a hundred times the memory of its upload. */
+  private static final int MAX_CONCURRENT_DECODES = 4;
+
+  private final ReplicatedState state;
+  private final ScheduleStore schedules;
+  private final OfferAdmission offers;
+  private final Semaphore decodePermits = new Semaphore(MAX_CONCURRENT_DECODES, true);
+
+  FindingIntake(ReplicatedState state, ScheduleStore schedules, OfferAdmission offers) {
+    this.state = state;
+    this.schedules = schedules;
+    this.offers = offers;
+  }
+
+  /** Needs no read barrier: stale state can only lack findings, which causes an extra upload. */
+  public OfferReply answerOffer(String campaignId, Offer offer) {
+    offer.shapes().forEach(OfferAdmission::validateShape);
+    String id = state.readLocal(view -> view.getDefinition(campaignId)).id();
+    return offers.answerOffer(
+        id, offer, shape -> state.readLocal(view -> view.countMissingFindings(id, shape)));
+  }
+
+  /** Returns once the finding is durable on a majority. */
+  public Identifier saveFinding(String campaignId, FindingUpload upload) throws IOException {
+    OfferAdmission.validateShape(upload.shape());
+    CampaignDefinition campaign = state.readLocal(view -> view.getDefinition(campaignId));
+    try {
+      Command.AddFinding command = verifyUpload(campaign, upload);
+      String hash = schedules.stageBytes(upload.finding());
+      Identifier id = state.submitCommand(command, List.of(hash), Identifier.class).join();
+      LOG.info(
+          "saved finding {}: {}, seed {}", id.id(), command.anomaly(), command.origin().seed());
+      return id;
+    } finally {
+      offers.releaseReservation(campaign.id(), upload.shape());
+    }
+  }
+
+  public ScheduleSize saveCheckpoint(String findingId, Checkpoint checkpoint) throws IOException {
+    Counterexample counterexample = checkpoint.counterexample();
+    verifySchedule(findingId, counterexample);
+    // A reliable schedule without a cycle is witnessed, and serves only as a checkpoint.
+    ReplayCounts confirmation =
+        counterexample.anomaly().isConfirmable() ? checkpoint.confirmation() : null;
+    if (confirmation != null) {
+      LabelRules.validateCaseLabel(Label.CONFIRMED, confirmation, true);
+    }
+    ScheduleRef schedule = schedules.stageSchedule(counterexample, null, "");
+    Command command =
+        new Command.SaveCheckpoint(findingId, checkpoint.taskId(), schedule, confirmation);
+    return state.submitCommand(command, List.of(schedule.hash()), ScheduleSize.class).join();
+  }
+
+  /** Throws unless {@code counterexample} proves the finding's anomaly type. */
+  void verifySchedule(String findingId, Counterexample counterexample) {
+    Command.AddFinding finding = state.readLocal(view -> view.getFinding(findingId)).upload();
+    String anomaly = counterexample.anomaly().anomaly();
+    Inputs.require(
+        anomaly.equals(finding.anomaly()),
+        "finding "
+            + findingId
+            + " is a "
+            + finding.anomaly()
+            + ", but the schedule shows "
+            + anomaly);
+    verifyProof(counterexample, finding.origin().model());
+  }
+
+  private Command.AddFinding verifyUpload(CampaignDefinition campaign, FindingUpload upload)
+      throws IOException {
+    decodePermits.acquireUninterruptibly();
+    try {
+      Finding finding = FindingFormat.decodeFinding(upload.finding());
+      RunOrigin origin = finding.origin();
+      Inputs.require(
+          origin.model() == campaign.campaign().model()
+              && origin.isolation() == campaign.campaign().isolation(),
+          "the finding's model or isolation differs from that of campaign " + campaign.id());
+      Counterexample counterexample = finding.counterexample();
+      verifyProof(counterexample, origin.model());
+      return new Command.AddFinding(
+          campaign.id(),
+          upload.shape(),
+          new ScheduleRef(
+              BlobHash.computeHash(upload.finding()).hex(),
+              ScheduleSize.measureSchedule(counterexample)),
+          upload.finding().length,
+          origin,
+          counterexample.anomaly().anomaly(),
+          counterexample.anomaly().signature(),
+          counterexample.anomaly().isConfirmable());
+    } finally {
+      decodePermits.release();
+    }
+  }
+
+  private static void verifyProof(Counterexample counterexample, ConsistencyModel model) {
+    Optional<String> rejection =
+        ProofVerifier.verifyProof(counterexample.steps(), model, counterexample.anomaly());
+    if (rejection.isPresent()) {
+      throw new ApiException(ErrorCode.INVALID, "the proof is rejected: " + rejection.get());
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package isofarm.coordinator.leader;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import isofarm.api.ApiException;
+import isofarm.api.ApiLimits;
+import isofarm.api.ErrorCode;
+import isofarm.api.status.Member;
+import isofarm.config.Json;
+import isofarm.coordinator.command.Command;
+import isofarm.coordinator.command.CommandResult;
+import isofarm.coordinator.command.LogEntry;
+import isofarm.coordinator.setup.ClusterConfig;
+import isofarm.coordinator.state.StateMachine;
+import isofarm.coordinator.state.StateView;
+import isofarm.replication.BlobHash;
+import isofarm.replication.Replica;
+import isofarm.replication.ReplicaStatus;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Typed access to the state machine through its replica. */
+public final class ReplicatedState {
+  /** A leader that has committed no tick for this long may have been deposed. */
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Replica replica;
+  private final StateMachine machine;
+  private final ClusterConfig config;
+  private volatile Confirmation confirmation = new Confirmation(-1, 0);
+
+  private record Confirmation(long term, long nanos) {}
+
+  public ReplicatedState(Replica replica, StateMachine machine, ClusterConfig config) {
+    this.replica = replica;
+    this.machine = machine;
+    this.config = config;
+  }
+
+  public Replica getReplica() {
+    return replica;
+  }
+
+  StateMachine getMachine() {
+    return machine;
+  }
+
+  /** Reads this replica's state, which can be stale. */
+  public <T> T readLocal(Function<StateView, T> query) {
+    return machine.readState(query);
+  }
+
+  /** Waits until the local state includes every command that was acknowledged before this call. */
+  public void awaitReadBarrier() {
+    replica.submitReadBarrier().join();
+  }
+
+  public <T> CompletableFuture<T> submitCommand(Command command, Class<T> resultType) {
+    return submitCommand(command, List.of(), resultType);
+  }
+
+  /** Commits {@code command} after making {@code blobs} durable on a majority. */
+  <T> CompletableFuture<T> submitCommand(Command command, List<String> blobs, Class<T> resultType) {
+    byte[] entry;
+    try {
+      entry = Json.MAPPER.writeValueAsBytes(new LogEntry(LogEntry.FORMAT, Instant.now(), command));
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+    ApiLimits.requireWithinLimit(entry.length, Replica.MAX_COMMAND_BYTES);
+    CompletableFuture<byte[]> result =
+        blobs.isEmpty()
+            ? replica.submitCommand(entry)
+            : replica.submitCommand(entry, blobs.stream().distinct().map(BlobHash::new).toList());
+    return result.thenApply(bytes -> parseResult(bytes, resultType));
+  }
+
+  /** Records that a command submitted at {@code nanos} in {@code term} was committed. */
+  void confirmLeadership(long term, long nanos) {
+    confirmation = new Confirmation(term, nanos);
+  }
+
+  /** Throws unless the recovery gate is open. */
+  public ReplicaStatus requireOpen() {
+    ReplicaStatus status = replica.getStatus();
+    if (!status.isOpen()) {
+      throw new ApiException(
+          ErrorCode.UNAVAILABLE, "replica " + status.id() + " is closed: " + status.waitingFor());
+    }
+    return status;
+  }
+
+  /** Throws unless this replica leads and has applied every command of earlier terms. */
+  public void requireLeader() {
+    ReplicaStatus status = requireOpen();
+    Confirmation last = confirmation;
+    if (!status.isOpenLeader()
+        || last.term() != status.term()
+        || System.nanoTime() - last.nanos() > CONFIRMATION_TIMEOUT.toNanos()) {
+      throw new ApiException(
+          ErrorCode.NOT_LEADER, "replica " + status.id() + " is not the leader of a majority");
+    }
+  }
+
+  /** Returns the endpoint of the leader that this replica knows. */
+  public @Nullable URI findLeader() {
+    ReplicaStatus status = replica.getStatus();
+    return status.leaderId() == null ? null : listEndpoints(status).get(status.leaderId());
+  }
+
+  /** Returns the members' endpoints. A membership change overrides an outdated configuration. */
+  Map<String, URI> listEndpoints(ReplicaStatus status) {
+    Map<String, URI> endpoints = new TreeMap<>(readLocal(StateView::listEndpoints));
+    for (Member member : config.members()) {
+      if (status.members().contains(ClusterConfig.convertToPeer(member))
+          || !endpoints.containsKey(member.id())) {
+        endpoints.put(member.id(), config.formatEndpoint(member));
+      }
+    }
+    return endpoints;
+  }
+
+  private static <T> T parseResult(byte[] bytes, Class<T> resultType) {
+    try {
+      CommandResult<T> result =
+          Json.MAPPER.readValue(
+              bytes,
+              Json.MAPPER
+                  .getTypeFactory()
+                  .constructParametricType(CommandResult.class, resultType));
+      return result.getOrThrow();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package isofarm.coordinator.leader;
+
+import isofarm.api.ApiException;
+import isofarm.api.ErrorCode;
+import isofarm.api.finding.ScheduleSize;
+import isofarm.config.Json;
+import isofarm.coordinator.command.CaseRef;
+import isofarm.coordinator.command.ScheduleRef;
+import isofarm.coordinator.state.StateView;
+import isofarm.history.finding.Case;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Minimality;
+import isofarm.history.format.FindingFormat;
+import isofarm.replication.BlobHash;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Writes checkpoints and cases as blobs, and reads them back. */
+public final class ScheduleStore {
+  private static final int FORMAT = 1;
+
+  private final ReplicatedState state;
+
+  /** The content of a blob, as gzipped JSON. */
+  private record StoredSchedule(
+      int format,
+      Counterexample counterexample,
+      @Nullable Minimality minimality,
+      String targetLog) {
+    StoredSchedule {
+      if (format != FORMAT) {
+        throw new IllegalStateException(
+            "a stored schedule has format " + format + "; this version reads format " + FORMAT);
+      }
+    }
+  }
+
+  ScheduleStore(ReplicatedState state) {
+    this.state = state;
+  }
+
+  /** Returns the local file of a blob, after repairing it from a peer if necessary. */
+  public Path fetchBlob(String hash) throws IOException {
+    return state.getReplica().fetchBlob(new BlobHash(hash));
+  }
+
+  /** Returns the file of a finding in {@code FindingFormat} form. */
+  public Path fetchHistory(String findingId) throws IOException {
+    return fetchBlob(getFinding(findingId).upload().history().hash());
+  }
+
+  public Counterexample readBestSchedule(String findingId) throws IOException {
+    ScheduleRef checkpoint = getFinding(findingId).checkpoint();
+    return checkpoint == null
+        ? FindingFormat.decodeFinding(Files.readAllBytes(fetchHistory(findingId))).counterexample()
+        : readSchedule(checkpoint).counterexample();
+  }
+
+  public Case readCase(String caseId) throws IOException {
+    StateView.StoredFinding finding = getFinding(caseId);
+    return assembleCase(caseId, finding, finding.publishedCase());
+  }
+
+  public Case readConfirmedCase(String caseId) throws IOException {
+    StateView.StoredFinding finding = getFinding(caseId);
+    return assembleCase(caseId, finding, finding.smallestConfirmed());
+  }
+
+  String stageBytes(byte[] content) throws IOException {
+    return state.getReplica().stageBlob(new ByteArrayInputStream(content)).hex();
+  }
+
+  ScheduleRef stageSchedule(
+      Counterexample counterexample, @Nullable Minimality minimality, String targetLog)
+      throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (OutputStream output = new GZIPOutputStream(bytes)) {
+      Json.MAPPER.writeValue(
+          output, new StoredSchedule(FORMAT, counterexample, minimality, targetLog));
+    }
+    return new ScheduleRef(
+        stageBytes(bytes.toByteArray()), ScheduleSize.measureSchedule(counterexample));
+  }
+
+  private StateView.StoredFinding getFinding(String findingId) {
+    return state.readLocal(view -> view.getFinding(findingId));
+  }
+
+  private Case assembleCase(
+      String caseId, StateView.StoredFinding finding, @Nullable CaseRef reference)
+      throws IOException {
+    if (reference == null) {
+      throw new ApiException(ErrorCode.NOT_FOUND, "finding " + caseId + " has no such case yet");
+    }
+    StoredSchedule schedule = readSchedule(reference.schedule());
+    return new Case(
+        caseId,
+        finding.groupId(),
+        finding.upload().origin(),
+        schedule.counterexample(),
+        reference.label(),
+        reference.replays(),
+        schedule.minimality(),
+        finding.publishedAfterSeconds(),
+        schedule.targetLog());
+  }
+
+  private StoredSchedule readSchedule(ScheduleRef reference) throws IOException {
+    try (InputStream input =
+        new GZIPInputStream(Files.newInputStream(fetchBlob(reference.hash())))) {
+      return Json.MAPPER.readValue(input, StoredSchedule.class);
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package isofarm.coordinator.leader;
+
+import isofarm.api.work.Task;
+import isofarm.config.Campaign;
+import isofarm.coordinator.state.StateView;
+import isofarm.scheduler.search.RunFeedback;
+import isofarm.scheduler.search.RunParameters;
+import isofarm.scheduler.search.SearchGuide;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** One {@link SearchGuide} for each campaign that is fuzzing. */
+public final class SearchSteering {
+  private final ReplicatedState state;
+  private final Map<String, Steering> campaigns = new HashMap<>();
+
+  private static final class Steering {
+    final SearchGuide guide;
+
+    /** The seed that the next proposal is expected to be stored with. */
+    long nextSeed;
+
+    Steering(SearchGuide guide, long nextSeed) {
+      this.guide = guide;
+      this.nextSeed = nextSeed;
+    }
+  }
+
+  SearchSteering(ReplicatedState state) {
+    this.state = state;
+  }
+
+  /** Returns the parameters of the next new seed of each campaign that can issue one. */
+  synchronized Map<String, RunParameters> proposeParameters() {
+    Map<String, RunParameters> proposals = new TreeMap<>();
+    state
+        .readLocal(StateView::listNextSeeds)
+        .forEach(
+            (id, nextSeed) -> {
+              Steering steering =
+                  campaigns.computeIfAbsent(id, unused -> createSteering(id, nextSeed));
+              proposals.put(id, steering.guide.chooseParameters(steering.nextSeed++));
+            });
+    return proposals;
+  }
+
+  synchronized void acceptFeedback(Task.Fuzz task, RunFeedback feedback) {
+    Steering steering = campaigns.get(task.campaignId());
+    if (steering != null) {
+      steering.guide.acceptFeedback(task.parameters(), feedback);
+    }
+  }
+
+  /** Returns the coverage counts by campaign id, and forgets the campaigns that have ended. */
+  synchronized Map<String, Integer> countPatterns() {
+    Map<String, Integer> counts = new TreeMap<>();
+    campaigns.forEach(
+        (id, steering) -> counts.put(id, steering.guide.summarizeCoverage().patternCount()));
+    campaigns.keySet().retainAll(state.readLocal(StateView::listActiveCampaignIds));
+    return counts;
+  }
+
+  private Steering createSteering(String campaignId, long nextSeed) {
+    Campaign campaign = state.readLocal(view -> view.getDefinition(campaignId)).campaign();
+    return new Steering(new SearchGuide(campaign), nextSeed);
+  }
+}

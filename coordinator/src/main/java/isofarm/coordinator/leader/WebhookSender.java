@@ -1,0 +1,91 @@
+package isofarm.coordinator.leader;
+
+import isofarm.config.Json;
+import isofarm.coordinator.command.Command;
+import isofarm.coordinator.state.Notification;
+import isofarm.coordinator.state.StateView;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Delivers the outbox of new-group notifications at least once. */
+final class WebhookSender {
+  private static final Logger LOG = LoggerFactory.getLogger(WebhookSender.class);
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  /** The delay doubles from one second, so the attempts span about an hour. */
+  private static final int MAX_ATTEMPT_COUNT = 13;
+
+  private final ReplicatedState state;
+  private final Map<String, Attempt> attempts = new HashMap<>();
+  private @Nullable HttpClient http;
+
+  private record Attempt(int number, long retryNanos, CompletableFuture<?> completion) {}
+
+  WebhookSender(ReplicatedState state) {
+    this.state = state;
+  }
+
+  void sendDueNotifications() {
+    Map<String, Notification> outbox = state.readLocal(StateView::listNotifications);
+    attempts.keySet().retainAll(outbox.keySet());
+    long now = System.nanoTime();
+    outbox.forEach(
+        (groupId, notification) -> {
+          Attempt last = attempts.get(groupId);
+          if (last == null || (last.completion().isDone() && now - last.retryNanos() >= 0)) {
+            int number = last == null ? 1 : Math.min(MAX_ATTEMPT_COUNT, last.number() + 1);
+            long retryNanos = now + TimeUnit.SECONDS.toNanos(1L << (number - 1));
+            attempts.put(
+                groupId,
+                new Attempt(number, retryNanos, sendNotification(groupId, notification, number)));
+          }
+        });
+  }
+
+  /** The URL is often a secret, so it is never logged. */
+  private CompletableFuture<?> sendNotification(
+      String groupId, Notification notification, int number) {
+    if (http == null) {
+      http =
+          HttpClient.newBuilder()
+              .version(HttpClient.Version.HTTP_1_1)
+              .connectTimeout(TIMEOUT)
+              .build();
+    }
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(notification.url()))
+            .timeout(TIMEOUT)
+            .header("Content-Type", "application/json")
+            .POST(
+                HttpRequest.BodyPublishers.ofString(
+                    Json.MAPPER.valueToTree(notification.payload()).toString()))
+            .build();
+    return http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+        .handle((response, failure) -> failure == null ? response.statusCode() : 0)
+        .thenCompose(
+            status -> {
+              boolean isDelivered = status / 100 == 2;
+              if (!isDelivered) {
+                LOG.warn(
+                    "webhook attempt {} of {} for group {} failed: {}",
+                    number,
+                    MAX_ATTEMPT_COUNT,
+                    groupId,
+                    status == 0 ? "no reply" : "status " + status);
+              }
+              return isDelivered || number == MAX_ATTEMPT_COUNT
+                  ? state.submitCommand(new Command.DismissNotification(groupId), Boolean.class)
+                  : CompletableFuture.completedFuture(false);
+            });
+  }
+}

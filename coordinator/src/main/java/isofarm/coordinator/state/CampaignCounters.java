@@ -1,0 +1,53 @@
+package isofarm.coordinator.state;
+
+import isofarm.api.report.ProgressSample;
+import isofarm.coordinator.command.Outcome;
+import isofarm.scheduler.search.RunStatistics;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The sums over a campaign's seed results, in bounded memory. */
+@Stored
+final class CampaignCounters {
+  private static final int MAX_SAMPLE_COUNT = 240;
+
+  String build = "";
+  RunStatistics statistics = RunStatistics.ZERO;
+  long seedCount;
+  long sightingCount;
+  long skippedSightingCount;
+  long uploadedBytes;
+  int patternCount;
+  final CrashLog crashes = new CrashLog();
+  final List<ProgressSample> samples = new ArrayList<>();
+  private double sampleIntervalSeconds = 1;
+
+  void addSeed(Outcome.Seed outcome, long seed, String host) {
+    if (build.isEmpty()) {
+      build = outcome.build();
+    }
+    statistics = statistics.addCounts(outcome.statistics());
+    seedCount++;
+    sightingCount += outcome.sightingCount();
+    skippedSightingCount += outcome.skippedSightingCount();
+    if (outcome.crash() != null) {
+      crashes.addCrash(outcome.crash(), seed, host);
+    }
+  }
+
+  /** Appends a sample if one is due. A full series halves its resolution. */
+  void sampleProgress(double elapsedSeconds, int caseCount) {
+    double lastSeconds = samples.isEmpty() ? 0 : samples.get(samples.size() - 1).elapsedSeconds();
+    if (elapsedSeconds - lastSeconds < sampleIntervalSeconds) {
+      return;
+    }
+    if (samples.size() == MAX_SAMPLE_COUNT) {
+      for (int index = MAX_SAMPLE_COUNT - 2; index >= 0; index -= 2) {
+        samples.remove(index);
+      }
+      sampleIntervalSeconds *= 2;
+    }
+    samples.add(
+        new ProgressSample(elapsedSeconds, statistics.transactionCount(), patternCount, caseCount));
+  }
+}

@@ -1,0 +1,108 @@
+package isofarm.coordinator.state;
+
+import static java.util.Objects.requireNonNull;
+
+import isofarm.api.ApiException;
+import isofarm.api.ErrorCode;
+import isofarm.coordinator.command.Timeouts;
+import java.net.URI;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** The root of the replicated state. */
+@Stored
+final class FarmState {
+  final ClusterClock clock = new ClusterClock();
+  Timeouts timeouts = Timeouts.DEFAULT;
+  long nextTaskId = 1;
+  int liveSlotCount;
+  int groupCount;
+
+  /** In order of submission; campaign {@code cN} is at index N - 1. */
+  final List<CampaignRecord> campaigns = new ArrayList<>();
+
+  /** The indexes of the campaigns that have not ended. */
+  final NavigableSet<Integer> activeIndexes = new TreeSet<>();
+
+  final NavigableMap<String, WorkerRecord> workers = new TreeMap<>();
+  final NavigableMap<Long, Lease> leases = new TreeMap<>();
+  final NavigableMap<String, FindingRecord> findings = new TreeMap<>();
+  final NavigableMap<String, GroupRecord> groups = new TreeMap<>();
+
+  /** By campaign name and group key, the group that receives new cases. */
+  final NavigableMap<String, NavigableMap<String, String>> groupIdsByKey = new TreeMap<>();
+
+  /** By hash, when a bundle was last uploaded or submitted. */
+  final NavigableMap<String, Instant> bundles = new TreeMap<>();
+
+  /** By group id, the webhook calls that are not yet delivered. */
+  final NavigableMap<String, Notification> notifications = new TreeMap<>();
+
+  final NavigableMap<String, URI> endpoints = new TreeMap<>();
+
+  byte[] restoreContent = new byte[0];
+  final NavigableSet<String> restoreBlobs = new TreeSet<>();
+
+  long getNow() {
+    return clock.getMillis();
+  }
+
+  List<CampaignRecord> listActiveCampaigns() {
+    return activeIndexes.stream().map(campaigns::get).toList();
+  }
+
+  /** Returns the campaign with this id, or else the newest one with this name. */
+  CampaignRecord getCampaign(String idOrName) {
+    int index = CampaignRecord.parseIndex(idOrName);
+    if (index >= 0 && index < campaigns.size()) {
+      return campaigns.get(index);
+    }
+    for (index = campaigns.size() - 1; index >= 0; index--) {
+      if (campaigns.get(index).getCampaign().name().equals(idOrName)) {
+        return campaigns.get(index);
+      }
+    }
+    throw describeMissing("campaign", idOrName);
+  }
+
+  FindingRecord getFinding(String id) {
+    return requireEntry(findings, "finding", id);
+  }
+
+  GroupRecord getGroup(String id) {
+    return requireEntry(groups, "group", id);
+  }
+
+  Lease getLease(long taskId) {
+    return requireNonNull(leases.get(taskId));
+  }
+
+  List<FindingRecord> listFindings(Collection<String> ids) {
+    return ids.stream().map(this::getFinding).toList();
+  }
+
+  List<Lease> listLeases(CampaignRecord campaign) {
+    return leases.values().stream()
+        .filter(lease -> lease.getTask().campaignId().equals(campaign.getId()))
+        .toList();
+  }
+
+  static ApiException describeMissing(String kind, String id) {
+    return new ApiException(ErrorCode.NOT_FOUND, "unknown " + kind + " '" + id + "'");
+  }
+
+  private static <T> T requireEntry(Map<String, T> entries, String kind, String id) {
+    T entry = entries.get(id);
+    if (entry == null) {
+      throw describeMissing(kind, id);
+    }
+    return entry;
+  }
+}

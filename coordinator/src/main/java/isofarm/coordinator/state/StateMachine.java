@@ -1,0 +1,197 @@
+package isofarm.coordinator.state;
+
+import isofarm.api.ApiError;
+import isofarm.api.ApiException;
+import isofarm.api.ErrorCode;
+import isofarm.api.campaign.Identifier;
+import isofarm.api.work.LeaseReply;
+import isofarm.api.work.ResultStatus;
+import isofarm.config.InvalidInputException;
+import isofarm.config.Json;
+import isofarm.coordinator.command.Command;
+import isofarm.coordinator.command.CommandResult;
+import isofarm.coordinator.command.LogEntry;
+import isofarm.replication.Application;
+import isofarm.replication.BlobHash;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Applies commands to the state, and serializes all access to it. */
+public final class StateMachine implements Application {
+  private FarmState state = new FarmState();
+
+  /** The stored form of the state. */
+  private record Snapshot(int format, FarmState state) {}
+
+  /** Runs {@code query} on the local state. Its result must not retain the view. */
+  public synchronized <T> T readState(Function<StateView, T> query) {
+    return query.apply(new StateView(state));
+  }
+
+  @Override
+  public byte[] applyCommand(byte[] command) {
+    try {
+      return Json.MAPPER.writeValueAsBytes(applyEntry(parseEntry(command)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Applies a parsed command. A refused command changes only the clock. */
+  public synchronized CommandResult<Object> applyEntry(LogEntry entry) {
+    state.clock.advanceClock(entry.time(), state.timeouts.lease());
+    try {
+      return new CommandResult<>(dispatchCommand(entry.command()), null);
+    } catch (ApiException e) {
+      return new CommandResult<>(
+          null, new ApiError(e.getCode(), String.valueOf(e.getMessage()), null));
+    }
+  }
+
+  @Override
+  public synchronized void writeSnapshot(OutputStream output) throws IOException {
+    Json.MAPPER.writeValue(output, new Snapshot(LogEntry.FORMAT, state));
+  }
+
+  @Override
+  public synchronized void readSnapshot(InputStream input) throws IOException {
+    state = parseSnapshot(input.readAllBytes());
+  }
+
+  @Override
+  public synchronized Set<BlobHash> listReferencedBlobs() {
+    return RetentionRules.listReferencedBlobs(state).stream()
+        .map(BlobHash::new)
+        .collect(Collectors.toSet());
+  }
+
+  /** Writes a snapshot and returns the blobs that it references, atomically. */
+  public synchronized Set<BlobHash> writeBackup(OutputStream output) throws IOException {
+    writeSnapshot(output);
+    return listReferencedBlobs();
+  }
+
+  private Object dispatchCommand(Command command) {
+    if (command instanceof Command.LeaseTask request) {
+      ResultStatus status =
+          request.previous() == null ? null : ResultRules.recordResult(state, request.previous());
+      return new LeaseReply(
+          status, LeaseRules.leaseTask(state, request).orElse(null), null, Duration.ZERO);
+    } else if (command instanceof Command.RecordResult report) {
+      return ResultRules.recordResult(state, report);
+    } else if (command instanceof Command.RecordOffline result) {
+      return ResultRules.recordOffline(state, result);
+    } else if (command instanceof Command.SaveCheckpoint checkpoint) {
+      return FindingRules.saveCheckpoint(state, checkpoint);
+    } else if (command instanceof Command.AddFinding upload) {
+      return new Identifier(FindingRules.addFinding(state, upload));
+    } else if (command instanceof Command.Submit submit) {
+      return new Identifier(CampaignRules.submitCampaign(state, submit.submission()));
+    } else if (command instanceof Command.Cancel cancel) {
+      return new Identifier(CampaignRules.cancelCampaign(state, cancel.campaignId()));
+    } else if (command instanceof Command.EditGroup edit) {
+      return new Identifier(GroupRules.editGroup(state, edit.groupId(), edit.edit()));
+    }
+    applyWithoutResult(command);
+    return true;
+  }
+
+  private void applyWithoutResult(Command command) {
+    if (command instanceof Command.Tick tick) {
+      applyTick(tick);
+    } else if (command instanceof Command.RemoveWorker remove) {
+      LeaseRules.removeWorker(state, remove.workerId());
+    } else if (command instanceof Command.DeleteFinding delete) {
+      FindingRules.deleteFinding(state, delete.findingId());
+    } else if (command instanceof Command.AddBundle bundle) {
+      state.bundles.put(bundle.hash(), state.clock.getWallTime());
+    } else if (command instanceof Command.DismissNotification dismiss) {
+      state.notifications.remove(dismiss.groupId());
+    } else if (command instanceof Command.SetEndpoints set) {
+      state.endpoints.putAll(set.endpoints());
+    } else {
+      applyRestorePart((Command.RestorePart) command);
+    }
+  }
+
+  private void applyTick(Command.Tick tick) {
+    state.timeouts = tick.timeouts();
+    tick.heartbeats().forEach(heartbeat -> LeaseRules.applyHeartbeat(state, heartbeat));
+    for (Command.OfferCount offers : tick.offerCounts()) {
+      ShapeRecord shape = state.getCampaign(offers.campaignId()).shapes.get(offers.shapeKey());
+      if (shape != null) {
+        shape.offerCount += offers.count();
+      }
+    }
+    for (CampaignRecord campaign : state.listActiveCampaigns()) {
+      int patternCount = tick.patternCounts().getOrDefault(campaign.getId(), 0);
+      campaign.counters.patternCount = Math.max(campaign.counters.patternCount, patternCount);
+    }
+    LeaseRules.expireWorkers(state);
+    CampaignRules.updateCampaigns(state);
+    RetentionRules.removeOldBundles(state);
+  }
+
+  private void applyRestorePart(Command.RestorePart part) {
+    if (!state.campaigns.isEmpty()
+        || (part.offset() != 0 && part.offset() != state.restoreContent.length)) {
+      throw new ApiException(
+          ErrorCode.CONFLICT, "a restore needs a cluster with no campaign and no other restore");
+    }
+    byte[] content = Arrays.copyOf(state.restoreContent, part.offset() + part.content().length);
+    System.arraycopy(part.content(), 0, content, part.offset(), part.content().length);
+    if (!part.last()) {
+      state.restoreContent = content;
+      state.restoreBlobs.addAll(part.blobs());
+      return;
+    }
+    FarmState restored;
+    try {
+      restored = parseSnapshot(content);
+    } catch (IOException | InvalidInputException e) {
+      throw new ApiException(
+          ErrorCode.INVALID, "the backup's state is unreadable: " + e.getMessage());
+    }
+    if (!state.restoreBlobs.containsAll(RetentionRules.listReferencedBlobs(restored))) {
+      throw new ApiException(ErrorCode.INVALID, "the backup lacks blobs that its state references");
+    }
+    List.copyOf(restored.workers.keySet()).forEach(id -> LeaseRules.removeWorker(restored, id));
+    restored.endpoints.clear();
+    restored.endpoints.putAll(state.endpoints);
+    state = restored;
+  }
+
+  /** A skipped command would make this replica diverge, so an unreadable one is an Error. */
+  private static LogEntry parseEntry(byte[] command) {
+    try {
+      LogEntry entry = Json.MAPPER.readValue(command, LogEntry.class);
+      requireFormat("a log entry", entry.format());
+      return entry;
+    } catch (IOException | InvalidInputException e) {
+      throw new java.io.IOError(e);
+    }
+  }
+
+  private static FarmState parseSnapshot(byte[] content) throws IOException {
+    requireFormat("the snapshot", Json.MAPPER.readValue(content, FormatField.class).format());
+    return Json.MAPPER.readValue(content, Snapshot.class).state();
+  }
+
+  private static void requireFormat(String description, int format) {
+    if (format != LogEntry.FORMAT) {
+      throw new InvalidInputException(
+          description + " has format " + format + "; this version reads format " + LogEntry.FORMAT);
+    }
+  }
+
+  @com.fasterxml.jackson.annotation.JsonIgnoreProperties(ignoreUnknown = true)
+  private record FormatField(int format) {}
+}

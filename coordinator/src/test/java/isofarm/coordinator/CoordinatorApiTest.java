@@ -1,0 +1,348 @@
+package isofarm.coordinator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.sun.net.httpserver.HttpServer;
+import isofarm.api.ApiError;
+import isofarm.api.ApiException;
+import isofarm.api.ApiLimits;
+import isofarm.api.ErrorCode;
+import isofarm.api.finding.Checkpoint;
+import isofarm.api.finding.FindingUpload;
+import isofarm.api.finding.Offer;
+import isofarm.api.finding.OfferReply.Decision;
+import isofarm.api.finding.Shape;
+import isofarm.api.report.CampaignSummary;
+import isofarm.api.report.FindingState;
+import isofarm.api.report.FindingSummary;
+import isofarm.api.report.TargetFailureSummary;
+import isofarm.api.trial.Trial;
+import isofarm.api.trial.TrialBatch;
+import isofarm.api.trial.TrialClaim;
+import isofarm.api.trial.TrialPoll;
+import isofarm.api.trial.TrialResult;
+import isofarm.api.work.LeaseRequest;
+import isofarm.api.work.TargetCrash;
+import isofarm.api.work.Task;
+import isofarm.config.Campaign;
+import isofarm.config.Json;
+import isofarm.coordinator.setup.ClusterDirectory;
+import isofarm.coordinator.setup.Role;
+import isofarm.history.finding.Case;
+import isofarm.history.finding.Counterexample;
+import isofarm.replication.BlobHash;
+import isofarm.scheduler.replay.ReplayMode;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The HTTP API of one real replica. */
+class CoordinatorApiTest {
+  private static final Campaign CAMPAIGN = Samples.createCampaign(Duration.ofHours(1));
+  private static final HttpClient HTTP =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  @TempDir static Path root;
+  private static TestCluster cluster;
+  private String campaignId;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster = new TestCluster(root, 1, false);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void submitCampaign() throws InterruptedException {
+    campaignId = cluster.submitCampaign(CAMPAIGN);
+  }
+
+  @AfterEach
+  void removeCampaignsAndFindings() throws InterruptedException {
+    for (CampaignSummary campaign : cluster.admin.listCampaigns()) {
+      cluster.admin.cancelCampaign(campaign.id());
+      for (FindingSummary finding : cluster.admin.listFindings(campaign.id())) {
+        cluster.admin.deleteFinding(finding.id());
+      }
+    }
+  }
+
+  @Test
+  void findingIsOfferedUploadedShrunkAndPublished() throws Exception {
+    FindingUpload upload = Samples.createUpload("shape", 7, Samples.createLostUpdate(20));
+    Offer offer = new Offer(List.of(upload.shape()));
+    assertThat(cluster.worker.offerShapes(campaignId, offer).decisions())
+        .containsExactly(Decision.UPLOAD);
+    String id = cluster.worker.uploadFinding(campaignId, upload);
+    assertThat(cluster.worker.uploadFinding(campaignId, upload)).isEqualTo(id);
+    assertThat(cluster.worker.offerShapes(campaignId, offer).decisions())
+        .containsExactly(Decision.DUPLICATE);
+    assertThat(cluster.worker.downloadFinding(id)).isEqualTo(upload.finding());
+
+    Task task = cluster.leaseTask();
+    cluster.worker.saveCheckpoint(
+        id, new Checkpoint(task.taskId(), Samples.createLostUpdate(5), null));
+    assertThat(cluster.worker.getBestSchedule(id)).isEqualTo(Samples.createLostUpdate(5));
+    cluster.reportResult(task, Samples.createShrunk(Samples.createLostUpdate(0), 20));
+
+    Case published = cluster.admin.getCase(id);
+    assertThat(published.counterexample()).isEqualTo(Samples.createLostUpdate(0));
+    assertThat(published.origin().seed()).isEqualTo(7);
+    assertThat(cluster.admin.getReport("nightly").groups().get(0).caseIds()).containsExactly(id);
+  }
+
+  @Test
+  void proofThatTheHistoryDoesNotSupportIsRefused() throws Exception {
+    Counterexample valid = Samples.createLostUpdate(0);
+    Counterexample uncommitted =
+        new Counterexample(valid.steps().subList(0, valid.steps().size() - 1), valid.anomaly());
+    assertThatThrownBy(
+            () ->
+                cluster.worker.uploadFinding(
+                    campaignId, Samples.createUpload("shape", 1, uncommitted)))
+        .hasMessageContaining("the proof is rejected");
+    assertThatThrownBy(
+            () ->
+                cluster.worker.uploadFinding(
+                    campaignId, new FindingUpload(new Shape("s", true), new byte[] {1, 2})))
+        .isInstanceOf(ApiException.class);
+    assertThat(cluster.admin.listFindings(campaignId)).isEmpty();
+
+    String id =
+        cluster.worker.uploadFinding(
+            campaignId, Samples.createUpload("shape", 1, Samples.createLostUpdate(3)));
+    assertThatThrownBy(
+            () -> cluster.worker.saveCheckpoint(id, new Checkpoint(0, uncommitted, null)))
+        .hasMessageContaining("the proof is rejected");
+    assertThatThrownBy(
+            () -> cluster.reportResult(cluster.leaseTask(), Samples.createShrunk(valid, 19)))
+        .hasMessageContaining("20 of 20");
+    assertThat(cluster.admin.listFindings(campaignId).get(0).state())
+        .isEqualTo(FindingState.QUEUED);
+  }
+
+  @Test
+  void targetFailureKeepsItsFirstLogAndSchedule() throws Exception {
+    for (byte number = 0; number < 2; number++) {
+      cluster.reportResult(
+          cluster.leaseTask(),
+          Samples.createSeedResult(
+              new TargetCrash("hang at step " + number, "log", new byte[] {number})));
+    }
+
+    assertThat(cluster.admin.getReport(campaignId).targetFailures())
+        .containsExactly(new TargetFailureSummary(0, "hang at step 0", 2, 1, "host-1", "log"));
+    assertThat(cluster.admin.downloadTargetFailure(campaignId, 0)).containsExactly(0);
+  }
+
+  @Test
+  void bundleIsStoredByHash(@TempDir Path directory) throws Exception {
+    Path file = Files.writeString(directory.resolve("bundle"), "content");
+    String hash = BlobHash.computeHash(Files.readAllBytes(file)).hex();
+    assertThatThrownBy(() -> cluster.admin.uploadBundle("0".repeat(64), file))
+        .hasMessageContaining("SHA-256");
+    cluster.admin.uploadBundle(hash, file);
+    cluster.admin.uploadBundle(hash, directory.resolve("is-not-read-again"));
+
+    cluster.worker.downloadBundle(hash, directory.resolve("copy"));
+    assertThat(directory.resolve("copy")).hasContent("content");
+  }
+
+  @Test
+  void trialGoesToAnotherSlotAheadOfFuzzing() throws Exception {
+    cluster.leaseTask();
+    Trial trial = new Trial("t1", campaignId, new byte[] {1}, ReplayMode.FRESH);
+    assertThat(
+            cluster
+                .worker
+                .postTrials(new TrialBatch("owner", List.of(trial), List.of()))
+                .helperCount())
+        .isEqualTo(3);
+
+    assertThat(
+            cluster
+                .worker
+                .leaseTask(new LeaseRequest(TestCluster.WORKER, "r", null, Duration.ZERO))
+                .trial()
+                .id())
+        .isEqualTo("t1");
+    assertThat(
+            cluster.worker.claimTrial(
+                new TrialClaim("w", new TrialResult("t1", new byte[] {2}), Duration.ZERO)))
+        .isEmpty();
+    assertThat(
+            cluster
+                .worker
+                .pollTrials(new TrialPoll("owner", List.of("t1"), Duration.ZERO))
+                .results()
+                .get(0)
+                .content())
+        .containsExactly(2);
+  }
+
+  @Test
+  void webhookIsRetriedUntilDelivered() throws Exception {
+    List<String> bodies = new CopyOnWriteArrayList<>();
+    HttpServer receiver =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    receiver.createContext(
+        "/",
+        exchange -> {
+          bodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+          exchange.sendResponseHeaders(bodies.size() == 1 ? 500 : 204, -1);
+          exchange.close();
+        });
+    receiver.start();
+    try {
+      cluster.admin.cancelCampaign(campaignId);
+      String url = "http://127.0.0.1:" + receiver.getAddress().getPort() + "/hook";
+      String id = cluster.submitCampaign(Samples.createCampaign(Duration.ofHours(1), null, url));
+      assertThat(cluster.worker.getDefinition(id).campaign().webhook()).isNull();
+      String caseId = cluster.publishCase(id);
+
+      await().atMost(Duration.ofMinutes(1)).until(() -> bodies.size() == 2);
+      assertThat(Json.MAPPER.readTree(bodies.get(1)).get("case_id").asText()).isEqualTo(caseId);
+    } finally {
+      receiver.stop(0);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "GET, /v1/status, , 401",
+    "GET, /metrics, , 401",
+    "GET, /health/ready, , 401",
+    "GET, /health/ready, READ, 200",
+    "GET, /v1/status, READ, 200",
+    "GET, /v1/status, WORKER, 403",
+    "GET, /v1/campaigns/c1/definition, READ, 403",
+    "GET, /v1/bundles/x/content, READ, 403",
+    "GET, /v1/backup, READ, 403",
+    "POST, /v1/leases, READ, 403",
+    "POST, /v1/campaigns, WORKER, 403",
+    "POST, /v1/campaigns/c1/cancel, WORKER, 403",
+    "POST, /v1/replica/cold-start, WORKER, 403",
+    "DELETE, /v1/findings/x, WORKER, 403",
+    "GET, /v1/campaigns/unknown/report, READ, 404",
+    "GET, /v1/unknown, ADMIN, 404"
+  })
+  void tokenPermitsOnlyItsRole(String method, String path, Role role, int expectedStatus)
+      throws Exception {
+    assertThat(sendRequest(method, path, role, "").statusCode()).isEqualTo(expectedStatus);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "null",
+        "{",
+        "{}",
+        "{\"worker\": {\"id\": \"a\", \"host\": \"h\", \"slot_count\": 1}, \"tasks\": [null], \"trial_ids\": []}",
+        "{\"worker\": {\"id\": \"a\", \"host\": \"h\", \"slot_count\": -1}, \"tasks\": [], \"trial_ids\": []}"
+      })
+  void malformedBodyIsRefused(String body) throws Exception {
+    HttpResponse<String> response = sendRequest("POST", "/v1/heartbeats", Role.WORKER, body);
+
+    assertThat(response.statusCode()).isEqualTo(400);
+    assertThat(Json.MAPPER.readValue(response.body(), ApiError.class).code())
+        .isEqualTo(ErrorCode.INVALID);
+  }
+
+  @Test
+  void oversizedBodyIsRefusedBeforeItIsRead() throws Exception {
+    URI endpoint = getEndpoint();
+    try (java.net.Socket socket = new java.net.Socket(endpoint.getHost(), endpoint.getPort())) {
+      String head =
+          "POST /v1/results HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n{";
+      socket
+          .getOutputStream()
+          .write(
+              head.formatted(readToken(Role.WORKER), ApiLimits.MAX_JSON_BYTES + 1).getBytes(UTF_8));
+
+      assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
+          .isEqualTo("HTTP/1.1 413");
+    }
+  }
+
+  @Test
+  void metricsCountTheCampaignsResults() throws Exception {
+    cluster.reportResult(cluster.leaseTask(), Samples.createSeedResult(null));
+
+    assertThat(sendRequest("GET", "/metrics", Role.READ, "").body())
+        .contains("isofarm_replica_leader 1.0")
+        .contains(
+            "isofarm_campaign_transactions_total{campaign=\""
+                + campaignId
+                + "\",name=\"nightly\"} 10.0");
+  }
+
+  @Test
+  void dashboardNeedsLoginWhoseCookieOpensNothingElse() throws Exception {
+    String caseId = cluster.publishCase(campaignId);
+    String page = "/dashboard/campaigns/" + campaignId + "/index.html";
+    assertThat(sendRequest("GET", page, null, "").body())
+        .contains("name=\"token\"")
+        .doesNotContain(caseId);
+    assertThat(sendRequest("POST", page, null, "token=" + readToken(Role.WORKER)).statusCode())
+        .isEqualTo(401);
+
+    HttpResponse<String> login = sendRequest("POST", page, null, "token=" + readToken(Role.READ));
+    assertThat(login.headers().firstValue("Location")).contains(page);
+    String cookie = login.headers().firstValue("Set-Cookie").orElseThrow().split(";", -1)[0];
+    assertThat(cookie).doesNotContain(readToken(Role.READ));
+    assertThat(sendWithCookie(page, cookie).body()).contains(caseId);
+    assertThat(sendWithCookie("/dashboard/", cookie).body()).contains("nightly");
+    assertThat(sendWithCookie("/v1/status", cookie).statusCode()).isEqualTo(401);
+  }
+
+  private static HttpResponse<String> sendWithCookie(String path, String cookie) throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(getEndpoint().resolve(path)).header("Cookie", cookie).build();
+    return HTTP.send(request, HttpResponse.BodyHandlers.ofString());
+  }
+
+  private static HttpResponse<String> sendRequest(
+      String method, String path, Role role, String body) throws Exception {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(getEndpoint().resolve(path))
+            .method(method, HttpRequest.BodyPublishers.ofString(body));
+    if (role != null) {
+      request.header("Authorization", "Bearer " + readToken(role));
+    }
+    return HTTP.send(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+
+  private static URI getEndpoint() throws IOException {
+    return cluster.directory.readConfig().listEndpoints().get(0);
+  }
+
+  private static String readToken(Role role) throws IOException {
+    return ClusterDirectory.readToken(cluster.directory.getTokenFile(role));
+  }
+}

@@ -1,0 +1,117 @@
+package isofarm.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import isofarm.api.ApiException;
+import isofarm.api.CoordinatorUnavailableException;
+import isofarm.api.finding.FindingUpload;
+import isofarm.api.status.Member;
+import isofarm.api.status.ReplicaSummary;
+import isofarm.api.work.ResultStatus;
+import isofarm.api.work.Task;
+import isofarm.config.Campaign;
+import isofarm.coordinator.setup.ClusterConfig;
+import isofarm.coordinator.setup.ClusterInitializer;
+import isofarm.history.finding.Case;
+import isofarm.history.finding.Label;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Several real replicas. */
+class CoordinatorClusterTest {
+  private static final Campaign CAMPAIGN = Samples.createCampaign(Duration.ofHours(1));
+
+  @TempDir Path root;
+
+  @Test
+  void findingAndLeaseSurviveTheLeaderWhichIsThenReplaced() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, true)) {
+      cluster.awaitOpenReplicas();
+      String campaignId = cluster.submitCampaign(CAMPAIGN);
+      Task task = cluster.leaseTask();
+      FindingUpload upload = Samples.createUpload("shape", 1, Samples.createLostUpdate(100));
+      String findingId = cluster.worker.uploadFinding(campaignId, upload);
+      String deadId = cluster.findLeaderId();
+      cluster.stopReplica(deadId);
+
+      assertThat(cluster.worker.downloadFinding(findingId)).isEqualTo(upload.finding());
+      assertThat(cluster.reportResult(task, Samples.createSeedResult(null)))
+          .isEqualTo(ResultStatus.RECORDED);
+      assertThat(cluster.admin.getStatus().replicas())
+          .filteredOn(replica -> replica.id().equals(deadId))
+          .extracting(ReplicaSummary::state)
+          .containsExactly(ReplicaSummary.State.UNREACHABLE);
+
+      replaceReplica(cluster, deadId, "r4");
+      assertThat(cluster.admin.getStatus().replicas())
+          .extracting(ReplicaSummary::id)
+          .hasSize(3)
+          .contains("r4")
+          .doesNotContain(deadId);
+      cluster.stopReplica(cluster.findLeaderId());
+      assertThat(cluster.worker.downloadFinding(findingId)).isEqualTo(upload.finding());
+    }
+  }
+
+  @Test
+  void coldStartWithoutOneReplicaNeedsTheOverride() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, false)) {
+      cluster.awaitOpenReplicas();
+      String caseId = cluster.publishCase(cluster.submitCampaign(CAMPAIGN));
+      List.of("r1", "r2", "r3").forEach(cluster::stopReplica);
+      cluster.startReplica("r1");
+      cluster.startReplica("r2");
+
+      assertThatThrownBy(
+              () -> cluster.admin.withRetryTimeout(Duration.ofSeconds(3)).getCase(caseId))
+          .isInstanceOf(CoordinatorUnavailableException.class)
+          .hasMessageContaining("r1 is closed");
+      cluster.admin.forceColdStart();
+      assertThat(cluster.admin.getCase(caseId).label()).isEqualTo(Label.CONFIRMED);
+    }
+  }
+
+  @Test
+  void backupRestoresIntoNewClusterOnly() throws Exception {
+    Path backup = root.resolve("backup.zip");
+    Case expected;
+    try (TestCluster source = new TestCluster(root.resolve("source"), 1, false)) {
+      expected = source.admin.getCase(source.publishCase(source.submitCampaign(CAMPAIGN)));
+      source.admin.downloadBackup(backup);
+    }
+    try (TestCluster target = new TestCluster(root.resolve("target"), 1, false)) {
+      Path truncated =
+          Files.write(
+              root.resolve("truncated.zip"),
+              Arrays.copyOf(Files.readAllBytes(backup), (int) Files.size(backup) / 2));
+      assertThatThrownBy(() -> target.admin.restoreBackup(truncated))
+          .isInstanceOf(ApiException.class);
+      target.admin.restoreBackup(backup);
+
+      assertThat(target.admin.getCase(expected.id())).isEqualTo(expected);
+      assertThat(target.leaseTask()).isNotNull();
+      assertThatThrownBy(() -> target.admin.restoreBackup(backup))
+          .hasMessageContaining("no campaign");
+    }
+  }
+
+  private static void replaceReplica(TestCluster cluster, String deadId, String newId)
+      throws Exception {
+    List<Member> members = new ArrayList<>(cluster.directory.readConfig().members());
+    members.removeIf(member -> member.id().equals(deadId));
+    Member free = ClusterInitializer.allocateLoopbackMembers(1).get(0);
+    members.add(new Member(newId, free.host(), free.apiPort(), free.peerPort()));
+    ClusterInitializer.initializeDirectory(
+        cluster.directory.path(), ClusterConfig.forMembers(members, true));
+    cluster.startReplica(newId);
+    cluster.admin.changeMembers(members);
+    cluster.awaitOpenReplicas();
+  }
+}

@@ -1,0 +1,116 @@
+package isofarm.coordinator;
+
+import static org.awaitility.Awaitility.await;
+
+import isofarm.api.CoordinatorClient;
+import isofarm.api.campaign.Submission;
+import isofarm.api.status.Member;
+import isofarm.api.status.ReplicaSummary;
+import isofarm.api.work.LeaseRequest;
+import isofarm.api.work.ResultStatus;
+import isofarm.api.work.Task;
+import isofarm.api.work.TaskReport;
+import isofarm.api.work.TaskResult;
+import isofarm.api.work.WorkerIdentity;
+import isofarm.config.Campaign;
+import isofarm.coordinator.command.Timeouts;
+import isofarm.coordinator.setup.ClusterConfig;
+import isofarm.coordinator.setup.ClusterDirectory;
+import isofarm.coordinator.setup.ClusterInitializer;
+import isofarm.coordinator.setup.Role;
+import isofarm.replication.ReplicaTuning;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/** Real replicas and HTTP servers in this process, on loopback ports that the system assigns. */
+final class TestCluster implements AutoCloseable {
+  static final WorkerIdentity WORKER = new WorkerIdentity("worker-1", "host-1", 4);
+
+  final ClusterDirectory directory;
+  final CoordinatorClient admin;
+  final CoordinatorClient worker;
+  private final Path root;
+  private final Map<String, Coordinator> running = new TreeMap<>();
+
+  TestCluster(Path root, int replicaCount, boolean usesTls) throws IOException {
+    this.root = root;
+    ClusterConfig config =
+        ClusterConfig.forMembers(ClusterInitializer.allocateLoopbackMembers(replicaCount), usesTls);
+    directory = ClusterInitializer.initializeDirectory(root.resolve("config"), config);
+    admin = directory.openClient(Role.ADMIN).withRetryTimeout(Duration.ofMinutes(2));
+    worker = directory.openClient(Role.WORKER).withRetryTimeout(Duration.ofMinutes(2));
+    for (Member member : config.members()) {
+      startReplica(member.id());
+    }
+  }
+
+  void startReplica(String id) throws IOException {
+    Member member = directory.readConfig().getMember(id);
+    running.put(
+        id,
+        Coordinator.startCoordinator(
+            new CoordinatorSettings(
+                directory,
+                id,
+                root.resolve(id),
+                new InetSocketAddress(member.host(), member.apiPort()),
+                new InetSocketAddress(member.host(), member.peerPort()),
+                Timeouts.DEFAULT,
+                ReplicaTuning.DEFAULT)));
+  }
+
+  void stopReplica(String id) {
+    running.remove(id).close();
+  }
+
+  void awaitOpenReplicas() {
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(
+            () ->
+                running.values().stream()
+                    .allMatch(coordinator -> coordinator.getReplica().getStatus().isOpen()));
+  }
+
+  String findLeaderId() throws InterruptedException {
+    return admin.getStatus().replicas().stream()
+        .filter(replica -> replica.state() == ReplicaSummary.State.LEADER)
+        .findFirst()
+        .orElseThrow()
+        .id();
+  }
+
+  String submitCampaign(Campaign campaign) throws InterruptedException {
+    return admin.submitCampaign(
+        new Submission(UUID.randomUUID().toString(), campaign, 1, null, false, false));
+  }
+
+  Task leaseTask() throws InterruptedException {
+    return worker
+        .leaseTask(new LeaseRequest(WORKER, UUID.randomUUID().toString(), null, Duration.ZERO))
+        .task();
+  }
+
+  ResultStatus reportResult(Task task, TaskResult result) throws InterruptedException {
+    return worker.reportResult(new TaskReport(WORKER.id(), task.taskId(), result));
+  }
+
+  /** Uploads a lost update and shrinks it. The campaign must have no other shrink queued. */
+  String publishCase(String campaignId) throws InterruptedException {
+    String id =
+        worker.uploadFinding(
+            campaignId, Samples.createUpload("shape", 1, Samples.createLostUpdate(20)));
+    reportResult(leaseTask(), Samples.createShrunk(Samples.createLostUpdate(0), 20));
+    return id;
+  }
+
+  @Override
+  public void close() {
+    running.values().parallelStream().forEach(Coordinator::close);
+  }
+}

@@ -1,0 +1,192 @@
+package isofarm.coordinator.state;
+
+import static isofarm.coordinator.state.FarmDriver.SEED_OUTCOME;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import isofarm.api.campaign.CampaignState;
+import isofarm.api.campaign.Submission;
+import isofarm.api.work.FailureKind;
+import isofarm.api.work.HeartbeatReply;
+import isofarm.api.work.ResultStatus;
+import isofarm.api.work.Task;
+import isofarm.api.work.TaskResult;
+import isofarm.config.Campaign;
+import isofarm.config.TargetSpec;
+import isofarm.coordinator.Samples;
+import isofarm.history.finding.Label;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CampaignRulesTest {
+  private static final TaskResult.Failed SETUP_FAILURE =
+      new TaskResult.Failed(FailureKind.FAILED_SETUP, "no such file");
+
+  private final FarmDriver farm = new FarmDriver();
+
+  @Test
+  void clockStartsAtTheFirstLeaseAndCampaignFinishesOnceDrained() {
+    String id = farm.submitCampaign(Duration.ofSeconds(10));
+    farm.advanceSeconds(30);
+    Task task = farm.leaseTask("a");
+    farm.advanceSeconds(10, "a");
+
+    assertThat(getState(id)).isEqualTo(CampaignState.DRAINING);
+    assertThat(farm.leaseTask("a")).isNull();
+    assertThat(
+            farm.machine
+                .<HeartbeatReply>readState(
+                    view -> view.answerHeartbeat(farm.createHeartbeat("a", 0)))
+                .expiringTaskIds())
+        .containsExactly(task.taskId());
+    farm.reportOutcome("a", task, SEED_OUTCOME);
+    farm.advanceSeconds(1, "a");
+    assertThat(getState(id)).isEqualTo(CampaignState.FINISHED);
+    assertThat(farm.getSummary(id).totals().fuzzSeconds()).isEqualTo(10);
+  }
+
+  @Test
+  void seedOfDeadWorkerRunsDuringTheDrain() {
+    String id = farm.submitCampaign(Duration.ofSeconds(10));
+    farm.leaseTask("dead");
+    farm.advanceSeconds(61, "b");
+
+    Task.Fuzz task = (Task.Fuzz) farm.leaseTask("b");
+    assertThat(task.timeLimit()).isPositive();
+    farm.reportOutcome("b", task, SEED_OUTCOME);
+    assertThat(farm.getSummary(id).seeds().completed()).isEqualTo(1);
+  }
+
+  @Test
+  void cancelledCampaignAccountsForEverySeed() {
+    String id = farm.submitCampaign(Duration.ofHours(1));
+    List<Task> tasks = farm.leaseTasks("a", 3);
+    farm.reportOutcome("a", tasks.get(1), SEED_OUTCOME);
+    farm.cancelCampaign(id);
+
+    assertThat(farm.reportOutcome("a", tasks.get(0), SEED_OUTCOME)).isEqualTo(ResultStatus.FENCED);
+    assertThat(farm.getSeeds(id).ranges())
+        .extracting(range -> range.state().toString())
+        .containsExactly("abandoned", "completed", "abandoned");
+  }
+
+  @Test
+  void submissionIsIdempotentAndRefusesAnotherTarget() {
+    Campaign campaign = Samples.createCampaign(Duration.ofHours(1));
+    Submission submission = new Submission("key", campaign, 1, null, false, false);
+    Campaign other = campaign.withTarget(TargetSpec.forCommand(List.of("other")));
+
+    assertThat(farm.submitCampaign(submission)).isEqualTo(farm.submitCampaign(submission));
+    assertThatThrownBy(
+            () -> farm.submitCampaign(new Submission("key", other, 1, null, false, false)))
+        .hasMessageContaining("different target");
+  }
+
+  @Test
+  void resumedCampaignContinuesUnfinishedShrinkFromItsCheckpoint() {
+    Submission submission =
+        new Submission("key", Samples.createCampaign(Duration.ZERO), 1, null, false, true);
+    String id = farm.submitCampaign(submission);
+    String findingId = farm.addFinding(id, "shape");
+    farm.saveCheckpoint(findingId, farm.leaseTask("a").taskId(), 50, null);
+    farm.advanceSeconds(1800, "a");
+    assertThat(getState(id)).isEqualTo(CampaignState.FINISHED);
+    assertThat(farm.getReport(id).pending().get(0).bestSize().operationCount()).isEqualTo(50);
+    assertThat(farm.leaseTask("b")).isNull();
+
+    farm.submitCampaign(submission);
+    assertThat(((Task.Shrink) farm.leaseTask("b")).hasCheckpoint()).isTrue();
+  }
+
+  @Test
+  void lateFindingReopensCampaignThatDrainedEarly() {
+    String id = farm.submitCampaign(Duration.ZERO);
+    farm.leaseTask("a");
+    farm.advanceSeconds(1, "a");
+    assertThat(getState(id)).isEqualTo(CampaignState.FINISHED);
+
+    farm.addFinding(id, "shape");
+    assertThat(farm.leaseTask("a")).isInstanceOf(Task.Shrink.class);
+  }
+
+  @Test
+  void deadlineEndsFuzzingEarlyAndLeavesUnfinishedFindingsPending() {
+    String id =
+        farm.submitCampaign(
+            Samples.createCampaign(Duration.ofHours(8), FarmDriver.START.plusSeconds(1000), null),
+            null,
+            false);
+    farm.addFinding(id, "shape");
+    farm.leaseTask("a");
+    farm.advanceSeconds(890, "a");
+    assertThat(getState(id)).isEqualTo(CampaignState.FUZZING);
+    farm.advanceSeconds(15, "a");
+    assertThat(getState(id)).isEqualTo(CampaignState.DRAINING);
+    farm.advanceSeconds(95, "a");
+    assertThat(getState(id)).isEqualTo(CampaignState.FINISHED);
+    assertThat(farm.getReport(id).pending()).hasSize(1);
+  }
+
+  @Test
+  void slowShrinkBacklogEndsFuzzingEarlier() {
+    String id =
+        farm.submitCampaign(
+            Samples.createCampaign(Duration.ofHours(8), FarmDriver.START.plusSeconds(1000), null),
+            null,
+            false);
+    farm.addFinding(id, "first");
+    Task shrink = farm.leaseTask("a");
+    farm.advanceSeconds(200, "a");
+    farm.reportOutcome("a", shrink, farm.createCase(4, Label.CONFIRMED, "g"));
+    farm.addFinding(id, "second");
+    farm.advanceSeconds(401, "a");
+
+    assertThat(getState(id)).isEqualTo(CampaignState.DRAINING);
+  }
+
+  @Test
+  void campaignsShareWorkersEquallyUnlessQueued() {
+    String first = farm.submitCampaign(Duration.ofHours(1));
+    String second = farm.submitCampaign(Duration.ofHours(1));
+    String queued = farm.submitCampaign(Samples.createCampaign(Duration.ofHours(1)), null, true);
+
+    assertThat(farm.leaseTasks("a", 4))
+        .extracting(Task::campaignId)
+        .containsExactly(first, second, first, second);
+    farm.cancelCampaign(first);
+    assertThat(farm.leaseTask("a").campaignId()).isEqualTo(second);
+    farm.cancelCampaign(second);
+    assertThat(farm.leaseTask("a").campaignId()).isEqualTo(queued);
+  }
+
+  @Test
+  void targetThatStartsNowhereFailsTheCampaignEarly() {
+    String id = farm.submitCampaign(Duration.ofHours(8));
+    for (int attempt = 0; attempt < 2; attempt++) {
+      farm.reportResult("a", farm.leaseTask("a"), SETUP_FAILURE);
+      assertThat(farm.leaseTask("a")).isNull();
+      farm.advanceSeconds(1, "a");
+    }
+
+    assertThat(getState(id)).isEqualTo(CampaignState.FAILED);
+    assertThat(farm.getSummary(id).failure()).isEqualTo(SETUP_FAILURE);
+  }
+
+  @Test
+  void oneBrokenWorkerFailsNeitherTheCampaignNorSeeds() {
+    String id = farm.submitCampaign(Duration.ofHours(8));
+    farm.leaseTask("healthy");
+    for (int attempt = 0; attempt < 10; attempt++) {
+      farm.reportResult("broken", farm.leaseTask("broken"), SETUP_FAILURE);
+      farm.advanceSeconds(65, "healthy", "broken");
+    }
+
+    assertThat(getState(id)).isEqualTo(CampaignState.FUZZING);
+    assertThat(farm.getSummary(id).seeds().failed()).isZero();
+  }
+
+  private CampaignState getState(String campaignId) {
+    return farm.getSummary(campaignId).state();
+  }
+}

@@ -1,0 +1,151 @@
+package isofarm.coordinator.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.api.finding.ScheduleSize;
+import isofarm.api.finding.Shape;
+import isofarm.api.report.CaseSummary;
+import isofarm.api.report.FindingState;
+import isofarm.api.report.FindingSummary;
+import isofarm.api.work.ResultStatus;
+import isofarm.api.work.Task;
+import isofarm.api.work.TaskResult;
+import isofarm.coordinator.command.CaseRef;
+import isofarm.coordinator.command.Command;
+import isofarm.coordinator.command.Outcome;
+import isofarm.coordinator.command.ScheduleRef;
+import isofarm.history.finding.Label;
+import isofarm.history.finding.ReplayCounts;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** P5 and the order of shrinks. */
+class FindingRulesTest {
+  private final FarmDriver farm = new FarmDriver();
+  private final String campaignId = farm.submitCampaign(Duration.ofHours(8));
+
+  @Test
+  void checkpointNeverRegresses() {
+    String id = farm.addFinding(campaignId, "shape");
+
+    assertThat(farm.saveCheckpoint(id, 0, 2000, null)).isEqualTo(1000);
+    assertThat(farm.saveCheckpoint(id, 0, 30, null)).isEqualTo(30);
+    assertThat(farm.saveCheckpoint(id, 0, 40, null)).isEqualTo(30);
+    assertThat(farm.machine.listReferencedBlobs()).hasSize(2);
+  }
+
+  @Test
+  void smallerFlakyCaseDoesNotDisplaceTheConfirmedSchedule() {
+    String id = farm.addFinding(campaignId, "shape");
+    Task task = farm.leaseTask("a");
+    farm.saveCheckpoint(id, task.taskId(), 9, new ReplayCounts(20, 20));
+    farm.saveCheckpoint(id, task.taskId(), 12, new ReplayCounts(20, 20));
+    farm.reportOutcome("a", task, farm.createCase(4, Label.FLAKY, "g"));
+
+    CaseSummary published = farm.getReport(campaignId).cases().get(0);
+    assertThat(published.size().operationCount()).isEqualTo(4);
+    assertThat(published.confirmedSize().operationCount()).isEqualTo(9);
+  }
+
+  @Test
+  void caseThatIsLargerThanLateCheckpointIsShrunkAgain() {
+    String id = farm.addFinding(campaignId, "shape");
+    Task expired = farm.leaseTask("old");
+    farm.advanceSeconds(60, "new");
+    farm.reportOutcome("new", farm.leaseTask("new"), new Outcome.Plain(new TaskResult.Released()));
+    Task current = farm.leaseTask("new");
+    farm.saveCheckpoint(id, expired.taskId(), 4, null);
+    farm.reportOutcome("new", current, farm.createCase(6, Label.CONFIRMED, "g"));
+    assertThat(farm.getReport(campaignId).cases()).isEmpty();
+
+    farm.reportOutcome("new", farm.leaseTask("new"), farm.createCase(4, Label.CONFIRMED, "g"));
+    assertThat(farm.getReport(campaignId).cases().get(0).size().operationCount()).isEqualTo(4);
+  }
+
+  @Test
+  void caseWithoutMinimalityStaysPending() {
+    farm.addFinding(campaignId, "shape");
+    CaseRef reference =
+        new CaseRef(
+            new ScheduleRef(farm.createHash(), new ScheduleSize(5, 2, 0)),
+            Label.FLAKY,
+            new ReplayCounts(40, 9),
+            false);
+    farm.reportOutcome(
+        "a", farm.leaseTask("a"), new Outcome.Shrunk(reference, "signature", "g", null));
+
+    assertThat(farm.getReport(campaignId).cases()).isEmpty();
+    assertThat(farm.getReport(campaignId).pending())
+        .extracting(FindingSummary::state)
+        .containsExactly(FindingState.NOT_MINIMAL);
+  }
+
+  @Test
+  void surplusFindingOfReducedShapeIsShrunkOnlyIfTheFirstIsUnreliable() {
+    farm.addFinding(campaignId, "shape");
+    String second = farm.addFinding(campaignId, "shape");
+    Task first = farm.leaseTask("a");
+    assertThat(farm.leaseTask("a")).isInstanceOf(Task.Fuzz.class);
+
+    farm.reportOutcome("a", first, farm.createCase(4, Label.FLAKY, "g"));
+    assertThat(((Task.Shrink) farm.leaseTask("a")).findingId()).isEqualTo(second);
+  }
+
+  @Test
+  void floodLeavesHalfOfTheSlotsFuzzingAndRareSignatureGoesFirst() {
+    for (int index = 0; index < 100; index++) {
+      farm.addFinding(campaignId, "common|" + index);
+    }
+    assertThat(farm.leaseTasks("a", 7)).filteredOn(Task.Shrink.class::isInstance).hasSize(4);
+
+    String rare = farm.addFinding(campaignId, new Shape("rare|0", true), "rare signature");
+    assertThat(((Task.Shrink) farm.leaseTask("a")).findingId()).isEqualTo(rare);
+  }
+
+  @Test
+  void predictedGroupWithoutShrinkGoesBeforeVariants() {
+    String first = farm.addFinding(campaignId, "x|0");
+    String variant = farm.addFinding(campaignId, "x|1");
+    String other = farm.addFinding(campaignId, "y|0");
+
+    assertThat(farm.leaseTasks("a", 3))
+        .extracting(task -> ((Task.Shrink) task).findingId())
+        .containsExactly(first, other, variant);
+  }
+
+  @Test
+  void singleSlotAlternatesBetweenShrinkingAndFuzzingByTime() {
+    farm.slotCount = 1;
+    farm.addFinding(campaignId, "x");
+    farm.addFinding(campaignId, "y");
+    Task shrink = farm.leaseTask("a");
+    farm.advanceSeconds(5, "a");
+    farm.reportOutcome("a", shrink, farm.createCase(4, Label.CONFIRMED, "g"));
+    Task.Fuzz fuzz = (Task.Fuzz) farm.leaseTask("a");
+    farm.advanceSeconds(5, "a");
+    farm.reportOutcome("a", fuzz, FarmDriver.SEED_OUTCOME);
+
+    assertThat(farm.leaseTask("a")).isInstanceOf(Task.Shrink.class);
+  }
+
+  @Test
+  void longFindingIsConfirmedAfterItsCase() {
+    farm.publishCase(campaignId, "shape", "g");
+    TaskResult.Replayed replayed = new TaskResult.Replayed(Label.FLAKY, new ReplayCounts(10, 8));
+    farm.reportResult("a", (Task.Confirm) farm.leaseTask("a"), replayed);
+
+    assertThat(farm.getReport(campaignId).cases().get(0).findingConfirmation()).isEqualTo(replayed);
+  }
+
+  @Test
+  void deletedFindingLosesItsLeaseAndItsBlobs() {
+    String id = farm.publishCase(campaignId, "shape", "g");
+    Task confirm = farm.leaseTask("a");
+    farm.apply(new Command.DeleteFinding(id), Boolean.class);
+
+    assertThat(farm.reportResult("a", confirm, new TaskResult.Released()))
+        .isEqualTo(ResultStatus.FENCED);
+    assertThat(farm.getReport(campaignId).groups()).isEmpty();
+    assertThat(farm.machine.listReferencedBlobs()).isEmpty();
+  }
+}

@@ -1,0 +1,162 @@
+package isofarm.coordinator.state;
+
+import static isofarm.coordinator.state.FarmDriver.BASE_SEED;
+import static isofarm.coordinator.state.FarmDriver.SEED_OUTCOME;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import isofarm.api.report.SeedCounts;
+import isofarm.api.report.SeedLedgerReport;
+import isofarm.api.report.SeedLedgerReport.SeedRange;
+import isofarm.api.report.SeedLedgerReport.SeedState;
+import isofarm.api.report.TargetFailureSummary;
+import isofarm.api.work.HeartbeatReply;
+import isofarm.api.work.ResultStatus;
+import isofarm.api.work.Task;
+import isofarm.coordinator.Samples;
+import isofarm.coordinator.command.Command;
+import isofarm.coordinator.command.Outcome;
+import isofarm.history.finding.Label;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** P4: no seed is silently dropped, and each result is recorded once. */
+class LeaseRulesTest {
+  private final FarmDriver farm = new FarmDriver();
+  private final String campaignId = farm.submitCampaign(Duration.ofHours(8));
+
+  @Test
+  void repeatedRequestReturnsTheSameTask() {
+    Task task = farm.leaseTask("a", "request");
+
+    assertThat(farm.leaseTask("a", "request")).isEqualTo(task);
+    assertThat(countSeeds().issued()).isEqualTo(1);
+  }
+
+  @Test
+  void repeatedResultIsCountedOnce() {
+    Task task = farm.leaseTask("a");
+
+    assertThat(farm.reportOutcome("a", task, SEED_OUTCOME)).isEqualTo(ResultStatus.RECORDED);
+    assertThat(farm.reportOutcome("a", task, SEED_OUTCOME)).isEqualTo(ResultStatus.RECORDED);
+    assertThat(farm.getSummary(campaignId).totals().statistics()).isEqualTo(Samples.STATISTICS);
+  }
+
+  @Test
+  void silentWorkerLosesItsSeedAfterSixtySecondsAndIsFenced() {
+    Task.Fuzz first = (Task.Fuzz) farm.leaseTask("a");
+    farm.advanceSeconds(59, "b");
+    assertThat(countSeeds().leased()).isEqualTo(1);
+    farm.advanceSeconds(1, "b");
+
+    Task.Fuzz second = (Task.Fuzz) farm.leaseTask("b");
+    assertThat(second.seed()).isEqualTo(first.seed());
+    assertThat(second.parameters()).isEqualTo(first.parameters());
+    assertThat(
+            farm.machine
+                .<HeartbeatReply>readState(
+                    view -> view.answerHeartbeat(farm.createHeartbeat("a", 0)))
+                .droppedTaskIds())
+        .containsExactly(first.taskId());
+    assertThat(farm.reportOutcome("a", first, SEED_OUTCOME)).isEqualTo(ResultStatus.FENCED);
+    assertThat(farm.reportOutcome("a", second, SEED_OUTCOME)).isEqualTo(ResultStatus.FENCED);
+    assertThat(farm.reportOutcome("b", second, SEED_OUTCOME)).isEqualTo(ResultStatus.RECORDED);
+    assertThat(countSeeds()).isEqualTo(new SeedCounts(1, 0, 0, 1, 0, 0, 1));
+  }
+
+  @Test
+  void leadersWithSkewedClocksNeitherExpireLiveWorkersNorKeepDeadOnes() {
+    farm.leaseTask("live");
+    farm.leaseTask("dead");
+    for (int change = 0; change < 10; change++) {
+      farm.time = farm.time.plus(Duration.ofHours(change % 2 == 0 ? 5 : -9));
+      farm.advanceSeconds(5);
+      farm.advanceSeconds(2, "live");
+    }
+
+    assertThat(farm.getSeeds(campaignId).ranges())
+        .containsExactly(
+            new SeedRange(BASE_SEED, 1, SeedState.LEASED),
+            new SeedRange(BASE_SEED + 1, 1, SeedState.PENDING));
+  }
+
+  @Test
+  void leaseWhoseReplyWasLostIsReleased() {
+    farm.forgetTask("a", farm.leaseTask("a"));
+    farm.advanceSeconds(14, "a");
+    assertThat(countSeeds().pending()).isZero();
+    farm.advanceSeconds(1, "a");
+    assertThat(countSeeds().pending()).isEqualTo(1);
+  }
+
+  @Test
+  void stuckTaskOfLiveWorkerIsReassigned() {
+    farm.leaseTask("a");
+    for (int second = 0; second < 700; second++) {
+      assertThat(countSeeds().pending()).isEqualTo(second > 670 ? 1 : 0);
+      farm.applyTick(List.of(farm.createHeartbeat("a", 7)));
+    }
+  }
+
+  @Test
+  void seedThatKillsWorkersGetsRecordedFailureAndOthersDoNot() {
+    for (int attempt = 0; attempt < 12; attempt++) {
+      String workerId = "w" + attempt;
+      List<Task> tasks = farm.leaseTasks(workerId, 3);
+      if (tasks.stream().noneMatch(task -> ((Task.Fuzz) task).seed() == BASE_SEED)) {
+        tasks.forEach(task -> farm.reportOutcome(workerId, task, SEED_OUTCOME));
+      }
+      farm.advanceSeconds(60);
+    }
+
+    SeedLedgerReport seeds = farm.getSeeds(campaignId);
+    assertThat(seeds.ranges().get(0)).isEqualTo(new SeedRange(BASE_SEED, 1, SeedState.FAILED));
+    assertThat(seeds.failureCauses()).containsOnlyKeys(BASE_SEED);
+    assertThat(seeds.failureCauses().get(BASE_SEED)).contains("5 attempts", "stopped responding");
+  }
+
+  @Test
+  void resultOfTheWrongTypeIsRefusedAndKeepsTheLease() {
+    Task task = farm.leaseTask("a");
+
+    assertThatThrownBy(() -> farm.reportOutcome("a", task, farm.createCase(4, Label.FLAKY, "g")))
+        .hasMessageContaining("does not match");
+    assertThat(countSeeds().leased()).isEqualTo(1);
+  }
+
+  @Test
+  void offlineResultsAreCountedOnceInAnyOrderAndApartFromLeasedSeeds() {
+    for (long number : new long[] {2, 0, 2, 1, 0, 1}) {
+      farm.apply(
+          new Command.RecordOffline(campaignId, "a", number, 7, SEED_OUTCOME), ResultStatus.class);
+    }
+
+    assertThat(farm.getSummary(campaignId).totals().offlineSeedCount()).isEqualTo(3);
+    assertThat(countSeeds().issued()).isZero();
+  }
+
+  @Test
+  void stateDoesNotGrowWithResultsOrCrashes() throws IOException {
+    int[] sizes = new int[2];
+    for (int round = 0; round < 2; round++) {
+      for (int index = 0; index < 2000; index++) {
+        Outcome.Crash crash =
+            new Outcome.Crash("process " + index + " exited with status 139", "", null);
+        farm.reportOutcome(
+            "a", farm.leaseTask("a"), new Outcome.Seed("b", Samples.STATISTICS, 1, 0, crash));
+      }
+      sizes[round] = FarmDriver.writeSnapshot(farm.machine).length;
+    }
+
+    assertThat(sizes[1]).isLessThan(sizes[0] + 20);
+    assertThat(farm.getReport(campaignId).targetFailures())
+        .extracting(TargetFailureSummary::count)
+        .containsExactly(4000L);
+  }
+
+  private SeedCounts countSeeds() {
+    return farm.getSummary(campaignId).seeds();
+  }
+}

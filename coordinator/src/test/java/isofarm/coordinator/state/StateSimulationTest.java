@@ -1,0 +1,188 @@
+package isofarm.coordinator.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import isofarm.api.report.CampaignReport;
+import isofarm.api.report.FindingState;
+import isofarm.api.report.SeedCounts;
+import isofarm.api.report.SeedLedgerReport;
+import isofarm.api.work.CaseVerdict;
+import isofarm.api.work.FailureKind;
+import isofarm.api.work.ResultStatus;
+import isofarm.api.work.Task;
+import isofarm.api.work.TaskResult;
+import isofarm.config.Campaign;
+import isofarm.coordinator.Samples;
+import isofarm.coordinator.command.Outcome;
+import isofarm.history.finding.Label;
+import isofarm.history.finding.ReplayCounts;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Random command sequences with duplicated, late and lost messages, checked against the promises.
+ */
+class StateSimulationTest {
+  private static final int STEP_COUNT = 2500;
+
+  private final FarmDriver farm = new FarmDriver();
+  private final List<String> campaignIds = new ArrayList<>();
+  private final List<Grant> grants = new ArrayList<>();
+  private final Map<String, Set<Long>> recordingTasksBySeed = new HashMap<>();
+  private final Map<String, Integer> bestSizes = new TreeMap<>();
+  private Random random;
+
+  private record Grant(String workerId, Task task, boolean succeeds) {}
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void promisesHoldAndReplicaRestoredFromSnapshotsAgrees(long seed) throws IOException {
+    random = new Random(seed);
+    submitCampaign();
+    for (int step = 0; step < STEP_COUNT; step++) {
+      takeRandomStep();
+      if (step % 25 == 0) {
+        campaignIds.forEach(this::checkCampaign);
+      }
+    }
+    assertThat(recordingTasksBySeed)
+        .isNotEmpty()
+        .allSatisfy((unused, taskIds) -> assertThat(taskIds).hasSize(1));
+
+    StateMachine replica = new StateMachine();
+    for (byte[] entry : farm.log) {
+      replica.applyCommand(entry);
+      if (random.nextInt(200) == 0) {
+        replica.readSnapshot(new ByteArrayInputStream(FarmDriver.writeSnapshot(replica)));
+      }
+    }
+    assertThat(FarmDriver.writeSnapshot(replica)).isEqualTo(FarmDriver.writeSnapshot(farm.machine));
+  }
+
+  @Test
+  void unknownSnapshotFormatIsRefused() {
+    byte[] snapshot = "{\"format\": 2, \"state\": {\"other\": 1}}".getBytes(UTF_8);
+
+    assertThatThrownBy(() -> farm.machine.readSnapshot(new ByteArrayInputStream(snapshot)))
+        .hasMessage("the snapshot has format 2; this version reads format 1");
+  }
+
+  private void takeRandomStep() {
+    int roll = random.nextInt(1000);
+    String workerId = "w" + random.nextInt(6);
+    if (roll < 3) {
+      submitCampaign();
+    } else if (roll < 4) {
+      farm.cancelCampaign(pickElement(campaignIds));
+    } else if (roll < 24) {
+      farm.advanceSeconds(random.nextInt(70), workerId, "w0", "w1");
+    } else if (roll < 60) {
+      String campaignId = campaignIds.get(campaignIds.size() - 1);
+      bestSizes.put(farm.addFinding(campaignId, "shape|" + random.nextInt(8)), 1000);
+    } else if (roll < 120 && !bestSizes.isEmpty()) {
+      String findingId = pickElement(List.copyOf(bestSizes.keySet()));
+      int size = farm.saveCheckpoint(findingId, 0, 4 + random.nextInt(1200), null);
+      assertThat(size).isLessThanOrEqualTo(bestSizes.put(findingId, size));
+    } else if (roll < 450 || grants.isEmpty()) {
+      Optional.ofNullable(farm.leaseTask(workerId))
+          .ifPresent(task -> grants.add(new Grant(workerId, task, random.nextInt(5) > 0)));
+    } else {
+      reportGrant(pickElement(grants.subList(Math.max(0, grants.size() - 12), grants.size())));
+    }
+  }
+
+  private void submitCampaign() {
+    Campaign campaign = Samples.createCampaign(Duration.ofSeconds(300 + random.nextInt(600)));
+    campaignIds.add(farm.submitCampaign(campaign, farm.createHash(), random.nextInt(4) == 0));
+  }
+
+  private void reportGrant(Grant grant) {
+    Task task = grant.task();
+    ResultStatus status = farm.reportOutcome(grant.workerId(), task, createOutcome(grant));
+    if (status == ResultStatus.RECORDED && grant.succeeds() && task instanceof Task.Fuzz fuzz) {
+      recordingTasksBySeed
+          .computeIfAbsent(task.campaignId() + " " + fuzz.seed(), unused -> new HashSet<>())
+          .add(task.taskId());
+    }
+  }
+
+  private Outcome createOutcome(Grant grant) {
+    ReplayCounts replays = new ReplayCounts(10, 10);
+    if (!grant.succeeds()) {
+      return new Outcome.Plain(
+          pickElement(
+              List.of(
+                  new TaskResult.Released(),
+                  new TaskResult.Failed(pickElement(List.of(FailureKind.values())), "cause"))));
+    }
+    return switch (TaskKind.classifyTask(grant.task())) {
+      case FUZZ -> FarmDriver.SEED_OUTCOME;
+      case SHRINK ->
+          farm.createCase(4, pickElement(List.of(Label.values())), "key" + random.nextInt(3));
+      case CONFIRM -> new Outcome.Plain(new TaskResult.Replayed(Label.CONFIRMED, replays));
+      case RETEST ->
+          new Outcome.Plain(
+              new TaskResult.Retested(
+                  pickElement(List.of(CaseVerdict.values())), "", replays, null));
+    };
+  }
+
+  private void checkCampaign(String campaignId) {
+    SeedLedgerReport seeds = farm.getSeeds(campaignId);
+    SeedCounts counts = seeds.counts();
+    assertThat(
+            counts.pending()
+                + counts.leased()
+                + counts.completed()
+                + counts.failed()
+                + counts.abandoned())
+        .isEqualTo(counts.issued());
+    List<String> completed =
+        seeds.ranges().stream()
+            .filter(range -> range.state() == SeedLedgerReport.SeedState.COMPLETED)
+            .flatMapToLong(
+                range -> LongStream.range(range.firstSeed(), range.firstSeed() + range.count()))
+            .mapToObj(seed -> campaignId + " " + seed)
+            .toList();
+    assertThat(completed).hasSize((int) counts.completed());
+    assertThat(Set.copyOf(completed))
+        .isEqualTo(
+            recordingTasksBySeed.keySet().stream()
+                .filter(key -> key.startsWith(campaignId + " "))
+                .collect(Collectors.toSet()));
+    CampaignReport report = farm.getReport(campaignId);
+    long unfinishedCount =
+        report.pending().stream()
+            .filter(
+                finding ->
+                    finding.state() == FindingState.QUEUED
+                        || finding.state() == FindingState.SHRINKING)
+            .count();
+    assertThat((long) report.summary().unfinishedTaskCount())
+        .isGreaterThanOrEqualTo(unfinishedCount);
+    assertThat(report.summary().findingCount())
+        .isEqualTo(
+            bestSizes.keySet().stream().filter(id -> id.startsWith(campaignId + "-")).count());
+  }
+
+  private <T> T pickElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+}
