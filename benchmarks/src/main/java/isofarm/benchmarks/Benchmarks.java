@@ -1,5 +1,6 @@
 package isofarm.benchmarks;
 
+import isofarm.benchmarks.replication.ReplicationBenchmark;
 import isofarm.benchmarks.search.SearchBenchmark;
 import isofarm.benchmarks.standin.StandinBenchmark;
 import isofarm.cli.CommandRunner;
@@ -29,6 +30,8 @@ public final class Benchmarks {
     // Search.
     commandLine.addSubcommand(new SearchBenchmark());
     // Shrinker.
+    // Replication.
+    commandLine.addSubcommand(new ReplicationBenchmark());
     // Coordinator.
     System.exit(CommandRunner.executeCommand(commandLine, arguments));
   }

@@ -7,6 +7,7 @@ import isofarm.replication.concurrent.TaskPool;
 import isofarm.replication.state.Receipts;
 import isofarm.replication.state.ReplicatedState;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class BlobReplicator implements AutoCloseable {
   private static final int THREADS_PER_MEMBER = 16;
   private static final int QUEUE_CAPACITY = 1024;
+  private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(10);
 
   private final String selfId;
   private final BlobFiles files;
@@ -65,17 +67,23 @@ public final class BlobReplicator implements AutoCloseable {
   private CompletableFuture<Receipts> collectReceipts(
       List<BlobHash> hashes, List<Peer> members, long selfNonce, long epoch) {
     Quorum quorum = new Quorum(members.size(), epoch);
+    long queuedNanos = System.nanoTime();
     for (Peer member : members) {
       CompletableFuture<Long> receipt =
           member.id().equals(selfId)
               ? CompletableFuture.completedFuture(selfNonce)
-              : getPool(member.id()).submitTask(() -> storeOnPeer(member, hashes, epoch));
+              : getPool(member.id())
+                  .submitTask(() -> storeOnPeer(member, hashes, epoch, queuedNanos));
       receipt.whenComplete((nonce, failure) -> quorum.recordReply(member.id(), nonce, failure));
     }
     return quorum.receipts;
   }
 
-  private long storeOnPeer(Peer peer, List<BlobHash> hashes, long epoch) throws IOException {
+  private long storeOnPeer(Peer peer, List<BlobHash> hashes, long epoch, long queuedNanos)
+      throws IOException {
+    if (System.nanoTime() - queuedNanos > QUEUE_TIMEOUT.toNanos()) {
+      throw new IOException("earlier transfers to it took longer than " + QUEUE_TIMEOUT);
+    }
     long nonce = protocol.storeBlobs(peer, hashes, epoch);
     if (nonce != state.getNonce(peer.id())) {
       throw new IOException("it has restarted and not yet registered its nonce");

@@ -104,9 +104,9 @@ public final class RecoveryGate {
             == getMemberIds().size();
   }
 
-  /** Returns what prevents this replica from submitting its nonce, as a sentence for operators. */
+  /** Returns what the latest reports lack for a recovery, as a sentence for operators. */
   public synchronized Optional<String> describeObstacle() {
-    if (allowsRegistration()) {
+    if (open || hasOpenMajority() || hasColdStartReports()) {
       return Optional.empty();
     }
     if (!reports.containsKey(selfId)) {
@@ -130,8 +130,11 @@ public final class RecoveryGate {
     if (open || hasOpenMajority() || !hasColdStartReports()) {
       return;
     }
-    long term = reports.values().stream().mapToLong(ReplicaReport::term).max().orElseThrow();
-    Bounds reported = new Bounds(term, findNewestReport().orElseThrow().lastEntry());
+    List<ReplicaReport> members = listMemberReports();
+    Bounds reported =
+        new Bounds(
+            members.stream().mapToLong(ReplicaReport::term).max().orElseThrow(),
+            Collections.max(members.stream().map(ReplicaReport::lastEntry).toList()));
     bounds = bounds == null ? reported : bounds.takeMinimum(reported);
   }
 
@@ -167,11 +170,12 @@ public final class RecoveryGate {
   }
 
   private List<String> selectMembers(Predicate<ReplicaReport> predicate) {
+    return listMemberReports().stream().filter(predicate).map(ReplicaReport::id).toList();
+  }
+
+  private List<ReplicaReport> listMemberReports() {
     Set<String> memberIds = getMemberIds();
-    return reports.values().stream()
-        .filter(report -> memberIds.contains(report.id()) && predicate.test(report))
-        .map(ReplicaReport::id)
-        .toList();
+    return reports.values().stream().filter(report -> memberIds.contains(report.id())).toList();
   }
 
   private boolean isMajority(int count) {

@@ -16,6 +16,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -42,6 +43,8 @@ final class RaftReceiver {
   private final RecoveryGate gate;
   private final LogDirectorySync directorySync;
   private CompletableFuture<?> lastAppend = CompletableFuture.completedFuture(null);
+
+  private String acceptedChunkId = "";
 
   RaftReceiver(
       RaftServer.Division division,
@@ -124,17 +127,36 @@ final class RaftReceiver {
     if (!awaitWrite(lastAppend)) {
       throw new IOException("a log write is still in progress");
     }
+    admitChunk(request.getSnapshotChunk());
     TermIndex lastEntry = TermIndex.valueOf(request.getSnapshotChunk().getTermIndex());
     boolean lastChunk = request.getSnapshotChunk().getDone();
     if (lastChunk) {
       discardConflictingEntries(lastEntry);
     }
     InstallSnapshotReplyProto reply = server.installSnapshot(request);
+    acceptedChunkId = getChunkId(request.getSnapshotChunk(), 0);
     directorySync.syncTerm(Math.max(reply.getTerm(), request.getLeaderTerm()));
     if (lastChunk && reply.getResult() == InstallSnapshotResult.SUCCESS) {
       stateMachine.awaitReload();
     }
     return reply;
+  }
+
+  /**
+   * After an out-of-order chunk, Ratis stops this follower's election timer for good. It also keeps
+   * the files of abandoned transfers.
+   */
+  private void admitChunk(SnapshotChunkProto chunk) throws IOException {
+    if (chunk.getRequestIndex() == 0) {
+      stateMachine.deleteIncomingSnapshots();
+    } else if (!acceptedChunkId.equals(getChunkId(chunk, -1))) {
+      throw new IOException("snapshot chunk " + getChunkId(chunk, 0) + " is out of order");
+    }
+    acceptedChunkId = "";
+  }
+
+  private static String getChunkId(SnapshotChunkProto chunk, int indexOffset) {
+    return chunk.getRequestId() + "/" + (chunk.getRequestIndex() + indexOffset);
   }
 
   /**

@@ -29,6 +29,7 @@ import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 
@@ -124,6 +125,10 @@ final class RatisStateMachine extends BaseStateMachine {
       takeSnapshot();
     }
     return Objects.requireNonNull(snapshots.getLatestSnapshot(), "no entry has been applied");
+  }
+
+  void deleteIncomingSnapshots() throws IOException {
+    FileUtils.deleteFully(directory.getIncomingSnapshotDirectory());
   }
 
   /** Ratis calls this before it publishes a leader's snapshot, which it does not fsync. */

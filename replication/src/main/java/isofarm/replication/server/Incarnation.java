@@ -138,19 +138,20 @@ final class Incarnation implements AutoCloseable {
   }
 
   /** Returns why the gate is closed, or null if it is open. */
-  @Nullable String describeWait() {
+  private @Nullable String describeWait() {
     if (isOpen()) {
       return null;
     }
-    Optional<String> obstacle = gate.describeObstacle();
-    if (obstacle.isPresent()) {
-      return obstacle.get() + (poller.getErrors().isEmpty() ? "" : " " + poller.getErrors());
-    }
+
     if (registration.isApplied()) {
       return "verifying its blobs and copying %d from its peers%s"
           .formatted(
               blobs.repair().getMissingCount(),
               resources.blobFiles().hasSpace(0) ? "" : ", but its disk is full");
+    }
+    Optional<String> obstacle = gate.describeObstacle();
+    if (obstacle.isPresent()) {
+      return obstacle.get() + (poller.getErrors().isEmpty() ? "" : " " + poller.getErrors());
     }
     return node.getLeaderId()
         .map(leaderId -> "catching up with the log of leader " + leaderId)

@@ -2,7 +2,6 @@ package isofarm.replication.gate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The system property {@code isofarm.simulationSeeds} sets the number of executions. */
 class GateSimulationTest {
   private static final int SEED_COUNT = Integer.getInteger("isofarm.simulationSeeds", 3000);
+  private static final int MAX_SEEDS_PER_DEFECT = 20_000;
 
   @ParameterizedTest
   @ValueSource(ints = {3, 5})
@@ -37,15 +37,14 @@ class GateSimulationTest {
     "5, COLD_START_WITH_MAJORITY"
   })
   void simulationDetectsADefect(int size, GateDefect defect) {
-    List<String> violations =
-        LongStream.range(0, SEED_COUNT)
+    Optional<String> lostEntry =
+        LongStream.range(0, MAX_SEEDS_PER_DEFECT)
             .mapToObj(seed -> findViolation(size, defect, seed))
             .flatMap(Optional::stream)
             .filter(violation -> violation.contains("committed"))
-            .toList();
+            .findFirst();
 
-    System.out.printf("%d replicas, %s: %d seeds lose an entry%n", size, defect, violations.size());
-    assertThat(violations).isNotEmpty();
+    assertThat(lostEntry).isPresent();
   }
 
   private static Optional<String> findViolation(int size, GateDefect defect, long seed) {

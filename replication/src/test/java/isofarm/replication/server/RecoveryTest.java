@@ -67,6 +67,26 @@ class RecoveryTest {
     }
   }
 
+  @Test
+  void leaderReplacesItsCorruptSnapshotAndSendsItInSeveralChunks() throws IOException {
+    try (LocalGroup group = LocalGroup.startGroup(root, 3, TUNING)) {
+      List<String> entries = group.commitEntries("x".repeat(60_000), 220);
+      group.stopReplica("c");
+      group.getFiles().eraseDisk("c");
+      for (String id : List.of("a", "b")) {
+        awaitCondition().until(() -> group.listEntries(id).containsAll(entries));
+        awaitCondition().until(() -> group.getFiles().findFiles(id, "log_0-").isEmpty());
+        for (Path snapshot : group.getFiles().findFiles(id, "snapshot")) {
+          GroupFiles.corruptFile(snapshot, 1000);
+        }
+      }
+
+      group.startAll();
+
+      assertThat(group.listEntries("c").containsAll(entries)).isTrue();
+    }
+  }
+
   /** Without the gate, the two replicas that lack the entry would elect a leader and erase it. */
   @Test
   void rolledBackReplicaDoesNotFormAMajorityWithALaggingOne() throws IOException {
