@@ -1,16 +1,48 @@
 package isofarm.checker;
 
+import isofarm.checker.graph.CycleSearch;
+import isofarm.checker.graph.ModelRules;
+import isofarm.checker.inference.Inference;
 import isofarm.config.ConsistencyModel;
+import isofarm.history.proof.Anomaly;
 import isofarm.history.step.Step;
+import isofarm.history.table.History;
+import isofarm.history.table.StepTabulator;
 import java.util.List;
 
 /** Checks a history against a consistency model. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Checker {
+  /** Two bugs can share a signature, so triage needs many instances of each. */
+  private static final int RUN_SIGNATURE_LIMIT = 1024;
+
   private Checker() {}
 
   /** Checks any prefix of a run that started from an empty database. */
   public static CheckResult checkSteps(List<Step> steps, ConsistencyModel model) {
-    throw new UnsupportedOperationException();
+    return checkHistory(StepTabulator.tabulateSteps(steps), model, RUN_SIGNATURE_LIMIT);
+  }
+
+  /** Checks {@code history} and proves at most {@code signatureLimit} instances per signature. */
+  public static CheckResult checkHistory(
+      History history, ConsistencyModel model, int signatureLimit) {
+    AnomalyCollector collector = new AnomalyCollector(history, signatureLimit);
+    Inference inference = new Inference(history, ModelRules.forModel(model), collector);
+    CycleSimplifier simplifier = new CycleSimplifier(history, inference);
+    CycleSearch.findCycles(
+        inference.getGraph(), model, walk -> collector.acceptCycle(simplifier.simplifyWalk(walk)));
+    List<Anomaly> anomalies = collector.buildAnomalies(inference);
+    int committedCount = 0;
+    for (int transaction = 0; transaction < history.getTransactionCount(); transaction++) {
+      committedCount += history.isCommitted(transaction) ? 1 : 0;
+    }
+    return new CheckResult(
+        anomalies,
+        collector.getSignatureCounts(),
+        history.getTransactionCount(),
+        committedCount,
+        history.getOperationCount(),
+        inference.hasCheckedRead(),
+        inference.listWarnings(),
+        new GraphView(history, inference.getGraph()));
   }
 }

@@ -4,7 +4,7 @@ import isofarm.history.proof.EdgeType;
 
 /**
  * The read and write dependencies between committed transactions, for coverage feedback. Vertices
- * are numbered from 0 in the order in which their transactions began.
+ * are numbered from 0 in the order in which transactions began; uncommitted ones have no edges.
  */
 public interface DependencyView {
   /** Receives one dependency. */

@@ -7,5 +7,14 @@ public enum EdgeType {
   RW,
   PREDICATE_RW,
   PROCESS,
-  REALTIME
+  REALTIME;
+
+  public boolean isAntiDependency() {
+    return this == RW || this == PREDICATE_RW;
+  }
+
+  /** Returns whether the edge comes from session or real-time order and not from data. */
+  public boolean isOrder() {
+    return this == PROCESS || this == REALTIME;
+  }
 }

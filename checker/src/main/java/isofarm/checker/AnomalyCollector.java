@@ -1,0 +1,173 @@
+package isofarm.checker;
+
+import isofarm.checker.graph.Dependency;
+import isofarm.checker.inference.Inference;
+import isofarm.checker.inference.Violation;
+import isofarm.checker.inference.ViolationSink;
+import isofarm.config.ConsistencyModel;
+import isofarm.config.EnumNames;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.Edge;
+import isofarm.history.proof.EdgeType;
+import isofarm.history.proof.Observation;
+import isofarm.history.proof.Proof;
+import isofarm.history.proof.Signatures;
+import isofarm.history.table.History;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Deduplicates and counts violations, and builds proofs for a sample of each signature. */
+final class AnomalyCollector implements ViolationSink {
+  /** The sample is about this large at most, except that every signature has an instance. */
+  private static final int SAMPLE_SIZE = 4096;
+
+  private final History history;
+  private final Map<Shape, Sample<List<Dependency>>> cycles = new HashMap<>();
+  private final Map<Violation, IntArrayList> violations = new EnumMap<>(Violation.class);
+  private final Map<Violation, Integer> accessCounts = new EnumMap<>(Violation.class);
+  private final LongOpenHashSet cycleHashes = new LongOpenHashSet();
+
+  /** The transactions of the cycles that need no process or real-time edge. */
+  private final BitSet provedTransactions = new BitSet();
+
+  private final int signatureLimit;
+  private final SortedMap<String, Integer> signatureCounts = new TreeMap<>();
+
+  private record Shape(CycleClass cycleClass, List<EdgeType> types) {}
+
+  AnomalyCollector(History history, int signatureLimit) {
+    this.history = history;
+    this.signatureLimit = signatureLimit;
+  }
+
+  @Override
+  public void acceptViolation(Violation violation, int... accesses) {
+    IntArrayList instances = violations.computeIfAbsent(violation, unused -> new IntArrayList());
+    instances.addElements(instances.size(), accesses);
+    accessCounts.put(violation, accesses.length);
+  }
+
+  @Override
+  public void acceptLostUpdate(Dependency first, Dependency second) {
+    acceptCycle(List.of(first, second));
+  }
+
+  /** Records a simple cycle, unless one of its class has the same transactions. */
+  void acceptCycle(List<Dependency> cycle) {
+    CycleClass cycleClass = CycleClass.classifyCycle(history, cycle);
+    long hash = HashCommon.murmurHash3((long) cycleClass.name().hashCode());
+    List<EdgeType> types = new ArrayList<>(cycle.size());
+    boolean isProvedByData = true;
+    for (Dependency edge : cycle) {
+      hash += HashCommon.murmurHash3(edge.from() + 1L);
+      types.add(edge.type());
+      isProvedByData &= !edge.type().isOrder();
+    }
+    if (!cycleHashes.add(hash)) {
+      return;
+    }
+    if (isProvedByData) {
+      cycle.forEach(edge -> provedTransactions.set(edge.from()));
+    }
+    int distance = -Signatures.findCanonicalRotation(types);
+    List<Dependency> rotated = new ArrayList<>(cycle);
+    Collections.rotate(rotated, distance);
+    Collections.rotate(types, distance);
+    cycles
+        .computeIfAbsent(new Shape(cycleClass, types), unused -> new Sample<>(signatureLimit))
+        .offerInstance(rotated);
+  }
+
+  /** Returns the sample: provable and short cycles first, and then in history order. */
+  List<Anomaly> buildAnomalies(Inference inference) {
+    int quota = Math.max(1, SAMPLE_SIZE / Math.max(1, cycles.size() + violations.size()));
+    List<Anomaly> anomalies = new ArrayList<>();
+    cycles.forEach(
+        (shape, sample) -> {
+          CycleClass cycleClass = shape.cycleClass();
+          String signature = Signatures.formatSignature(cycleClass.name(), shape.types());
+          signatureCounts.put(signature, sample.getOfferCount());
+          for (List<Dependency> cycle : sample.selectInstances(quota)) {
+            anomalies.add(
+                new Anomaly(
+                    cycleClass.name(),
+                    cycleClass.adyaClass(),
+                    signature,
+                    cycleClass.weakestViolatedModel(),
+                    new Proof(describeCycle(cycle, inference), List.of())));
+          }
+        });
+    violations.forEach((type, accesses) -> addViolations(type, accesses, quota, anomalies));
+    anomalies.sort(
+        Comparator.comparing((Anomaly anomaly) -> !anomaly.isConfirmable())
+            .thenComparing(anomaly -> anomaly.proof().cycle().size())
+            .thenComparing(Anomaly::signature));
+    return anomalies;
+  }
+
+  /** Returns the counts. Valid after {@link #buildAnomalies}. */
+  SortedMap<String, Integer> getSignatureCounts() {
+    return signatureCounts;
+  }
+
+  private void addViolations(
+      Violation violation, IntArrayList instances, int quota, List<Anomaly> anomalies) {
+    int width = accessCounts.getOrDefault(violation, 1);
+    Sample<int[]> sample = new Sample<>(signatureLimit);
+    for (int start = 0; start < instances.size(); start += width) {
+      int[] accesses = Arrays.copyOfRange(instances.elements(), start, start + width);
+      if (!isSubsumedByCycle(violation, accesses)) {
+        sample.offerInstance(accesses);
+      }
+    }
+    String name = EnumNames.formatName(violation);
+    for (int[] accesses : sample.selectInstances(quota)) {
+      signatureCounts.put(name, sample.getOfferCount());
+      anomalies.add(
+          new Anomaly(
+              name,
+              violation.getAdyaClass(),
+              name,
+              violation == Violation.CHANGED_REREAD
+                  ? ConsistencyModel.SNAPSHOT_ISOLATION
+                  : ConsistencyModel.READ_COMMITTED,
+              new Proof(List.of(), describeAccesses(accesses))));
+    }
+  }
+
+  private boolean isSubsumedByCycle(Violation violation, int[] accesses) {
+    return violation == Violation.CHANGED_REREAD
+        && provedTransactions.get(history.getTransaction(accesses[0]));
+  }
+
+  private List<Edge> describeCycle(List<Dependency> cycle, Inference inference) {
+    List<Edge> edges = new ArrayList<>(cycle.size());
+    for (Dependency dependency : cycle) {
+      List<Observation> evidence = describeAccesses(inference.listEvidence(dependency));
+      edges.add(
+          new Edge(
+              history.getTransactionId(dependency.from()),
+              history.getTransactionId(dependency.to()),
+              dependency.type(),
+              evidence.isEmpty() ? null : evidence.get(0).key(),
+              evidence));
+    }
+    return edges;
+  }
+
+  private List<Observation> describeAccesses(int[] accesses) {
+    return Arrays.stream(accesses).mapToObj(history::describeAccess).toList();
+  }
+}

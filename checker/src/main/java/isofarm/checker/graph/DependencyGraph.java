@@ -1,0 +1,116 @@
+package isofarm.checker.graph;
+
+import static isofarm.history.table.History.NONE;
+
+import isofarm.history.proof.EdgeType;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+
+/**
+ * A multigraph in adjacency lists. The first vertices are the transactions. The others are relays,
+ * which encode an edge from each of m vertices to each of n vertices in O(m + n) edges: a typed
+ * edge enters a relay, and untyped edges lead on to other relays and to transactions.
+ */
+public final class DependencyGraph {
+  static final int RELAY_BIT = 1 << 6;
+
+  private static final EdgeType[] TYPES = EdgeType.values();
+  private static final int TARGET = 0;
+  private static final int NEXT = 1;
+  private static final int FROM_ACCESS = 2;
+  private static final int TO_ACCESS = 3;
+  private static final int FIELD_COUNT = 4;
+
+  private final int transactionCount;
+  private final IntArrayList firstEdges;
+  private int[] fields;
+  private byte[] typeBits;
+  private int edgeCount;
+
+  public DependencyGraph(int transactionCount, int expectedEdgeCount) {
+    this.transactionCount = transactionCount;
+    int[] emptyLists = new int[transactionCount];
+    Arrays.fill(emptyLists, NONE);
+    firstEdges = IntArrayList.wrap(emptyLists);
+    fields = new int[expectedEdgeCount * FIELD_COUNT];
+    typeBits = new byte[expectedEdgeCount];
+  }
+
+  /** Returns the bit mask of {@code types}. */
+  public static int createMask(EdgeType... types) {
+    int mask = 0;
+    for (EdgeType type : types) {
+      mask |= 1 << type.ordinal();
+    }
+    return mask;
+  }
+
+  public int addRelay() {
+    firstEdges.add(NONE);
+    return firstEdges.size() - 1;
+  }
+
+  /** Adds an edge from a transaction to another transaction or to a relay. Ignores a self-loop. */
+  public void addEdge(int from, int to, EdgeType type, int fromAccess, int toAccess) {
+    if (from != to) {
+      appendEdge(from, to, 1 << type.ordinal(), fromAccess, toAccess);
+    }
+  }
+
+  public void addRelayEdge(int relay, int to, int toAccess) {
+    appendEdge(relay, to, RELAY_BIT, NONE, toAccess);
+  }
+
+  private void appendEdge(int from, int to, int typeBit, int fromAccess, int toAccess) {
+    int offset = edgeCount * FIELD_COUNT;
+    fields = IntArrays.grow(fields, offset + FIELD_COUNT);
+    typeBits = ByteArrays.grow(typeBits, edgeCount + 1);
+    fields[offset + TARGET] = to;
+    fields[offset + NEXT] = firstEdges.set(from, edgeCount);
+    fields[offset + FROM_ACCESS] = fromAccess;
+    fields[offset + TO_ACCESS] = toAccess;
+    typeBits[edgeCount++] = (byte) typeBit;
+  }
+
+  public int getVertexCount() {
+    return firstEdges.size();
+  }
+
+  public boolean isRelay(int vertex) {
+    return vertex >= transactionCount;
+  }
+
+  /** Returns the most recently added edge that leaves {@code vertex}, or {@code NONE}. */
+  public int getFirstEdge(int vertex) {
+    return firstEdges.getInt(vertex);
+  }
+
+  public int getNextEdge(int edge) {
+    return fields[edge * FIELD_COUNT + NEXT];
+  }
+
+  public int getTarget(int edge) {
+    return fields[edge * FIELD_COUNT + TARGET];
+  }
+
+  int getTypeBit(int edge) {
+    return typeBits[edge];
+  }
+
+  /** Returns the type of an edge that leaves a transaction. */
+  public EdgeType getType(int edge) {
+    return TYPES[Integer.numberOfTrailingZeros(typeBits[edge])];
+  }
+
+  /** Returns the dependency along a path whose inner vertices are relays. */
+  public Dependency describePath(int from, int firstEdge, int lastEdge) {
+    return new Dependency(
+        from,
+        getTarget(lastEdge),
+        getType(firstEdge),
+        fields[firstEdge * FIELD_COUNT + FROM_ACCESS],
+        fields[lastEdge * FIELD_COUNT + TO_ACCESS]);
+  }
+}

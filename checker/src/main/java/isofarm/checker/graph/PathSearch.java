@@ -1,0 +1,89 @@
+package isofarm.checker.graph;
+
+import static isofarm.history.table.History.NONE;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A reusable breadth-first search for the shortest closed walk through one edge. */
+final class PathSearch {
+  private final DependencyGraph graph;
+  private final int[] visitEpochs;
+  private int epoch;
+  private final IntArrayList queuedStates = new IntArrayList();
+  private final IntArrayList queuedEdges = new IntArrayList();
+  private final IntArrayList queuedParents = new IntArrayList();
+
+  /**
+   * What a search may use.
+   *
+   * @param secondMask the types that may follow the seed edge
+   * @param laterMask the types of the remaining edges
+   */
+  record Scope(Subgraph subgraph, Components components, int secondMask, int laterMask) {}
+
+  PathSearch(DependencyGraph graph) {
+    this.graph = graph;
+    visitEpochs = new int[2 * graph.getVertexCount()];
+  }
+
+  /** Returns a closed walk that starts with {@code seedEdge}, or an empty list. */
+  List<Dependency> findWalk(Scope scope, int origin, int seedEdge, int stepLimit) {
+    epoch++;
+    queuedStates.clear();
+    queuedEdges.clear();
+    queuedParents.clear();
+    enqueueState(scope.subgraph().followEdge(origin, seedEdge), seedEdge, NONE);
+    int stepCount = 0;
+    for (int head = 0; head < queuedStates.size(); head++) {
+      int state = queuedStates.getInt(head);
+      int mask = (head == 0 ? scope.secondMask() : scope.laterMask()) | DependencyGraph.RELAY_BIT;
+      for (int edge = graph.getFirstEdge(state >> 1);
+          edge != NONE;
+          edge = graph.getNextEdge(edge)) {
+        if (stepCount++ == stepLimit) {
+          return List.of();
+        }
+        int next =
+            (graph.getTypeBit(edge) & mask) == 0 ? NONE : scope.subgraph().followEdge(state, edge);
+        if (next == NONE
+            || visitEpochs[next] == epoch
+            || !scope.components().areConnected(origin, next)) {
+          continue;
+        }
+        enqueueState(next, edge, head);
+        if (next == origin) {
+          return traceWalk(origin >> 1);
+        }
+      }
+    }
+    return List.of();
+  }
+
+  private void enqueueState(int state, int edge, int parent) {
+    visitEpochs[state] = epoch;
+    queuedStates.add(state);
+    queuedEdges.add(edge);
+    queuedParents.add(parent);
+  }
+
+  private List<Dependency> traceWalk(int originVertex) {
+    IntArrayList edges = new IntArrayList();
+    for (int entry = queuedStates.size() - 1; entry != NONE; entry = queuedParents.getInt(entry)) {
+      edges.push(queuedEdges.getInt(entry));
+    }
+    List<Dependency> walk = new ArrayList<>(edges.size());
+    int from = originVertex;
+    while (!edges.isEmpty()) {
+      int firstEdge = edges.popInt();
+      int lastEdge = firstEdge;
+      while (graph.isRelay(graph.getTarget(lastEdge))) {
+        lastEdge = edges.popInt();
+      }
+      walk.add(graph.describePath(from, firstEdge, lastEdge));
+      from = graph.getTarget(lastEdge);
+    }
+    return walk;
+  }
+}

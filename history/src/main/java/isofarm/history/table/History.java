@@ -1,0 +1,215 @@
+package isofarm.history.table;
+
+import isofarm.history.proof.Observation;
+import isofarm.history.step.Outcome;
+import isofarm.history.step.Verb;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.BitSet;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The writes of all transactions and the reads of committed ones. A reader adds a transaction's
+ * accesses and then the transaction itself. The transactions of one session are in session order.
+ */
+public final class History {
+  /** A nil value, the empty list, or the absence of an index. */
+  public static final int NONE = -1;
+
+  private static final Verb[] VERBS = Verb.values();
+  private static final Outcome[] OUTCOMES = Outcome.values();
+
+  private final Symbols symbols = new Symbols();
+  private final ListTrie lists = new ListTrie(symbols);
+  private final BitSet listKeys = new BitSet();
+  private final BitSet registerKeys = new BitSet();
+  private final SortedMap<Integer, String> keyDefects = new TreeMap<>();
+
+  private final LongArrayList transactionIds = new LongArrayList();
+  private final IntArrayList sessions = new IntArrayList();
+  private final IntArrayList startPositions = new IntArrayList();
+  private final IntArrayList endPositions = new IntArrayList();
+  private final IntArrayList outcomes = new IntArrayList();
+  private final IntArrayList accessEnds = new IntArrayList();
+  private final BitSet partialTransactions = new BitSet();
+
+  private final IntArrayList accessTransactions = new IntArrayList();
+  private final IntArrayList accessOperations = new IntArrayList();
+  private final IntArrayList accessVerbs = new IntArrayList();
+  private final IntArrayList accessKeys = new IntArrayList();
+  private final IntArrayList accessValues = new IntArrayList();
+  private long operationCount;
+
+  /** Adds a write of {@code token}, or a register read that returned it. */
+  public void addValueAccess(int operation, Verb verb, int key, int token) {
+    (verb == Verb.APPEND ? listKeys : registerKeys).set(key);
+    addAccess(operation, verb, key, symbols.internValue(key, token));
+  }
+
+  /** Adds a delete, or a read that found no value. */
+  public void addNilAccess(int operation, Verb verb, int key) {
+    if (verb == Verb.DELETE) {
+      registerKeys.set(key);
+    }
+    addAccess(operation, verb, key, NONE);
+  }
+
+  public void addListRead(int operation, Verb verb, int key, int list) {
+    listKeys.set(key);
+    addAccess(operation, verb, key, list);
+  }
+
+  private void addAccess(int operation, Verb verb, int key, int value) {
+    accessTransactions.add(transactionIds.size());
+    accessOperations.add(operation);
+    accessVerbs.add(verb.ordinal());
+    accessKeys.add(key);
+    accessValues.add(value);
+  }
+
+  /**
+   * Adds the transaction that made the accesses since the previous call.
+   *
+   * @param session {@link #NONE} if unknown
+   * @param start the position of its first request, or {@link #NONE} if unknown
+   * @param end the position of its final reply; it precedes every transaction with a greater start
+   */
+  public void addTransaction(
+      long id, int session, int start, int end, Outcome outcome, int transactionOperationCount) {
+    transactionIds.add(id);
+    sessions.add(session);
+    startPositions.add(start);
+    endPositions.add(end);
+    outcomes.add(outcome.ordinal());
+    accessEnds.add(accessKeys.size());
+    operationCount += transactionOperationCount;
+  }
+
+  /** Records that a write of the transaction that is being added may have had no effect. */
+  void markPartial() {
+    partialTransactions.set(transactionIds.size());
+  }
+
+  /** Records why nothing can be inferred from {@code key}. */
+  void markDefect(int key, String description) {
+    keyDefects.putIfAbsent(key, description);
+  }
+
+  /** Ends the additions. */
+  public void finishAdding() {
+    symbols.releaseIndexes();
+    for (int key = listKeys.nextSetBit(0); key >= 0; key = listKeys.nextSetBit(key + 1)) {
+      if (registerKeys.get(key)) {
+        markDefect(key, "it is used both as a list and as a register");
+      }
+    }
+  }
+
+  public Symbols getSymbols() {
+    return symbols;
+  }
+
+  public ListTrie getLists() {
+    return lists;
+  }
+
+  public boolean isList(int key) {
+    return listKeys.get(key);
+  }
+
+  /** Returns the keys from which nothing can be inferred, with the reasons. */
+  public SortedMap<Integer, String> copyKeyDefects() {
+    return new TreeMap<>(keyDefects);
+  }
+
+  public int getTransactionCount() {
+    return transactionIds.size();
+  }
+
+  public long getOperationCount() {
+    return operationCount;
+  }
+
+  public long getTransactionId(int transaction) {
+    return transactionIds.getLong(transaction);
+  }
+
+  public int getSession(int transaction) {
+    return sessions.getInt(transaction);
+  }
+
+  public int getStartPosition(int transaction) {
+    return startPositions.getInt(transaction);
+  }
+
+  public int getEndPosition(int transaction) {
+    return endPositions.getInt(transaction);
+  }
+
+  public Outcome getOutcome(int transaction) {
+    return OUTCOMES[outcomes.getInt(transaction)];
+  }
+
+  public boolean isCommitted(int transaction) {
+    return getOutcome(transaction) == Outcome.COMMITTED;
+  }
+
+  /** Returns whether some write of {@code transaction} may be missing even if it committed. */
+  public boolean isPartial(int transaction) {
+    return partialTransactions.get(transaction);
+  }
+
+  public int getAccessStart(int transaction) {
+    return transaction == 0 ? 0 : accessEnds.getInt(transaction - 1);
+  }
+
+  public int getAccessEnd(int transaction) {
+    return accessEnds.getInt(transaction);
+  }
+
+  public int getAccessCount() {
+    return accessKeys.size();
+  }
+
+  public int getTransaction(int access) {
+    return accessTransactions.getInt(access);
+  }
+
+  public Verb getVerb(int access) {
+    return VERBS[accessVerbs.getInt(access)];
+  }
+
+  public int getKey(int access) {
+    return accessKeys.getInt(access);
+  }
+
+  /** Returns the list that a list read returned, and otherwise the value or {@link #NONE}. */
+  public int getValue(int access) {
+    return accessValues.getInt(access);
+  }
+
+  /** Returns {@code access} in the form that a proof cites. */
+  public Observation describeAccess(int access) {
+    return new Observation(
+        getTransactionId(getTransaction(access)),
+        accessOperations.getInt(access),
+        getVerb(access),
+        symbols.formatKey(getKey(access)),
+        formatValue(access));
+  }
+
+  private @Nullable String formatValue(int access) {
+    int value = getValue(access);
+    Verb verb = getVerb(access);
+    if (value == NONE) {
+      return null;
+    } else if (verb == Verb.APPEND) {
+      return symbols.formatElement(value);
+    }
+    return verb.isRead() && isList(getKey(access))
+        ? lists.formatList(value)
+        : symbols.formatValue(value);
+  }
+}

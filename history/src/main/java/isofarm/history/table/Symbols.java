@@ -1,0 +1,86 @@
+package isofarm.history.table;
+
+import isofarm.history.step.Request;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Interns keys and values. A token is either a non-negative integer that stands for itself, or the
+ * negative result of {@link #internText}. Equal tokens on different keys are different values.
+ */
+public final class Symbols {
+  private final Object2IntOpenHashMap<String> tokenOfText = new Object2IntOpenHashMap<>();
+  private final List<String> texts = new ArrayList<>();
+  private final Int2IntOpenHashMap keyOfToken = new Int2IntOpenHashMap();
+  private final IntArrayList keyTokens = new IntArrayList();
+  private final Long2IntOpenHashMap valueOfKeyAndToken = new Long2IntOpenHashMap();
+  private final IntArrayList valueTokens = new IntArrayList();
+
+  Symbols() {
+    keyOfToken.defaultReturnValue(History.NONE);
+    valueOfKeyAndToken.defaultReturnValue(History.NONE);
+  }
+
+  public int internText(String text) {
+    int token = tokenOfText.putIfAbsent(text, ~texts.size());
+    if (token == 0) {
+      token = ~texts.size();
+      texts.add(text);
+    }
+    return token;
+  }
+
+  public int internKey(int token) {
+    int key = keyOfToken.putIfAbsent(token, keyTokens.size());
+    if (key == History.NONE) {
+      key = keyTokens.size();
+      keyTokens.add(token);
+    }
+    return key;
+  }
+
+  int internValue(int key, int token) {
+    long pair = (long) key << Integer.SIZE | Integer.toUnsignedLong(token);
+    int value = valueOfKeyAndToken.putIfAbsent(pair, valueTokens.size());
+    if (value == History.NONE) {
+      value = valueTokens.size();
+      valueTokens.add(token);
+    }
+    return value;
+  }
+
+  public int getKeyCount() {
+    return keyTokens.size();
+  }
+
+  public int getValueCount() {
+    return valueTokens.size();
+  }
+
+  public String formatKey(int key) {
+    return formatToken(keyTokens.getInt(key));
+  }
+
+  String formatValue(int value) {
+    return formatToken(valueTokens.getInt(value));
+  }
+
+  /** The text token of a list element includes its terminator, and an integer token gets one. */
+  String formatElement(int value) {
+    boolean isText = valueTokens.getInt(value) < 0;
+    return isText ? formatValue(value) : formatValue(value) + Request.ELEMENT_TERMINATOR;
+  }
+
+  private String formatToken(int token) {
+    return token < 0 ? texts.get(~token) : Integer.toString(token);
+  }
+
+  void releaseIndexes() {
+    valueOfKeyAndToken.clear();
+    valueOfKeyAndToken.trim();
+  }
+}
