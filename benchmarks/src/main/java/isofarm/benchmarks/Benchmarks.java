@@ -1,5 +1,6 @@
 package isofarm.benchmarks;
 
+import isofarm.benchmarks.execution.OneCoreBenchmark;
 import isofarm.benchmarks.replication.ReplicationBenchmark;
 import isofarm.benchmarks.search.SearchBenchmark;
 import isofarm.benchmarks.standin.StandinBenchmark;
@@ -27,6 +28,7 @@ public final class Benchmarks {
     commandLine.addSubcommand(new CampaignBenchmark());
     // Checker.
     // Execution.
+    commandLine.addSubcommand(new OneCoreBenchmark());
     // Search.
     commandLine.addSubcommand(new SearchBenchmark());
     // Shrinker.

@@ -40,6 +40,13 @@ public record Request(Verb verb, String first, String second, int form) {
     return request;
   }
 
+  /** Returns whether this operation reads or writes {@code key}. */
+  public boolean coversKey(String key) {
+    return verb == Verb.SCAN
+        ? first.compareTo(key) <= 0 && key.compareTo(second) < 0
+        : first.equals(key);
+  }
+
   /** Returns the verb and its arguments, as they are sent. */
   public List<String> listWords() {
     return switch (verb) {

@@ -50,7 +50,7 @@ public final class Executor {
     sessions = new Sessions(instance);
     detector =
         instance.getInfo().features().contains(Feature.WAITS)
-            ? new ProbingDetector(instance, sessions)
+            ? new ProbingDetector(instance, sessions, source)
             : new TimeoutDetector(instance, sessions, source);
   }
 
@@ -135,6 +135,9 @@ public final class Executor {
 
   /** With nothing to release, only the target can end a wait, as it does on a lock timeout. */
   private void awaitBlockedStatements() throws InterruptedException {
+    if (sessions.getOutstanding().size() > 1) {
+      source.acceptSlowDeadlock();
+    }
     if (sessions.pollReplies(instance.getStatementTimeout().toNanos())) {
       consecutiveStallCount = 0;
       return;

@@ -16,12 +16,14 @@ import org.jspecify.annotations.Nullable;
  * decides when to probe, never the result.
  */
 final class ProbingDetector implements QuiescenceDetector {
+  private static final long SLOW_DEADLOCK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long MAX_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long STALE_HOLDER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long SHORT_DEADLOCK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final Instance instance;
   private final Sessions sessions;
+  private final StatementSource source;
   private final ProbeDelay probeDelay = new ProbeDelay();
   private final long statementTimeoutNanos;
 
@@ -31,7 +33,8 @@ final class ProbingDetector implements QuiescenceDetector {
   /** False once the target has kept naming a holder whose transaction had ended. */
   private boolean hasAccurateHolders = true;
 
-  ProbingDetector(Instance instance, Sessions sessions) {
+  ProbingDetector(Instance instance, Sessions sessions, StatementSource source) {
+    this.source = source;
     this.instance = instance;
     this.sessions = sessions;
     statementTimeoutNanos = instance.getStatementTimeout().toNanos();
@@ -87,6 +90,9 @@ final class ProbingDetector implements QuiescenceDetector {
       if (victim != null && instance.resolveDeadlock(victim.number)) {
         awaitVictimReply(victim);
         return false;
+      }
+      if (victim != null && elapsedNanos > SLOW_DEADLOCK_NANOS) {
+        source.acceptSlowDeadlock();
       }
       if (sessions.pollReplies(intervalNanos)) {
         return false;

@@ -21,6 +21,11 @@ public interface StatementSource {
   void acceptReply(int session, Reply reply);
 
   /**
+   * Reports that the target left a deadlock to a timeout, so that a source may avoid further ones.
+   */
+  default void acceptSlowDeadlock() {}
+
+  /**
    * Returns whether a recording says that the outstanding statement of {@code session} replies
    * before the next release. Only a target without a wait probe needs this.
    */

@@ -66,9 +66,7 @@ final class ScheduleSource implements StatementSource {
     if (isRacing
         && (readyScripts.isEmpty()
             || readyScripts.element().getNextIndex() != highestReleasedIndex + 1)) {
-      // The step that was to race next needs a reply first, so the race ends here.
-      isRacing = false;
-      return null;
+      return endRace();
     }
     while (!changedScripts.isEmpty() || !readyScripts.isEmpty()) {
       Release release =
@@ -79,7 +77,13 @@ final class ScheduleSource implements StatementSource {
         return release;
       }
     }
-    return releaseFinalRepair();
+    return isRacing ? endRace() : releaseFinalRepair();
+  }
+
+  /** Lets the executor reach quiescence, because the step that was to race next cannot run now. */
+  private @Nullable Release endRace() {
+    isRacing = false;
+    return null;
   }
 
   private @Nullable Release repairScript(SessionScript script) {

@@ -2,6 +2,7 @@ package isofarm.scheduler.search;
 
 import isofarm.config.Campaign;
 import isofarm.config.EnumNames;
+import isofarm.scheduler.execution.ContentionGuard;
 import isofarm.scheduler.execution.StatementSource;
 import isofarm.scheduler.proxy.ProxySource;
 import isofarm.scheduler.search.dispatch.DispatchLimits;
@@ -46,7 +47,7 @@ final class RunGenerator {
             ? new RoundPlan(workload, sampler, strategy, limits.sessionCount(), credits::addRound)
             : new ContinuousPlan(workload, sampler, strategy, limits);
     dispatcher = new Dispatcher(plan, limits, random);
-    tally = new RunTally(dispatcher, coverage);
+    tally = new RunTally(new ContentionGuard(dispatcher), coverage);
   }
 
   /** Creates a run whose statements come from external clients. */

@@ -78,6 +78,11 @@ final class RunTally implements StatementSource {
     return source.isAwaitingInput();
   }
 
+  @Override
+  public void acceptSlowDeadlock() {
+    source.acceptSlowDeadlock();
+  }
+
   RunStatistics summarizeCounts() {
     Map<Verb, Long> counts = new EnumMap<>(Verb.class);
     long operationCount = 0;

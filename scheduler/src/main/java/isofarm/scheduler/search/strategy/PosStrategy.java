@@ -36,13 +36,7 @@ public final class PosStrategy implements Strategy {
     if (!first.verb().isOperation() || !second.verb().isOperation()) {
       return first.verb() == Verb.COMMIT || second.verb() == Verb.COMMIT;
     }
-    return (first.verb().isWrite() && coversKey(second, first.first()))
-        || (second.verb().isWrite() && coversKey(first, second.first()));
-  }
-
-  private static boolean coversKey(Request request, String key) {
-    return request.verb() == Verb.SCAN
-        ? request.first().compareTo(key) <= 0 && key.compareTo(request.second()) < 0
-        : request.first().equals(key);
+    return (first.verb().isWrite() && second.coversKey(first.first()))
+        || (second.verb().isWrite() && first.coversKey(second.first()));
   }
 }
