@@ -17,7 +17,8 @@ hidden. There are 39 bugs: 26 for development and 13 reserved. They were written
   skews. The bug therefore changes only what is read. `lost-update` passes the certifier because markers of
   written keys are dropped as redundant. `BugScriptTest` checks each with only the other two on.
 - **Each bug has a script of its smallest known case,** run with the bug on and off. The sizes in `--list-bugs`
-  are tested against the scripts. Eight of the sizes first written down were wrong or changed with the bug.
+  are tested against the scripts, and the product's checker proves a cycle in 38 of them and an aborted read
+  in the other (`BugProofTest`). Eight of the sizes first written down were wrong or changed with the bug.
 
 ## The pair with one signature
 

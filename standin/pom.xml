@@ -8,4 +8,12 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>isofarm-standin</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>isofarm</groupId>
+      <artifactId>isofarm-checker</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
 </project>

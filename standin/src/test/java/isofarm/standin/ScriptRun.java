@@ -22,6 +22,9 @@ final class ScriptRun {
     final Script.Step step;
     Reply reply;
 
+    /** The number of later requests that were sent before the reply arrived. */
+    int delay;
+
     Exchange(Script.Step step) {
       this.step = step;
     }
@@ -97,6 +100,7 @@ final class ScriptRun {
     public void sendReply(Reply reply) {
       isAborted |= TestDatabases.formatReply(reply).startsWith("-ABORTED");
       outstanding.reply = reply;
+      outstanding.delay = exchanges.size() - 1 - exchanges.lastIndexOf(outstanding);
       outstanding = null;
     }
   }
