@@ -3,6 +3,10 @@ package isofarm.benchmarks;
 import isofarm.benchmarks.execution.OneCoreBenchmark;
 import isofarm.benchmarks.replication.ReplicationBenchmark;
 import isofarm.benchmarks.search.SearchBenchmark;
+import isofarm.benchmarks.shrinker.DriftBenchmark;
+import isofarm.benchmarks.shrinker.GroupingBenchmark;
+import isofarm.benchmarks.shrinker.LargeHistoryBenchmark;
+import isofarm.benchmarks.shrinker.ParallelBenchmark;
 import isofarm.benchmarks.standin.StandinBenchmark;
 import isofarm.cli.CommandRunner;
 import java.nio.file.Path;
@@ -32,6 +36,10 @@ public final class Benchmarks {
     // Search.
     commandLine.addSubcommand(new SearchBenchmark());
     // Shrinker.
+    commandLine.addSubcommand(new DriftBenchmark());
+    commandLine.addSubcommand(new GroupingBenchmark());
+    commandLine.addSubcommand(new LargeHistoryBenchmark());
+    commandLine.addSubcommand(new ParallelBenchmark());
     // Replication.
     commandLine.addSubcommand(new ReplicationBenchmark());
     // Coordinator.

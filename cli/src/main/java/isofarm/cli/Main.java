@@ -8,7 +8,10 @@ import isofarm.cli.command.FuzzCommand;
 import isofarm.cli.command.GroupCommand;
 import isofarm.cli.command.InitCommand;
 import isofarm.cli.command.ProxyCommand;
+import isofarm.cli.command.ReplayCaseCommand;
+import isofarm.cli.command.RetestCommand;
 import isofarm.cli.command.RunCommand;
+import isofarm.cli.command.ShrinkCommand;
 import isofarm.cli.command.StatusCommand;
 import isofarm.cli.command.SubmitCommand;
 import isofarm.cli.command.WorkerCommand;
@@ -42,6 +45,9 @@ public final class Main {
     commands.put("fuzz", FuzzCommand.class);
     commands.put("run", RunCommand.class);
     // Histories and cases.
+    commands.put("replay", ReplayCaseCommand.class);
+    commands.put("shrink", ShrinkCommand.class);
+    commands.put("retest", RetestCommand.class);
     // A long-lived cluster.
     commands.put("worker", WorkerCommand.class);
     commands.put("submit", SubmitCommand.class);

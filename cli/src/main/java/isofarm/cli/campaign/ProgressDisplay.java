@@ -5,28 +5,13 @@ import isofarm.api.report.CampaignSummary;
 import isofarm.api.report.CaseSummary;
 import isofarm.config.Durations;
 import isofarm.report.table.Formats;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.HashSet;
 import java.util.Set;
 
-/**
- * Shows a campaign's progress on standard error: one rewritten line on a terminal, otherwise a line
- * now and then.
- */
+/** Shows a campaign's progress on standard error. */
 final class ProgressDisplay {
-  private static final Duration LOG_INTERVAL = Duration.ofSeconds(10);
-  private static final String ERASE_LINE = "\r\033[K";
-  private static final String DISABLE_WRAP = "\033[?7l";
-  private static final String ENABLE_WRAP = "\033[?7h";
-
-  // On Java 17, 21 and 25 the console is null unless it is a terminal.
-  @SuppressWarnings("SystemConsoleNull")
-  private final boolean isTerminal =
-      System.console() != null && !"dumb".equals(System.getenv("TERM"));
-
+  private final StatusLine statusLine = new StatusLine();
   private final Set<String> announcedCaseIds = new HashSet<>();
-  private Instant nextLogTime = Instant.MIN;
 
   void showReport(CampaignReport report) {
     for (CaseSummary published : report.cases()) {
@@ -63,17 +48,10 @@ final class ProgressDisplay {
   }
 
   void showStatus(String status) {
-    if (isTerminal) {
-      System.err.print(ERASE_LINE + DISABLE_WRAP + status + ENABLE_WRAP);
-    } else if (Instant.now().isAfter(nextLogTime)) {
-      nextLogTime = Instant.now().plus(LOG_INTERVAL);
-      System.err.println(status);
-    }
+    statusLine.showStatus(status);
   }
 
   void eraseStatus() {
-    if (isTerminal) {
-      System.err.print(ERASE_LINE);
-    }
+    statusLine.eraseStatus();
   }
 }

@@ -1,0 +1,79 @@
+package isofarm.benchmarks.shrinker;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import isofarm.checker.Checker;
+import isofarm.config.ConsistencyModel;
+import isofarm.config.Json;
+import isofarm.history.finding.Case;
+import isofarm.history.format.CaseFormat;
+import isofarm.history.step.Step;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** Tests the claims of a case file with {@link PlainReplay}; only the checker is shared. */
+final class CaseAudit {
+  private static final Set<String> SINGLE_STEP_COMMANDS =
+      Set.of("GET", "GETFORUPDATE", "PUT", "APPEND", "DELETE", "SCAN", "MAINTAIN");
+  private static final Set<String> TRANSACTION_BOUNDARIES = Set.of("BEGIN", "MAINTAIN", "YIELDS");
+
+  private final List<JsonNode> steps = new ArrayList<>();
+  private final String anomaly;
+  private final ConsistencyModel model;
+
+  CaseAudit(Case published) throws IOException {
+    JsonNode file = Json.MAPPER.readTree(CaseFormat.encodeCase(published));
+    file.path("steps").forEach(steps::add);
+    anomaly = file.path("anomaly").asText();
+    model = ConsistencyModel.parseName(file.path("model").asText());
+  }
+
+  boolean failsOn(StandinBuild build) throws IOException {
+    return givesAnomaly(build, steps);
+  }
+
+  /** Returns whether no removal of one operation, transaction or maintenance step still fails. */
+  boolean isMinimalOn(StandinBuild build) throws IOException {
+    for (int index = 0; index < steps.size(); index++) {
+      String command = getCommand(steps.get(index));
+      List<JsonNode> remaining = new ArrayList<>(steps);
+      if (command.equals("BEGIN")) {
+        removeTransaction(remaining, index);
+      } else if (SINGLE_STEP_COMMANDS.contains(command)) {
+        remaining.remove(index);
+      }
+      if (remaining.size() < steps.size() && givesAnomaly(build, remaining)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static void removeTransaction(List<JsonNode> remaining, int beginIndex) {
+    JsonNode session = remaining.remove(beginIndex).path("session");
+    int index = beginIndex;
+    while (index < remaining.size()) {
+      if (!remaining.get(index).path("session").equals(session)) {
+        index++;
+      } else if (TRANSACTION_BOUNDARIES.contains(getCommand(remaining.get(index)))) {
+        return;
+      } else {
+        remaining.remove(index);
+      }
+    }
+  }
+
+  private boolean givesAnomaly(StandinBuild build, List<JsonNode> schedule) throws IOException {
+    List<Step> history =
+        PlainReplay.replaySteps(build, schedule).stream()
+            .map(step -> Json.MAPPER.convertValue(step, Step.class))
+            .toList();
+    return Checker.checkSteps(history, model).anomalies().stream()
+        .anyMatch(found -> found.anomaly().equals(anomaly));
+  }
+
+  private static String getCommand(JsonNode step) {
+    return step.path("request").path(0).asText();
+  }
+}

@@ -1,0 +1,50 @@
+package isofarm.benchmarks.shrinker;
+
+import isofarm.cli.replay.LocalTarget;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Finding;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.step.Step;
+import isofarm.history.step.Transactions;
+import isofarm.scheduler.search.RunListener;
+import isofarm.scheduler.search.RunStatistics;
+import isofarm.scheduler.search.SearchGuide;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Obtains findings by fuzzing. */
+final class Findings {
+  private Findings() {}
+
+  /** Returns the first finding of up to {@code seedCount} runs from {@code firstSeed} on. */
+  static Optional<Finding> fuzzFinding(StandinBuild build, long firstSeed, int seedCount)
+      throws IOException, InterruptedException {
+    List<Counterexample> sightings = new ArrayList<>();
+    RunListener listener =
+        new RunListener() {
+          @Override
+          public void acceptAnomalies(List<Step> steps, List<Anomaly> anomalies) {
+            Anomaly anomaly = anomalies.get(0);
+            int lastIndex = Transactions.splitSteps(steps).findLastProofStep(anomaly.proof());
+            sightings.add(new Counterexample(steps.subList(0, lastIndex + 1), anomaly));
+          }
+
+          @Override
+          public boolean acceptProgress(RunStatistics statistics) {
+            return sightings.isEmpty();
+          }
+        };
+    SearchGuide guide = new SearchGuide(build.createCampaign());
+    try (LocalTarget target = build.openTarget(1)) {
+      for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
+        build.runSeed(target, guide, seed, listener);
+        if (!sightings.isEmpty()) {
+          return Optional.of(build.createFinding(seed, sightings.get(0)));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+}

@@ -1,0 +1,141 @@
+package isofarm.benchmarks.shrinker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replays the {@code steps} of a case file on a new stand-in process, as an outside script would.
+ * It makes only the repairs that the case format documents, and shares no code with the replayer.
+ */
+final class PlainReplay {
+  private final int port;
+  private final PlainRespClient probe;
+  private final Map<Integer, Connection> connections = new TreeMap<>();
+  private final List<ObjectNode> history = new ArrayList<>();
+
+  private static final class Connection {
+    final PlainRespClient client;
+    final int id;
+    @Nullable ObjectNode outstanding;
+    boolean isPaused;
+
+    Connection(int port) throws IOException {
+      client = new PlainRespClient(port);
+      id = client.callCommand("SESSION").asInt();
+    }
+  }
+
+  private PlainReplay(int port) throws IOException {
+    this.port = port;
+    probe = new PlainRespClient(port);
+  }
+
+  /** Returns the released steps with their replies, in the case file's form. */
+  static List<ObjectNode> replaySteps(StandinBuild build, List<JsonNode> steps) throws IOException {
+    List<String> command = new ArrayList<>(build.buildCommand());
+    command.set(command.indexOf("{port}"), "0");
+    command.removeAll(List.of("--data-dir", "{data_dir}"));
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    try {
+      PlainReplay replay = new PlainReplay(Integer.parseInt(process.inputReader(UTF_8).readLine()));
+      replay.releaseSteps(new ArrayList<>(steps));
+      for (Connection connection : replay.connections.values()) {
+        connection.client.close();
+      }
+      replay.probe.close();
+      return replay.history;
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+
+  /** Always releases the first remaining step whose session has no outstanding request. */
+  private void releaseSteps(List<JsonNode> remaining) throws IOException {
+    for (int index = 0; index < remaining.size(); index++) {
+      int session = remaining.get(index).path("session").asInt();
+      Connection connection = connections.get(session);
+      if (connection == null) {
+        connection = new Connection(port);
+        connections.put(session, connection);
+      }
+      if (connection.outstanding != null) {
+        continue;
+      }
+      List<String> request = new ArrayList<>();
+      remaining.get(index).path("request").forEach(word -> request.add(word.asText()));
+      boolean isResume = request.get(0).equals("RESUME");
+      if (connection.isPaused && !isResume) {
+        releaseRequest(session, connection, List.of("RESUME"));
+      } else {
+        remaining.remove(index);
+        if (connection.isPaused || !isResume) {
+          releaseRequest(session, connection, request);
+        }
+      }
+      index = -1;
+    }
+    while (finishPausedStatement()) {
+      // Finishing one statement can unblock and pause another.
+    }
+  }
+
+  private boolean finishPausedStatement() throws IOException {
+    for (Map.Entry<Integer, Connection> entry : connections.entrySet()) {
+      if (entry.getValue().isPaused && entry.getValue().outstanding == null) {
+        releaseRequest(entry.getKey(), entry.getValue(), List.of("RESUME"));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void releaseRequest(int session, Connection connection, List<String> request)
+      throws IOException {
+    ObjectNode step = JsonNodeFactory.instance.objectNode().put("session", session);
+    request.forEach(step.putArray("request")::add);
+    step.put("reply", "-CLOSED");
+    history.add(step);
+    connection.outstanding = step;
+    connection.client.sendRequest(request);
+    waitForQuiescence();
+  }
+
+  private void waitForQuiescence() throws IOException {
+    boolean isQuiescent = false;
+    while (!isQuiescent) {
+      JsonNode waits = probe.callCommand("WAITS");
+      Set<Integer> waiters = new HashSet<>();
+      for (int index = 0; index < waits.size(); index += 2) {
+        waiters.add(waits.get(index).asInt());
+      }
+      isQuiescent = true;
+      for (Connection connection : connections.values()) {
+        ObjectNode step = connection.outstanding;
+        if (step != null && connection.client.hasReply()) {
+          step.set("reply", connection.client.readReply());
+          connection.isPaused = step.path("reply").asText().startsWith("+YIELD");
+          connection.outstanding = null;
+          isQuiescent = false;
+        } else if (step != null) {
+          isQuiescent &= waiters.contains(connection.id);
+        }
+      }
+    }
+    for (Connection connection : connections.values()) {
+      if (connection.outstanding != null) {
+        connection.outstanding.put("blocked", true);
+      }
+    }
+  }
+}

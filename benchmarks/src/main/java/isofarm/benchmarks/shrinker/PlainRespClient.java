@@ -1,0 +1,84 @@
+package isofarm.benchmarks.shrinker;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import java.io.BufferedInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.List;
+
+/** One RESP connection that shares no code with the product. Replies have the case file's form. */
+final class PlainRespClient implements AutoCloseable {
+  private static final int READ_TIMEOUT_MILLIS = 30_000;
+
+  private final Socket socket;
+  private final InputStream input;
+
+  PlainRespClient(int port) throws IOException {
+    socket = new Socket(InetAddress.getLoopbackAddress(), port);
+    socket.setTcpNoDelay(true);
+    socket.setSoTimeout(READ_TIMEOUT_MILLIS);
+    input = new BufferedInputStream(socket.getInputStream());
+  }
+
+  void sendRequest(List<String> words) throws IOException {
+    StringBuilder text = new StringBuilder("*" + words.size() + "\r\n");
+    words.forEach(
+        word -> text.append('$').append(word.length()).append("\r\n").append(word).append("\r\n"));
+    socket.getOutputStream().write(text.toString().getBytes(ISO_8859_1));
+  }
+
+  JsonNode callCommand(String command) throws IOException {
+    sendRequest(List.of(command));
+    return readReply();
+  }
+
+  JsonNode readReply() throws IOException {
+    JsonNodeFactory nodes = JsonNodeFactory.instance;
+    String line = readLine();
+    if (line.startsWith("+") || line.startsWith("-")) {
+      return nodes.textNode(line);
+    }
+    int number = Integer.parseInt(line.substring(1));
+    if (line.startsWith(":")) {
+      return nodes.numberNode(number);
+    } else if (number < 0) {
+      return nodes.nullNode();
+    } else if (line.startsWith("$")) {
+      String value = new String(input.readNBytes(number), ISO_8859_1);
+      readLine();
+      return nodes.textNode(value);
+    }
+    ArrayNode elements = nodes.arrayNode();
+    for (int index = 0; index < number; index++) {
+      elements.add(readReply());
+    }
+    return elements;
+  }
+
+  boolean hasReply() throws IOException {
+    return input.available() > 0;
+  }
+
+  private String readLine() throws IOException {
+    StringBuilder line = new StringBuilder();
+    for (int next = input.read(); next != '\n'; next = input.read()) {
+      if (next < 0) {
+        throw new EOFException("the connection closed within a reply");
+      }
+      line.append((char) next);
+    }
+    return line.substring(0, line.length() - 1);
+  }
+
+  @Override
+  public void close() throws IOException {
+    socket.close();
+  }
+}

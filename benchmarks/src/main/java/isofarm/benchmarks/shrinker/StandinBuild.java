@@ -1,0 +1,98 @@
+package isofarm.benchmarks.shrinker;
+
+import static java.util.stream.Collectors.joining;
+
+import isofarm.cli.replay.LocalTarget;
+import isofarm.config.Campaign;
+import isofarm.config.ConsistencyModel;
+import isofarm.config.IsolationLevel;
+import isofarm.config.Json;
+import isofarm.config.TargetSpec;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Finding;
+import isofarm.history.finding.RunOrigin;
+import isofarm.scheduler.search.RunListener;
+import isofarm.scheduler.search.RunResult;
+import isofarm.scheduler.search.SearchGuide;
+import isofarm.scheduler.search.SeedRunner;
+import isofarm.standin.StandinCommand;
+import isofarm.standin.engine.Bug;
+import isofarm.standin.engine.EngineKind;
+import isofarm.target.Instance;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** One configuration of the stand-in. {@code noise} holds its noise options. */
+record StandinBuild(EngineKind engine, List<Bug> bugs, List<String> noise) {
+  private static final Duration START_TIME = Duration.ofMillis(100);
+
+  static StandinBuild forBugs(Bug... bugs) {
+    return new StandinBuild(bugs[0].getEngine(), List.of(bugs), List.of());
+  }
+
+  static Bug parseBug(String optionName) {
+    return Arrays.stream(Bug.values())
+        .filter(bug -> bug.getOptionName().equals(optionName))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("unknown bug '" + optionName + "'"));
+  }
+
+  StandinBuild withNoise(String... options) {
+    return new StandinBuild(engine, bugs, List.of(options));
+  }
+
+  List<String> buildCommand() {
+    List<String> arguments = new ArrayList<>(List.of("--engine", engine.getOptionName()));
+    if (!bugs.isEmpty()) {
+      arguments.addAll(
+          List.of("--bug", bugs.stream().map(Bug::getOptionName).collect(joining(","))));
+    }
+    arguments.addAll(noise);
+    return StandinCommand.build(arguments.toArray(String[]::new));
+  }
+
+  Campaign createCampaign() {
+    String level = engine.getStrongestLevel().getProtocolName();
+    return Campaign.forTarget(
+        "benchmark",
+        TargetSpec.forCommand(buildCommand()),
+        IsolationLevel.parseName(level),
+        ConsistencyModel.parseName(level));
+  }
+
+  /** Starts no instance in advance, so that {@code slotCount} slots use that many cores. */
+  LocalTarget openTarget(int slotCount) throws IOException {
+    return LocalTarget.openTemporary(TargetSpec.forCommand(buildCommand()), slotCount, 0);
+  }
+
+  /** Runs {@code seed} with the parameters that {@code guide} chooses, and reports back to it. */
+  RunResult runSeed(LocalTarget target, SearchGuide guide, long seed, RunListener listener)
+      throws InterruptedException {
+    Instance instance = target.getPool().acquireFreshInstance();
+    try {
+      var parameters = guide.chooseParameters(seed);
+      RunResult result =
+          SeedRunner.runSeed(instance, START_TIME, createCampaign(), seed, parameters, listener);
+      guide.acceptFeedback(parameters, result.feedback());
+      return result;
+    } finally {
+      target.getPool().releaseInstance(instance);
+    }
+  }
+
+  Finding createFinding(long seed, Counterexample counterexample) {
+    Campaign campaign = createCampaign();
+    return new Finding(
+        new RunOrigin(
+            seed,
+            Json.MAPPER.createObjectNode(),
+            "standin",
+            campaign.target(),
+            campaign.isolation(),
+            campaign.model()),
+        counterexample);
+  }
+}

@@ -1,0 +1,156 @@
+package isofarm.cli.command;
+
+import isofarm.cli.ExitCodes;
+import isofarm.cli.replay.LocalTarget;
+import isofarm.cli.replay.ReplayOutput;
+import isofarm.cli.replay.SteppingReplayer;
+import isofarm.cli.replay.StoredSchedule;
+import isofarm.cli.replay.Terminal;
+import isofarm.config.CampaignFile;
+import isofarm.config.InvalidInputException;
+import isofarm.config.TargetSpec;
+import isofarm.history.proof.Anomaly;
+import isofarm.scheduler.replay.Replayer;
+import isofarm.shrinker.ReplayReport;
+import isofarm.shrinker.ReplayReport.Outcome;
+import isofarm.shrinker.ReplaySeries;
+import isofarm.target.Targets;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code isofarm replay}. */
+@Command(
+    description = "Replay a case or finding on fresh instances.",
+    footer = "%nExit codes: 1 reproduced (or another anomaly occurred), 0 absent, 3 diverged.")
+@SuppressWarnings("NullAway.Init")
+public final class ReplayCaseCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "CASE", description = "A case file or a finding file.")
+  private Path file;
+
+  @Option(
+      names = "--campaign",
+      paramLabel = "CAMPAIGN",
+      description = "Use this campaign's target instead of the stored one.")
+  private @Nullable Path campaignFile;
+
+  @Option(
+      names = {"--yes", "-y"},
+      description = "Start the stored command without asking.")
+  private boolean isApproved;
+
+  @Option(
+      names = "--runs",
+      paramLabel = "N",
+      converter = PositiveCount.class,
+      description = "Replay N times (default: until the anomaly is reproduced or shown absent).")
+  private @Nullable Integer runCount;
+
+  @Option(names = "--json", description = "Print the result as JSON.")
+  private boolean isJson;
+
+  @Mixin private final SlotsOption slots = new SlotsOption();
+
+  @Option(names = "--step", description = "Wait for Enter before each step of the first run.")
+  private boolean isStepping;
+
+  @Option(
+      names = "--keep-data",
+      paramLabel = "DIR",
+      description = "Keep each instance's data directory and log under DIR.")
+  private @Nullable Path dataDirectory;
+
+  @Option(
+      names = "--attach",
+      paramLabel = "[HOST:]PORT",
+      description = "Replay on a running server, such as one in a debugger. It must have no keys.")
+  private @Nullable String attachedAddress;
+
+  @Option(
+      names = "--reset",
+      description = "With --attach: send RESET, which removes all keys, before each run.")
+  private boolean resetsData;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    validateOptions();
+    StoredSchedule stored = StoredSchedule.readFile(file);
+    ReplayReport report;
+    try (LocalTarget target = openTarget(stored.finding().origin().target())) {
+      Replayer replayer = isStepping ? new SteppingReplayer(target) : target.getReplayer();
+      ReplaySeries series = new ReplaySeries(stored.finding(), replayer);
+      report =
+          runCount == null && isRepeatable()
+              ? series.replayUntilReproduced(stored.replays())
+              : series.replayRuns(runCount == null ? 1 : runCount, isRepeatable());
+    }
+    printReport(stored.finding().counterexample().anomaly(), report);
+    if (report.outcome() == Outcome.REPRODUCED || !report.otherAnomalies().isEmpty()) {
+      return ExitCodes.ANOMALY;
+    }
+    return report.outcome() == Outcome.ABSENT ? ExitCodes.NO_ANOMALY : ExitCodes.INCONCLUSIVE;
+  }
+
+  /** An attached server keeps the keys of one run, unless it is reset. */
+  private boolean isRepeatable() {
+    return attachedAddress == null || resetsData;
+  }
+
+  private void validateOptions() {
+    if (attachedAddress == null && resetsData) {
+      throw new InvalidInputException("--reset requires --attach");
+    }
+    if (attachedAddress != null && dataDirectory != null) {
+      throw new InvalidInputException("--keep-data does not apply to a server given by --attach");
+    }
+    if (!isRepeatable() && runCount != null && runCount > 1) {
+      throw new InvalidInputException("--runs " + runCount + " with --attach requires --reset");
+    }
+  }
+
+  private LocalTarget openTarget(TargetSpec storedSpec) throws IOException {
+    TargetSpec spec =
+        campaignFile == null ? storedSpec : CampaignFile.readCampaign(campaignFile).target();
+    if (attachedAddress != null) {
+      return new LocalTarget(
+          Targets.attachTarget(spec, parseAddress(attachedAddress), resetsData), 1, 0);
+    }
+    if (campaignFile == null) {
+      Terminal.approveTarget(spec, isApproved);
+    }
+    if (dataDirectory == null) {
+      return LocalTarget.openTemporary(spec, slots.count, 0);
+    }
+    Path directory = Files.createDirectories(dataDirectory).toAbsolutePath();
+    System.err.println("Keeping the data directories and logs under " + directory);
+    return new LocalTarget(Targets.openTarget(spec, directory, true), slots.count, 0);
+  }
+
+  private static InetSocketAddress parseAddress(String text) {
+    int separator = text.lastIndexOf(':');
+    String port = text.substring(separator + 1);
+    if (!port.matches("[1-9]\\d{0,4}") || Integer.parseInt(port) > 65_535) {
+      throw new InvalidInputException(
+          "--attach: expected [HOST:]PORT with a port from 1 to 65535, got '" + text + "'");
+    }
+    return new InetSocketAddress(
+        separator <= 0 ? "127.0.0.1" : text.substring(0, separator), Integer.parseInt(port));
+  }
+
+  private void printReport(Anomaly anomaly, ReplayReport report) {
+    System.out.print(
+        isJson
+            ? ReplayOutput.renderJson(anomaly, report)
+            : ReplayOutput.renderText(anomaly, report));
+    if (!isRepeatable() && report.outcome() == Outcome.DIVERGED) {
+      System.err.println("One run cannot show absence; --reset allows the runs that compare it.");
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package isofarm.cli.command;
+
+import isofarm.cli.campaign.StatusLine;
+import isofarm.cli.replay.LocalTarget;
+import isofarm.cli.replay.ReportCases;
+import isofarm.cli.replay.RetestOutput;
+import isofarm.cli.replay.Terminal;
+import isofarm.config.CampaignFile;
+import isofarm.config.TargetSpec;
+import isofarm.history.finding.Case;
+import isofarm.shrinker.Retest;
+import isofarm.shrinker.RetestResult;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code isofarm retest}. */
+@Command(
+    description = "Replay a report's cases and their neighbors on another build.",
+    footer = "%nExit codes: 1 a case still fails, 3 a case is inconclusive, otherwise 0.")
+@SuppressWarnings("NullAway.Init")
+public final class RetestCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "DIR", description = "A directory with report.json.")
+  private Path reportDirectory;
+
+  @Option(
+      names = "--campaign",
+      paramLabel = "CAMPAIGN",
+      required = true,
+      description = "The campaign that names the new build.")
+  private Path campaignFile;
+
+  @Option(
+      names = "--control",
+      paramLabel = "CAMPAIGN",
+      description = "The campaign that names the old build. Only with a control is a case fixed.")
+  private @Nullable Path controlFile;
+
+  @Option(
+      names = {"--yes", "-y"},
+      description = "Start the command stored in each case as its control.")
+  private boolean usesStoredControl;
+
+  @Option(names = "--json", description = "Print the result as JSON.")
+  private boolean isJson;
+
+  @Mixin private final SlotsOption slots = new SlotsOption();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    TargetSpec spec = CampaignFile.readCampaign(campaignFile).target();
+    TargetSpec controlSpec =
+        controlFile == null ? null : CampaignFile.readCampaign(controlFile).target();
+    ReportCases.Content report = ReportCases.readDirectory(reportDirectory);
+    if (controlSpec == null && usesStoredControl) {
+      for (TargetSpec stored :
+          report.cases().stream().map(each -> each.origin().target()).distinct().toList()) {
+        Terminal.approveTarget(stored, /* isApproved= */ true);
+      }
+    }
+    StatusLine statusLine = new StatusLine();
+    RetestOutput output;
+    try (LocalTarget newBuild = LocalTarget.openTemporary(spec, slots.count, slots.count)) {
+      String build = newBuild.readBuild();
+      List<RetestOutput.Entry> entries = new ArrayList<>();
+      for (Case each : report.cases()) {
+        statusLine.showStatus(
+            "retesting case " + (entries.size() + 1) + " of " + report.cases().size());
+        entries.add(new RetestOutput.Entry(each, retestCase(each, newBuild, controlSpec)));
+      }
+      output = new RetestOutput(build, entries, report.pendingCount());
+    } finally {
+      statusLine.eraseStatus();
+    }
+    System.out.print(isJson ? output.renderJson() : output.renderText());
+    return output.getExitCode();
+  }
+
+  private RetestResult retestCase(
+      Case retested, LocalTarget newBuild, @Nullable TargetSpec controlSpec)
+      throws IOException, InterruptedException {
+    if (controlSpec == null && !usesStoredControl) {
+      return Retest.retestCase(retested, newBuild.getReplayer(), null);
+    }
+    TargetSpec spec = controlSpec == null ? retested.origin().target() : controlSpec;
+    try (LocalTarget control = LocalTarget.openTemporary(spec, 1, 0)) {
+      return Retest.retestCase(retested, newBuild.getReplayer(), control.getReplayer());
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package isofarm.cli.replay;
+
+import isofarm.config.TargetSpec;
+import isofarm.scheduler.replay.LocalReplayer;
+import isofarm.scheduler.replay.Replayer;
+import isofarm.target.Instance;
+import isofarm.target.InstancePool;
+import isofarm.target.Target;
+import isofarm.target.Targets;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** A target on this machine with its instance pool and replayer. */
+public final class LocalTarget implements AutoCloseable {
+  private final Target target;
+  private final InstancePool pool;
+  private final LocalReplayer replayer;
+
+  /** Takes ownership of {@code target}. {@code spareCount} instances are started in advance. */
+  public LocalTarget(Target target, int slotCount, int spareCount) {
+    this.target = target;
+    pool = new InstancePool(target, spareCount);
+    replayer = new LocalReplayer(pool, slotCount);
+  }
+
+  /** Opens a target whose instances have their directories in a new temporary directory. */
+  public static LocalTarget openTemporary(TargetSpec spec, int slotCount, int spareCount)
+      throws IOException {
+    Path directory = Files.createTempDirectory("isofarm-");
+    directory.toFile().deleteOnExit();
+    return new LocalTarget(Targets.openTarget(spec, directory), slotCount, spareCount);
+  }
+
+  public Replayer getReplayer() {
+    return replayer;
+  }
+
+  public InstancePool getPool() {
+    return pool;
+  }
+
+  /** Returns the target's reply to BUILD. The instance that gave it serves accelerated replays. */
+  public String readBuild() throws InterruptedException {
+    Instance instance = pool.acquireResetInstance();
+    try {
+      return instance.getInfo().build();
+    } finally {
+      pool.releaseInstance(instance);
+    }
+  }
+
+  @Override
+  public void close() {
+    try (target;
+        pool) {
+      replayer.close();
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package isofarm.cli.replay;
+
+import static isofarm.report.table.ControlCharacters.escapeLine;
+import static isofarm.report.table.ControlCharacters.escapeLog;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import isofarm.config.Json;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
+import isofarm.report.text.CaseText;
+import isofarm.shrinker.ReplayReport;
+import isofarm.shrinker.ReplayReport.Divergence;
+import isofarm.shrinker.ReplayReport.Outcome;
+import isofarm.shrinker.ReplayReport.Run;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/** The text and JSON forms of the result of {@code replay}. Steps are numbered from 1 in text. */
+public final class ReplayOutput {
+  /** A longer recording is a finding's history, which nobody reads on a terminal. */
+  private static final int MAXIMUM_SHOWN_STEPS = 5000;
+
+  private ReplayOutput() {}
+
+  public static String renderJson(Anomaly anomaly, ReplayReport report) {
+    ObjectNode root = Json.MAPPER.createObjectNode();
+    root.putPOJO("outcome", report.outcome());
+    root.put("anomaly", anomaly.anomaly()).put("signature", anomaly.signature());
+    root.put("runs", report.runs().size()).put("hits", report.countRuns(Outcome.REPRODUCED));
+    for (Outcome outcome : Outcome.values()) {
+      root.put(outcome.toString(), report.countRuns(outcome));
+    }
+    root.put(
+        "first_divergent_step",
+        report.runs().stream()
+            .map(Run::firstDivergence)
+            .filter(Objects::nonNull)
+            .map(Divergence::index)
+            .min(Integer::compare)
+            .orElse(null));
+    root.putPOJO("other_anomalies", report.otherAnomalies());
+    root.put("failure_log", report.failureLog());
+    root.putPOJO("replays", report.runs());
+    return Json.MAPPER.valueToTree(root).toPrettyString() + "\n";
+  }
+
+  public static String renderText(Anomaly anomaly, ReplayReport report) {
+    StringBuilder text = new StringBuilder();
+    Counterexample reproduction = report.reproduction();
+    if (reproduction != null && reproduction.steps().size() <= MAXIMUM_SHOWN_STEPS) {
+      text.append(CaseText.renderCounterexample(reproduction)).append('\n');
+    }
+    text.append(
+        escapeLine(
+            report.outcome()
+                + ": "
+                + anomaly.anomaly()
+                + " in "
+                + report.countRuns(Outcome.REPRODUCED)
+                + " of "
+                + report.runs().size()
+                + (report.runs().size() == 1 ? " run" : " runs")));
+    Map<String, Integer> counts = new LinkedHashMap<>();
+    report.runs().forEach(run -> counts.merge(describeRun(run), 1, Integer::sum));
+    counts.forEach((line, count) -> text.append("\n  ").append(count).append(' ').append(line));
+    if (!report.otherAnomalies().isEmpty()) {
+      text.append("\nOther anomalies occurred: ")
+          .append(String.join("; ", report.otherAnomalies()));
+    }
+    if (report.failureLog() != null) {
+      text.append("\nEnd of the target's log:\n").append(escapeLog(report.failureLog()));
+    }
+    return text.append('\n').toString();
+  }
+
+  private static String describeRun(Run run) {
+    Divergence divergence = run.firstDivergence();
+    return run.outcome()
+        + (divergence == null ? ", every reply as recorded" : ", " + describeDivergence(divergence))
+        + (run.targetFailure() == null
+            ? ""
+            : "; the target failed: " + escapeLine(run.targetFailure()));
+  }
+
+  private static String describeDivergence(Divergence divergence) {
+    Step expected = divergence.expected();
+    return "first divergent step "
+        + (divergence.index() + 1)
+        + " (session "
+        + expected.session()
+        + ", "
+        + escapeLine(String.join(" ", expected.request().listWords()))
+        + "): recorded "
+        + describeResult(expected)
+        + ", now "
+        + (divergence.actual() == null ? "not released" : describeResult(divergence.actual()));
+  }
+
+  private static String describeResult(Step step) {
+    return formatReply(step.reply()) + (step.isBlocked() ? " after blocking" : "");
+  }
+
+  static String formatReply(Reply reply) {
+    return escapeLine(Json.MAPPER.valueToTree(reply).toString());
+  }
+}

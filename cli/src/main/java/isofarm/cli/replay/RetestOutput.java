@@ -1,0 +1,115 @@
+package isofarm.cli.replay;
+
+import static isofarm.report.table.ControlCharacters.escapeLine;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import isofarm.cli.ExitCodes;
+import isofarm.config.Json;
+import isofarm.history.finding.Case;
+import isofarm.shrinker.RetestResult;
+import isofarm.shrinker.RetestResult.Verdict;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The verdicts of {@code retest} by case and by group. */
+public record RetestOutput(String build, List<Entry> entries, int pendingCount) {
+  /** One retested case. */
+  public record Entry(Case retestedCase, RetestResult result) {}
+
+  /** A group has the first of these that one of its cases has. */
+  private static final List<Verdict> PRECEDENCE =
+      List.of(Verdict.STILL_FAILING, Verdict.INCONCLUSIVE, Verdict.ABSENT, Verdict.FIXED);
+
+  public int getExitCode() {
+    Set<Verdict> verdicts = EnumSet.noneOf(Verdict.class);
+    entries.forEach(entry -> verdicts.add(entry.result().verdict()));
+    if (verdicts.contains(Verdict.STILL_FAILING)) {
+      return ExitCodes.ANOMALY;
+    }
+    return verdicts.contains(Verdict.INCONCLUSIVE) ? ExitCodes.INCONCLUSIVE : ExitCodes.NO_ANOMALY;
+  }
+
+  public String renderJson() {
+    ObjectNode root = Json.MAPPER.createObjectNode();
+    root.put("format", 1).put("build", build).put("pending_count", pendingCount);
+    ArrayNode groups = root.putArray("groups");
+    collectGroupVerdicts()
+        .forEach(
+            (group, verdicts) ->
+                groups
+                    .addObject()
+                    .put("id", group)
+                    .put("verdict", chooseVerdict(verdicts).toString())
+                    .put("split", isSplit(verdicts)));
+    ArrayNode cases = root.putArray("cases");
+    for (Entry entry : entries) {
+      ObjectNode result = Json.MAPPER.valueToTree(entry.result());
+      cases
+          .addObject()
+          .put("id", entry.retestedCase().id())
+          .put("group", entry.retestedCase().group())
+          .put("anomaly", entry.retestedCase().counterexample().anomaly().anomaly())
+          .setAll(result);
+    }
+    return root.toPrettyString() + "\n";
+  }
+
+  public String renderText() {
+    StringBuilder text = new StringBuilder("Build " + escapeLine(build) + "\n");
+    collectGroupVerdicts()
+        .forEach(
+            (group, verdicts) -> {
+              text.append("Group ")
+                  .append(escapeLine(group))
+                  .append(": ")
+                  .append(chooseVerdict(verdicts));
+              text.append(
+                  isSplit(verdicts) ? " (only some cases; they have different causes)\n" : "\n");
+              entries.stream()
+                  .filter(entry -> entry.retestedCase().group().equals(group))
+                  .forEach(entry -> text.append("  ").append(describeEntry(entry)).append('\n'));
+            });
+    if (entries.isEmpty()) {
+      text.append("The report has no published case.\n");
+    }
+    if (pendingCount > 0) {
+      text.append("Pending findings, which were not retested: ").append(pendingCount).append('\n');
+    }
+    return text.toString();
+  }
+
+  private static String describeEntry(Entry entry) {
+    return escapeLine(
+        entry.retestedCase().id()
+            + " ("
+            + entry.retestedCase().counterexample().anomaly().anomaly()
+            + "): "
+            + entry.result().verdict()
+            + "; "
+            + entry.result().reason());
+  }
+
+  private Map<String, Set<Verdict>> collectGroupVerdicts() {
+    Map<String, Set<Verdict>> groups = new LinkedHashMap<>();
+    for (Entry entry : entries) {
+      groups
+          .computeIfAbsent(entry.retestedCase().group(), group -> EnumSet.noneOf(Verdict.class))
+          .add(entry.result().verdict());
+    }
+    return groups;
+  }
+
+  private static Verdict chooseVerdict(Set<Verdict> verdicts) {
+    return verdicts.stream().min(Comparator.comparingInt(PRECEDENCE::indexOf)).orElseThrow();
+  }
+
+  private static boolean isSplit(Set<Verdict> verdicts) {
+    return verdicts.contains(Verdict.STILL_FAILING)
+        && (verdicts.contains(Verdict.FIXED) || verdicts.contains(Verdict.ABSENT));
+  }
+}

@@ -1,0 +1,94 @@
+package isofarm.cli.replay;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import isofarm.config.DurableFiles;
+import isofarm.config.Json;
+import isofarm.history.finding.Case;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Finding;
+import isofarm.history.finding.RunOrigin;
+import isofarm.history.format.CaseFormat;
+import isofarm.history.format.FindingFormat;
+import isofarm.report.table.ReportPaths;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** The output directory of {@code shrink}, which has the layout of a campaign's report. */
+public final class ShrinkDirectory {
+  private final Path directory;
+  private final String caseId;
+  private final Path checkpointFile;
+
+  public ShrinkDirectory(Path directory, String caseId) {
+    this.directory = directory;
+    this.caseId = caseId;
+    checkpointFile = directory.resolve(ReportPaths.getPendingFile(caseId));
+  }
+
+  public Path getCheckpointFile() {
+    return checkpointFile;
+  }
+
+  /** Returns the checkpoint that an interrupted shrink of the same finding left, or null. */
+  public @Nullable Counterexample readCheckpoint() {
+    return Files.exists(checkpointFile)
+        ? FindingFormat.readFinding(checkpointFile).counterexample()
+        : null;
+  }
+
+  public void writeCheckpoint(RunOrigin origin, Counterexample checkpoint) throws IOException {
+    FindingFormat.writeFinding(checkpointFile, new Finding(origin, checkpoint));
+  }
+
+  /** Writes the larger confirmed schedule that accompanies a flaky case, and returns its file. */
+  public Path writeConfirmed(Case confirmed) throws IOException {
+    Path file = directory.resolve(ReportPaths.getConfirmedCaseFile(caseId));
+    CaseFormat.writeCase(file, confirmed);
+    return file;
+  }
+
+  /** Writes the case file, adds the case to report.json and removes the checkpoint. */
+  public void publishCase(Case published, String campaignName) throws IOException {
+    CaseFormat.writeCase(directory.resolve(ReportPaths.getCaseFile(caseId)), published);
+    Path reportFile = directory.resolve(ReportPaths.JSON);
+    ObjectNode report =
+        Files.exists(reportFile)
+            ? ReportCases.readReport(reportFile)
+            : createReport(campaignName, published.origin().build());
+    ArrayNode cases = report.withArrayProperty("cases");
+    cases.removeIf(entry -> entry.path("id").asText().equals(caseId));
+    Counterexample counterexample = published.counterexample();
+    cases
+        .addObject()
+        .put("id", caseId)
+        .put("group", published.group())
+        .put("anomaly", counterexample.anomaly().anomaly())
+        .put("label", published.label().toString())
+        .put("minimal", published.minimality() != null)
+        .put("transaction_count", counterexample.countTransactions())
+        .put("operation_count", counterexample.countOperations())
+        .put("published_after_seconds", published.publishedAfterSeconds())
+        .put("file", ReportPaths.getCaseFile(caseId));
+    DurableFiles.writeAtomically(reportFile, (report.toPrettyString() + "\n").getBytes(UTF_8));
+    Files.deleteIfExists(checkpointFile);
+  }
+
+  private static ObjectNode createReport(String campaignName, String build) {
+    ObjectNode report = Json.MAPPER.createObjectNode();
+    report.put("format", ReportCases.FORMAT).put("campaign", campaignName).put("build", build);
+    report
+        .putObject("totals")
+        .put("seed_count", 0)
+        .put("transaction_count", 0)
+        .put("statement_count", 0)
+        .put("fuzz_seconds", 0.0);
+    report.putArray("cases");
+    report.putArray("pending");
+    return report;
+  }
+}

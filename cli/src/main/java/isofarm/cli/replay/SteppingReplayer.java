@@ -1,0 +1,79 @@
+package isofarm.cli.replay;
+
+import static isofarm.report.table.ControlCharacters.escapeLine;
+
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
+import isofarm.scheduler.execution.Release;
+import isofarm.scheduler.replay.Replay;
+import isofarm.scheduler.replay.ReplayMode;
+import isofarm.scheduler.replay.ReplayObserver;
+import isofarm.scheduler.replay.Replayer;
+import isofarm.scheduler.replay.ScheduleReplay;
+import isofarm.target.Instance;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Waits for the user before each step of the first replay. Later replays run unattended. */
+public final class SteppingReplayer implements Replayer, ReplayObserver {
+  private final LocalTarget target;
+  private boolean isFirstReplay = true;
+  private boolean isStepping = true;
+
+  public SteppingReplayer(LocalTarget target) {
+    this.target = target;
+  }
+
+  @Override
+  public CompletableFuture<Replay> replaySchedule(List<Step> schedule, ReplayMode mode) {
+    if (!isFirstReplay) {
+      return target.getReplayer().replaySchedule(schedule, mode);
+    }
+    isFirstReplay = false;
+    try {
+      Instance instance = target.getPool().acquireFreshInstance();
+      try {
+        System.err.println("Enter releases the next step; c and Enter releases all.");
+        return CompletableFuture.completedFuture(
+            ScheduleReplay.replaySchedule(instance, schedule, this));
+      } finally {
+        target.getPool().discardInstance(instance);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @Override
+  public int getParallelism() {
+    return 1;
+  }
+
+  @Override
+  public void observeRelease(int scheduleIndex, Release release) {
+    String line =
+        (scheduleIndex < 0 ? "added step" : "step " + (scheduleIndex + 1))
+            + ", session "
+            + release.session()
+            + ": "
+            + escapeLine(String.join(" ", release.request().listWords()));
+    if (!isStepping) {
+      System.err.println(line);
+      return;
+    }
+    try {
+      String answer = Terminal.readAnswer(line + " > ");
+      isStepping = answer != null && !answer.strip().equalsIgnoreCase("c");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void observeReply(int session, Reply reply) {
+    System.err.println("  session " + session + " got " + ReplayOutput.formatReply(reply));
+  }
+}
