@@ -16,6 +16,7 @@ import isofarm.replication.transport.Connection;
 import isofarm.replication.transport.PeerClient;
 import isofarm.replication.transport.PeerMethod;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -114,16 +115,35 @@ public final class RaftNode implements AutoCloseable {
   }
 
   /** Writes a new snapshot from memory, which supersedes any corrupt snapshot or older segment. */
-  public void rewriteSnapshot() throws IOException {
+  public void rewriteSnapshot() {
     stateMachine.takeSnapshot();
   }
 
   /** Returns why the server has stopped working. It then has to be replaced by a new one. */
   public Optional<String> findFailure() {
-    return stateMachine
-        .getFailure()
-        .map(Throwable::toString)
-        .or(() -> Optional.of("the Raft server closed").filter(x -> !division.getInfo().isAlive()));
+    Optional<String> logFailure = stateMachine.getFailure().map(Throwable::toString);
+    if (logFailure.isPresent()) {
+      return logFailure;
+    }
+    if (!division.getInfo().isAlive()) {
+      return Optional.of("the Raft server closed");
+    }
+    return division.getInfo().isCandidate() && isCandidateWithoutElection()
+        ? Optional.of("the election failed, probably because the vote file cannot be written")
+        : Optional.empty();
+  }
+
+  /**
+   * An exception ends the election thread of Ratis without notice, and the replica then stays a
+   * candidate. Ratis changes roles and starts that thread under the division's monitor.
+   */
+  private boolean isCandidateWithoutElection() {
+    synchronized (division) {
+      Thread[] threads = new Thread[2 * division.getThreadGroup().activeCount() + 1];
+      return division.getInfo().isCandidate()
+          && Arrays.stream(threads, 0, division.getThreadGroup().enumerate(threads))
+              .noneMatch(thread -> thread.getName().contains("LeaderElection"));
+    }
   }
 
   public Role getRole() {

@@ -9,6 +9,7 @@ import isofarm.replication.storage.SnapshotFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -32,6 +33,8 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Connects Ratis to the {@link ReplicatedState} and its snapshots.
@@ -39,6 +42,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The monitor keeps the state, the applied index and the snapshot directory consistent.
  */
 final class RatisStateMachine extends BaseStateMachine {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RatisStateMachine.class);
+  private static final Duration SNAPSHOT_RETRY_DELAY = Duration.ofSeconds(5);
   private static final long RELOAD_TIMEOUT_SECONDS = 60;
 
   private final ReplicatedState state;
@@ -53,6 +58,7 @@ final class RatisStateMachine extends BaseStateMachine {
 
   private LogEntryProto appliedMembership = LogEntryProto.getDefaultInstance();
   private @Nullable LogEntryProto notifiedMembership;
+  private long nextSnapshotNanos = System.nanoTime();
 
   RatisStateMachine(
       ReplicatedState state, DataDirectory directory, LogDirectorySync directorySync) {
@@ -105,15 +111,24 @@ final class RatisStateMachine extends BaseStateMachine {
     super.notifyTermIndexUpdated(term, index);
   }
 
+  /** Ratis repeats a failed attempt after every entry, so attempts pause after a failure. */
   @Override
-  public synchronized long takeSnapshot() throws IOException {
+  public synchronized long takeSnapshot() {
     TermIndex lastEntry = getLastAppliedTermIndex();
-    if (!reload.isDone() || lastEntry.getIndex() < RaftLog.LEAST_VALID_LOG_INDEX) {
+    if (System.nanoTime() - nextSnapshotNanos < 0
+        || !reload.isDone()
+        || lastEntry.getIndex() < RaftLog.LEAST_VALID_LOG_INDEX) {
       return RaftLog.INVALID_LOG_INDEX;
     }
-    snapshots.replaceLatest(
-        SnapshotFile.writeSnapshot(
-            directory.getSnapshotDirectory(), lastEntry, appliedMembership, state::writeState));
+    try {
+      snapshots.replaceLatest(
+          SnapshotFile.writeSnapshot(
+              directory.getSnapshotDirectory(), lastEntry, appliedMembership, state::writeState));
+    } catch (IOException e) {
+      LOGGER.warn("cannot write a snapshot: {}", e.toString());
+      nextSnapshotNanos = System.nanoTime() + SNAPSHOT_RETRY_DELAY.toNanos();
+      return RaftLog.INVALID_LOG_INDEX;
+    }
     bytesSinceSnapshot.set(0);
     return lastEntry.getIndex();
   }
@@ -121,10 +136,11 @@ final class RatisStateMachine extends BaseStateMachine {
   /** Returns the latest snapshot, after replacing it if it is missing or corrupt. */
   synchronized SnapshotInfo getVerifiedSnapshot() throws IOException {
     SnapshotFile latest = snapshots.getLatestFile();
-    if (latest == null || !Files.exists(latest.path()) || !latest.isIntact()) {
-      takeSnapshot();
+    boolean intact = latest != null && Files.exists(latest.path()) && latest.isIntact();
+    if (!intact && takeSnapshot() == RaftLog.INVALID_LOG_INDEX) {
+      throw new IOException("there is no intact snapshot, and none can be written now");
     }
-    return Objects.requireNonNull(snapshots.getLatestSnapshot(), "no entry has been applied");
+    return Objects.requireNonNull(snapshots.getLatestSnapshot());
   }
 
   void deleteIncomingSnapshots() throws IOException {

@@ -49,7 +49,7 @@ final class BlobMaintenance implements AutoCloseable {
     return caughtUp || (forced && attempted);
   }
 
-  private Duration scrubData() throws IOException, InterruptedException {
+  private Duration scrubData() throws InterruptedException {
     repair.scrubBlobs();
     if (firstScrub.getCount() == 0) {
       node.rewriteSnapshot();

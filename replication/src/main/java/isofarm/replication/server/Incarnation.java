@@ -142,12 +142,14 @@ final class Incarnation implements AutoCloseable {
     if (isOpen()) {
       return null;
     }
+    return describeRecovery() + (resources.blobFiles().hasSpace(1) ? "" : "; its disk is full");
+  }
+
+  private String describeRecovery() {
 
     if (registration.isApplied()) {
-      return "verifying its blobs and copying %d from its peers%s"
-          .formatted(
-              blobs.repair().getMissingCount(),
-              resources.blobFiles().hasSpace(0) ? "" : ", but its disk is full");
+      return "verifying its blobs and copying %d from its peers"
+          .formatted(blobs.repair().getMissingCount());
     }
     Optional<String> obstacle = gate.describeObstacle();
     if (obstacle.isPresent()) {

@@ -87,6 +87,35 @@ class RecoveryTest {
     }
   }
 
+  @Test
+  void candidateThatCannotWriteItsVoteRestarts() throws IOException {
+    try (LocalGroup group = LocalGroup.startGroup(root, 3, TUNING)) {
+      group.commitEntry("entry");
+      List<String> followerIds = group.listFollowerIds();
+      List<Path> obstacles = new ArrayList<>();
+      for (String id : followerIds) {
+        Path voteFile = group.getFiles().findFiles(id, "raft-meta").get(0);
+        obstacles.add(Files.createDirectory(voteFile.resolveSibling("raft-meta.tmp")));
+      }
+      group.stopReplica(
+          GroupFiles.createIds(3).stream()
+              .filter(id -> !followerIds.contains(id))
+              .findAny()
+              .orElseThrow());
+
+      awaitCondition()
+          .until(
+              () ->
+                  followerIds.stream().anyMatch(id -> !group.getReplica(id).getStatus().isOpen()));
+      for (Path obstacle : obstacles) {
+        Files.deleteIfExists(obstacle);
+      }
+      group.startAll();
+
+      assertThat(group.readLedger()).contains("entry");
+    }
+  }
+
   /** Without the gate, the two replicas that lack the entry would elect a leader and erase it. */
   @Test
   void rolledBackReplicaDoesNotFormAMajorityWithALaggingOne() throws IOException {
