@@ -9,6 +9,7 @@ import isofarm.cli.command.GroupCommand;
 import isofarm.cli.command.InitCommand;
 import isofarm.cli.command.ProxyCommand;
 import isofarm.cli.command.ReplayCaseCommand;
+import isofarm.cli.command.ReportCommand;
 import isofarm.cli.command.RetestCommand;
 import isofarm.cli.command.RunCommand;
 import isofarm.cli.command.ShrinkCommand;
@@ -52,6 +53,7 @@ public final class Main {
     commands.put("worker", WorkerCommand.class);
     commands.put("submit", SubmitCommand.class);
     commands.put("status", StatusCommand.class);
+    commands.put("report", ReportCommand.class);
     commands.put("cancel", CancelCommand.class);
     commands.put("init", InitCommand.class);
     commands.put("coordinator", CoordinatorCommand.class);
