@@ -2,21 +2,139 @@ package isofarm.checker.render;
 
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Edge;
+import isofarm.history.proof.Observation;
+import isofarm.history.step.Verb;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.LongFunction;
 
 /** Explains a proof in sentences that cite the observed values. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class ProofText {
-  private ProofText() {}
+  private static final int MAXIMUM_VALUE_LENGTH = 64;
 
-  /** Returns one plain-text sentence per edge, then the conclusion. */
+  private final LongFunction<String> names;
+
+  private ProofText(LongFunction<String> names) {
+    this.names = names;
+  }
+
+  /** Returns one plain-text sentence per edge, or per cited operation, and then the conclusion. */
   public static List<String> describeProof(Anomaly anomaly, LongFunction<String> transactionNames) {
-    throw new UnsupportedOperationException();
+    ProofText text = new ProofText(transactionNames);
+    List<String> sentences = new ArrayList<>();
+    for (Edge edge : anomaly.proof().cycle()) {
+      sentences.add(describeEdge(edge, transactionNames));
+    }
+    for (Observation observation : anomaly.proof().observations()) {
+      sentences.add(text.describeObservation(observation) + ".");
+    }
+    sentences.add(text.describeConclusion(anomaly));
+    return sentences;
   }
 
   /** Returns the sentence that justifies {@code edge}. */
   public static String describeEdge(Edge edge, LongFunction<String> transactionNames) {
-    throw new UnsupportedOperationException();
+    return String.format(
+        "%s precedes %s (%s): %s.",
+        transactionNames.apply(edge.from()),
+        transactionNames.apply(edge.to()),
+        formatType(edge),
+        new ProofText(transactionNames).describeCause(edge));
+  }
+
+  static String formatType(Edge edge) {
+    return edge.type().name().toLowerCase(Locale.ROOT).replace('_', ' ');
+  }
+
+  private String describeCause(Edge edge) {
+    String from = names.apply(edge.from());
+    String to = names.apply(edge.to());
+    List<String> cited = edge.evidence().stream().map(this::describeObservation).toList();
+    return switch (edge.type()) {
+      case PROCESS -> from + " ran before " + to + " in the same session";
+      case REALTIME -> "the commit of " + from + " was acknowledged before " + to + " began";
+      case WR -> cited.get(0) + ", and " + cited.get(1);
+      case WW -> cited.get(0) + ", " + cited.get(1) + ", and " + cited.get(2);
+      case RW, PREDICATE_RW ->
+          cited.size() == 2
+              ? cited.get(0) + ", and so did not see that " + cited.get(1)
+              : cited.get(0)
+                  + ", and "
+                  + to
+                  + " read the same value and then "
+                  + describeAction(edge.evidence().get(2));
+    };
+  }
+
+  private String describeObservation(Observation observation) {
+    return names.apply(observation.transaction()) + " " + describeAction(observation);
+  }
+
+  /** Returns what the operation did, such as {@code read x = "1,2,"}. */
+  static String describeAction(Observation observation) {
+    String key = escapeText(observation.key());
+    String value =
+        observation.value() == null ? "nil" : '"' + escapeText(observation.value()) + '"';
+    if (observation.verb() == Verb.SCAN && observation.value() == null) {
+      return "scanned a range without " + key;
+    }
+    return switch (observation.verb()) {
+      case PUT -> "wrote " + key + " = " + value;
+      case APPEND -> "appended " + value + " to " + key;
+      case DELETE -> "deleted " + key;
+      case SCAN -> "scanned " + key + " = " + value;
+      default -> "read " + key + " = " + value;
+    };
+  }
+
+  private String describeConclusion(Anomaly anomaly) {
+    String verdict =
+        anomaly.anomaly()
+            + " ("
+            + anomaly.adyaClass()
+            + "), which violates "
+            + anomaly.weakestViolatedModel()
+            + ".";
+    List<Edge> cycle = anomaly.proof().cycle();
+    if (!cycle.isEmpty()) {
+      return "So " + names.apply(cycle.get(0).from()) + " precedes itself: " + verdict;
+    }
+    String first = names.apply(anomaly.proof().observations().get(0).transaction());
+    String reason =
+        switch (anomaly.anomaly()) {
+          case "aborted-read" -> first + " did not commit, yet its write was read";
+          case "intermediate-read" -> "The read shows a state that " + first + " never committed";
+          case "dirty-update" -> first + " did not commit, yet a committed append follows its own";
+          case "internal" -> "The read does not reflect the earlier writes of " + first;
+          case "changed-reread" -> "The two reads of " + first + " returned different versions";
+          case "future-read" -> first + " read a value before it wrote that value";
+          case "duplicate-elements" -> "The list repeats an element";
+          case "garbage-read" -> "The result has a value that no transaction writes to this key";
+          case "reordered-appends" ->
+              "The list does not have the appends of " + first + " in order";
+          default -> "Neither list is a prefix of the other";
+        };
+    return reason + ": " + verdict;
+  }
+
+  /** Escapes control characters and abbreviates the middle of a long text. */
+  static String escapeText(String text) {
+    String shortText =
+        text.length() <= MAXIMUM_VALUE_LENGTH
+            ? text
+            : text.substring(0, MAXIMUM_VALUE_LENGTH / 4)
+                + "..."
+                + text.substring(text.length() - MAXIMUM_VALUE_LENGTH * 3 / 4);
+    StringBuilder escaped = new StringBuilder();
+    for (int index = 0; index < shortText.length(); index++) {
+      char character = shortText.charAt(index);
+      if (character >= ' ' && character <= '~') {
+        escaped.append(character);
+      } else {
+        escaped.append(String.format(character <= 0xff ? "\\x%02x" : "\\u%04x", (int) character));
+      }
+    }
+    return escaped.toString();
   }
 }

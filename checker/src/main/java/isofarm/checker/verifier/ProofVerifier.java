@@ -3,17 +3,43 @@ package isofarm.checker.verifier;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.step.Step;
+import isofarm.history.table.History;
 import java.util.List;
 import java.util.Optional;
 
-/** Decides whether a history proves an anomaly. */
-@SuppressWarnings("DoNotCallSuggester")
+/** Decides whether a history proves an anomaly. One instance serves many proofs of one history. */
 public final class ProofVerifier {
-  private ProofVerifier() {}
+  private final RecordedHistory history;
+
+  private ProofVerifier(RecordedHistory history) {
+    this.history = history;
+  }
+
+  public static ProofVerifier forSteps(List<Step> steps) {
+    return new ProofVerifier(new RecordedSteps(steps));
+  }
+
+  public static ProofVerifier forHistory(History history) {
+    return new ProofVerifier(new RecordedTable(history));
+  }
 
   /** Returns why the proof is rejected, or empty if it shows a violation of {@code model}. */
   public static Optional<String> verifyProof(
       List<Step> steps, ConsistencyModel model, Anomaly anomaly) {
-    throw new UnsupportedOperationException();
+    return forSteps(steps).verifyProof(model, anomaly);
+  }
+
+  /** Returns why the proof is rejected, or empty if it shows a violation of {@code model}. */
+  public Optional<String> verifyProof(ConsistencyModel model, Anomaly anomaly) {
+    try {
+      if (anomaly.proof().cycle().isEmpty()) {
+        new WitnessVerifier(history, anomaly).verifyWitness(model);
+      } else {
+        new CycleVerifier(anomaly.proof().cycle()).verifyCycle(history, model, anomaly);
+      }
+      return Optional.empty();
+    } catch (Rejection rejection) {
+      return Optional.ofNullable(rejection.getMessage());
+    }
   }
 }

@@ -1,0 +1,117 @@
+package isofarm.checker.verifier;
+
+import static isofarm.checker.verifier.Rejection.require;
+
+import isofarm.config.ConsistencyModel;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.Edge;
+import isofarm.history.proof.EdgeType;
+import isofarm.history.proof.Signatures;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+
+/** Verifies that the edges of a proof form a cycle of the stated class that a model forbids. */
+final class CycleVerifier {
+  private final List<Edge> cycle;
+  private final List<EdgeType> types;
+  private final boolean hasPredicate;
+  private final int rwCount;
+  private final boolean isSingleKey;
+
+  CycleVerifier(List<Edge> cycle) {
+    this.cycle = cycle;
+    types = cycle.stream().map(Edge::type).toList();
+    hasPredicate = types.contains(EdgeType.PREDICATE_RW);
+    rwCount =
+        Collections.frequency(types, EdgeType.RW)
+            + Collections.frequency(types, EdgeType.PREDICATE_RW);
+    isSingleKey =
+        cycle.size() == 2
+            && cycle.get(0).key() != null
+            && Objects.equals(cycle.get(0).key(), cycle.get(1).key());
+  }
+
+  void verifyCycle(RecordedHistory history, ConsistencyModel model, Anomaly anomaly) {
+    require(anomaly.proof().observations().isEmpty(), "a cycle cites operations outside its edges");
+    require(
+        cycle.size() >= 2 && cycle.stream().map(Edge::from).distinct().count() == cycle.size(),
+        "a cycle needs at least 2 transactions, each of them once");
+    for (int index = 0; index < cycle.size(); index++) {
+      require(
+          cycle.get(index).to() == cycle.get((index + 1) % cycle.size()).from(),
+          "edge " + index + " does not end where the next one starts");
+      EdgeVerifier.verifyEdge(history, cycle.get(index));
+    }
+    require(anomaly.adyaClass().equals(getAdyaClass()), "the cycle's class is " + getAdyaClass());
+    require(anomaly.anomaly().equals(getName()), "the cycle's name is " + getName());
+    require(
+        anomaly.signature().equals(Signatures.formatSignature(anomaly.anomaly(), types)),
+        "the signature does not match the cycle");
+    require(isForbidden(model), model + " allows the cycle");
+    require(
+        isForbidden(anomaly.weakestViolatedModel()),
+        anomaly.weakestViolatedModel() + " allows the cycle");
+  }
+
+  /** Two rw edges on one key join two writers of that key, so one of the edges is also ww. */
+  private boolean isLostUpdate() {
+    return isSingleKey && rwCount > 0 && !types.contains(EdgeType.WR);
+  }
+
+  private boolean isG2() {
+    for (int index = 0; index < types.size(); index++) {
+      if (types.get(index).isAntiDependency()
+          && types.get((index + 1) % types.size()).isAntiDependency()) {
+        return !isLostUpdate();
+      }
+    }
+    return false;
+  }
+
+  private String getOrderSuffix() {
+    if (types.contains(EdgeType.REALTIME)) {
+      return "-realtime";
+    }
+    return types.contains(EdgeType.PROCESS) ? "-process" : "";
+  }
+
+  private String getAdyaClass() {
+    if (rwCount == 0) {
+      return (types.contains(EdgeType.WR) ? "G1c" : "G0") + getOrderSuffix();
+    }
+    String nonAdjacent = rwCount == 1 || isLostUpdate() ? "G-single" : "G-nonadjacent";
+    return (isG2() ? "G2" : nonAdjacent) + (hasPredicate ? "" : "-item") + getOrderSuffix();
+  }
+
+  private String getName() {
+    String name;
+    if (rwCount == 0) {
+      name = types.contains(EdgeType.WR) ? "circular-information-flow" : "dirty-write";
+    } else if (isLostUpdate()) {
+      name = "lost-update";
+    } else if (rwCount > 1) {
+      name = isG2() ? (hasPredicate ? "phantom-write-skew" : "write-skew") : "long-fork";
+    } else if (isSingleKey) {
+      name = hasPredicate ? "phantom" : "non-repeatable-read";
+    } else {
+      name = getOrderSuffix().isEmpty() ? "read-skew" : "stale-read";
+    }
+    return name + getOrderSuffix();
+  }
+
+  private boolean isForbidden(ConsistencyModel model) {
+    boolean needsRealTime = types.contains(EdgeType.REALTIME);
+    boolean needsOrder = needsRealTime || types.contains(EdgeType.PROCESS);
+    return switch (model) {
+      case READ_COMMITTED -> !needsOrder && rwCount == 0;
+      case REPEATABLE_READ -> !needsOrder && !hasPredicate;
+      case SNAPSHOT_ISOLATION -> !needsOrder && !isG2();
+      case SERIALIZABLE -> !needsOrder;
+      case STRONG_SESSION_SNAPSHOT_ISOLATION -> !needsRealTime && !isG2();
+      case STRONG_SESSION_SERIALIZABLE -> !needsRealTime;
+      case STRONG_SNAPSHOT_ISOLATION -> !isG2();
+      case STRICT_SERIALIZABLE -> true;
+    };
+  }
+}

@@ -1,0 +1,68 @@
+package isofarm.checker.verifier;
+
+import isofarm.history.proof.Observation;
+import isofarm.history.table.History;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the verifier's questions from a parsed history file. */
+final class RecordedTable implements RecordedHistory {
+  private final History history;
+  private final Long2IntOpenHashMap transactionOfId;
+  private final Map<String, IntArrayList> writesOfKey = new HashMap<>();
+
+  RecordedTable(History history) {
+    this.history = history;
+    transactionOfId = new Long2IntOpenHashMap(history.getTransactionCount());
+    for (int transaction = 0; transaction < history.getTransactionCount(); transaction++) {
+      transactionOfId.put(history.getTransactionId(transaction), transaction);
+    }
+    IntArrayList[] writes = new IntArrayList[history.getSymbols().getKeyCount()];
+    for (int key = 0; key < writes.length; key++) {
+      writes[key] = new IntArrayList();
+      writesOfKey.put(history.getSymbols().formatKey(key), writes[key]);
+    }
+    for (int access = 0; access < history.getAccessCount(); access++) {
+      if (history.getVerb(access).isWrite()) {
+        writes[history.getKey(access)].add(access);
+      }
+    }
+  }
+
+  @Override
+  public @Nullable Summary findTransaction(long id) {
+    if (!transactionOfId.containsKey(id)) {
+      return null;
+    }
+    int transaction = transactionOfId.get(id);
+    return new Summary(
+        history.getSession(transaction),
+        history.getStartPosition(transaction),
+        history.getEndPosition(transaction),
+        history.getOutcome(transaction),
+        history.isPartial(transaction));
+  }
+
+  @Override
+  public List<Observation> listAccesses(long id, String key) {
+    int transaction = transactionOfId.get(id);
+    return IntStream.range(history.getAccessStart(transaction), history.getAccessEnd(transaction))
+        .filter(access -> history.getSymbols().formatKey(history.getKey(access)).equals(key))
+        .mapToObj(history::describeAccess)
+        .toList();
+  }
+
+  @Override
+  public List<Observation> listWrites(String key) {
+    return writesOfKey
+        .getOrDefault(key, IntArrayList.of())
+        .intStream()
+        .mapToObj(history::describeAccess)
+        .toList();
+  }
+}

@@ -1,0 +1,134 @@
+package isofarm.checker.verifier;
+
+import static isofarm.checker.verifier.KeyEvidence.precedes;
+import static isofarm.checker.verifier.Rejection.require;
+
+import isofarm.config.ConsistencyModel;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.Observation;
+import isofarm.history.step.Outcome;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Verifies a violation that has no cycle. */
+final class WitnessVerifier {
+  private final KeyEvidence evidence;
+  private final Anomaly anomaly;
+
+  WitnessVerifier(RecordedHistory history, Anomaly anomaly) {
+    this.anomaly = anomaly;
+    evidence = new KeyEvidence(history, anomaly.proof().observations());
+  }
+
+  void verifyWitness(ConsistencyModel model) {
+    require(anomaly.signature().equals(anomaly.anomaly()), "the signature does not match the name");
+    boolean isShown =
+        switch (anomaly.anomaly()) {
+          case "aborted-read" -> hasForm("G1a", "wr") && showsAbortedRead();
+          case "intermediate-read" -> hasForm("G1b", "wwr") && showsIntermediateRead();
+          case "dirty-update" -> hasForm("dirty-update", "wwr") && showsDirtyUpdate();
+          case "internal" -> hasForm("internal", "wr") && showsInternal();
+          case "changed-reread" ->
+              hasForm("internal", "rr")
+                  && showsChangedReread(model)
+                  && showsChangedReread(anomaly.weakestViolatedModel());
+          case "future-read" -> hasForm("future-read", "rw") && showsFutureRead();
+          case "duplicate-elements" -> hasForm("duplicate-elements", "r") && showsDuplicate();
+          case "garbage-read" -> hasForm("garbage-read", "r") && showsGarbage();
+          case "incompatible-order" -> hasForm("incompatible-order", "rr") && showsFork();
+          case "reordered-appends" -> hasForm("incompatible-order", "wwr") && showsReordering();
+          default -> false;
+        };
+    require(isShown, "the cited operations do not show " + anomaly.anomaly());
+  }
+
+  private boolean hasForm(String adyaClass, String shape) {
+    evidence.requireShape(shape);
+    return anomaly.adyaClass().equals(adyaClass);
+  }
+
+  private Observation getCited(int index) {
+    return evidence.getCited(index);
+  }
+
+  private Outcome getOutcome(int index) {
+    return evidence.getTransaction(getCited(index)).outcome();
+  }
+
+  /** Returns the position of a cited write's value in the third cited operation, or -1. */
+  private int findPosition(int writeIndex) {
+    String value = getCited(writeIndex).value();
+    return value == null ? -1 : evidence.listExternalValues(getCited(2)).indexOf(value);
+  }
+
+  private boolean areCertainWritesInOrder() {
+    return precedes(getCited(0), getCited(1))
+        && !evidence.getTransaction(getCited(0)).hasFailedWrite();
+  }
+
+  private boolean showsAbortedRead() {
+    return getOutcome(0) == Outcome.ABORTED && evidence.returnsWrite(getCited(1), getCited(0));
+  }
+
+  private boolean showsIntermediateRead() {
+    List<String> version = evidence.listExternalValues(getCited(2));
+    return areCertainWritesInOrder()
+        && getCited(0).transaction() != getCited(2).transaction()
+        && !version.isEmpty()
+        && version.get(version.size() - 1).equals(getCited(0).value());
+  }
+
+  private boolean showsDirtyUpdate() {
+    return getOutcome(0) == Outcome.ABORTED
+        && getOutcome(1) == Outcome.COMMITTED
+        && findPosition(0) >= 0
+        && evidence.listExternalValues(getCited(2)).lastIndexOf(getCited(1).value())
+            > findPosition(0);
+  }
+
+  private boolean showsInternal() {
+    return precedes(getCited(0), getCited(1)) && !evidence.reflectsOwnWrites(getCited(1));
+  }
+
+  private boolean showsChangedReread(ConsistencyModel model) {
+    boolean isPhantom =
+        evidence.isAbsentFromScan(getCited(0)) || evidence.isAbsentFromScan(getCited(1));
+    return precedes(getCited(0), getCited(1))
+        && !evidence
+            .listExternalValues(getCited(0))
+            .equals(evidence.listExternalValues(getCited(1)))
+        && model != ConsistencyModel.READ_COMMITTED
+        && !(isPhantom && model == ConsistencyModel.REPEATABLE_READ);
+  }
+
+  private boolean showsFutureRead() {
+    return precedes(getCited(0), getCited(1)) && evidence.returnsWrite(getCited(0), getCited(1));
+  }
+
+  private boolean showsDuplicate() {
+    List<String> values = evidence.listValues(getCited(0));
+    return new HashSet<>(values).size() < values.size();
+  }
+
+  private boolean showsGarbage() {
+    Set<String> unwritten = new HashSet<>(evidence.listValues(getCited(0)));
+    evidence.listWrites().forEach(write -> unwritten.remove(write.value()));
+    return !unwritten.isEmpty();
+  }
+
+  private boolean showsFork() {
+    List<String> first = evidence.listExternalValues(getCited(0));
+    List<String> second = evidence.listExternalValues(getCited(1));
+    int length = Math.min(first.size(), second.size());
+    return (evidence.isList() || evidence.listWrites().isEmpty())
+        && !first.subList(0, length).equals(second.subList(0, length));
+  }
+
+  private boolean showsReordering() {
+    return evidence.isList()
+        && areCertainWritesInOrder()
+        && findPosition(1) >= 0
+        && (findPosition(0) < 0 || findPosition(0) > findPosition(1));
+  }
+}

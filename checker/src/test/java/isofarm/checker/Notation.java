@@ -1,0 +1,61 @@
+package isofarm.checker;
+
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Parses histories such as {@code 1:r:x 2:w:x:5 2:c 1:r:x:5 1:c}. A token is the session, a verb
+ * and its arguments: r (key, result), l (locking read), w, a (key, element), d, s (start, end,
+ * rows), c (commit), u (unknown commit), x (rollback). BEGIN is implicit.
+ */
+final class Notation {
+  private Notation() {}
+
+  static List<Step> parseSteps(String text) {
+    List<Step> steps = new ArrayList<>();
+    Set<Integer> openSessions = new HashSet<>();
+    for (String token : text.strip().split("\\s+", -1)) {
+      List<String> parts = List.of(token.split(":", -1));
+      int session = Integer.parseInt(parts.get(0));
+      if (openSessions.add(session)) {
+        steps.add(new Step(session, new Request(Verb.BEGIN, "serializable", ""), Reply.OK, 0));
+      }
+      Step step = parseStep(session, parts.get(1), parts.subList(2, parts.size()));
+      steps.add(step);
+      if (!step.request().verb().isOperation()) {
+        openSessions.remove(session);
+      }
+    }
+    return steps;
+  }
+
+  private static Step parseStep(int session, String verb, List<String> arguments) {
+    String first = arguments.isEmpty() ? "" : arguments.get(0);
+    String second = arguments.size() < 2 ? "" : arguments.get(1);
+    Request request =
+        switch (verb) {
+          case "r" -> new Request(Verb.GET, first, "");
+          case "l" -> new Request(Verb.GETFORUPDATE, first, "");
+          case "w" -> new Request(Verb.PUT, first, second);
+          case "a" -> new Request(Verb.APPEND, first, second + ",");
+          case "d" -> new Request(Verb.DELETE, first, "");
+          case "s" -> new Request(Verb.SCAN, first, second);
+          case "x" -> Request.ROLLBACK;
+          default -> Request.COMMIT;
+        };
+    Reply reply =
+        switch (verb) {
+          case "r", "l" -> arguments.size() < 2 ? Reply.NIL : new Reply.Value(second);
+          case "s" -> new Reply.Rows(arguments.subList(2, arguments.size()));
+          case "u" -> new Reply.Failure("UNKNOWN timeout");
+          default -> Reply.OK;
+        };
+    return new Step(session, request, reply, 0);
+  }
+}
