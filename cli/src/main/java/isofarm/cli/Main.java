@@ -4,6 +4,7 @@ import isofarm.cli.command.AdminCommand;
 import isofarm.cli.command.CancelCommand;
 import isofarm.cli.command.CoordinatorCommand;
 import isofarm.cli.command.DoctorCommand;
+import isofarm.cli.command.ExportCommand;
 import isofarm.cli.command.FuzzCommand;
 import isofarm.cli.command.GroupCommand;
 import isofarm.cli.command.InitCommand;
@@ -49,6 +50,7 @@ public final class Main {
     commands.put("replay", ReplayCaseCommand.class);
     commands.put("shrink", ShrinkCommand.class);
     commands.put("retest", RetestCommand.class);
+    commands.put("export", ExportCommand.class);
     // A long-lived cluster.
     commands.put("worker", WorkerCommand.class);
     commands.put("submit", SubmitCommand.class);

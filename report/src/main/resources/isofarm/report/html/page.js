@@ -20,6 +20,14 @@ function highlightTarget(article, target) {
   highlightTransaction(article, vertex?.dataset.transaction);
 }
 
+// A page can hold several cases, so a vertex's transaction is looked up within its own.
+function scrollToTransaction(event) {
+  event.preventDefault();
+  const vertex = event.currentTarget;
+  const selector = `.event[data-transaction="${vertex.dataset.transaction}"]`;
+  vertex.closest("article").querySelector(selector).scrollIntoView({ block: "nearest" });
+}
+
 async function copyCommand(button) {
   const code = button.previousElementSibling;
   getSelection().selectAllChildren(code);
@@ -35,6 +43,9 @@ async function copyCommand(button) {
 for (const article of document.querySelectorAll("article.case")) {
   article.addEventListener("mouseover", (event) => highlightTarget(article, event.target));
   article.addEventListener("focusin", (event) => highlightTarget(article, event.target));
+}
+for (const vertex of document.querySelectorAll("svg [data-transaction]")) {
+  vertex.addEventListener("click", scrollToTransaction);
 }
 for (const button of document.querySelectorAll("button.copy")) {
   button.addEventListener("click", () => copyCommand(button));

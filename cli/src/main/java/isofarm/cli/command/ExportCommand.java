@@ -1,0 +1,99 @@
+package isofarm.cli.command;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import isofarm.cli.ExitCodes;
+import isofarm.config.DurableFiles;
+import isofarm.config.InvalidInputException;
+import isofarm.history.finding.Case;
+import isofarm.history.format.CaseFormat;
+import isofarm.history.format.FindingFormat;
+import isofarm.history.format.InputFiles;
+import isofarm.history.format.JepsenWriter;
+import isofarm.history.format.ScheduleFormat;
+import isofarm.history.step.Step;
+import isofarm.report.export.ExportFormat;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code isofarm export}. */
+@Command(
+    description =
+        "Convert a case to a script that runs without isofarm, or a history to Jepsen EDN.")
+public final class ExportCommand implements Callable<Integer> {
+  private enum Format {
+    PYTHON,
+    SQL,
+    SPEC,
+    EDN
+  }
+
+  @Parameters(
+      paramLabel = "FILE",
+      description = "A case file; for edn, also a finding or a history.")
+  private Path inputFile = Path.of("");
+
+  @Option(
+      names = "--format",
+      paramLabel = "python|sql|spec|edn",
+      description =
+          "A Python script, an annotated SQL script, a PostgreSQL isolationtester spec or a Jepsen history (default: python for a RESP case, sql for a SQL case, edn for a finding).")
+  private @Nullable Format format;
+
+  @Option(
+      names = "--out",
+      paramLabel = "FILE",
+      description = "Write here instead of to standard output.")
+  private @Nullable Path outputFile;
+
+  @Override
+  public Integer call() throws IOException {
+    byte[] content =
+        InputFiles.readFile(inputFile, () -> renderExport(Files.readAllBytes(inputFile)))
+            .getBytes(UTF_8);
+    if (outputFile == null) {
+      System.out.write(content);
+      System.out.flush();
+    } else if (Files.exists(outputFile)
+        && (!Files.isRegularFile(outputFile) || Files.isSameFile(inputFile, outputFile))) {
+      throw new InvalidInputException(
+          "--out " + outputFile + " must be a regular file other than the input");
+    } else {
+      DurableFiles.writeAtomically(outputFile, content);
+    }
+    return ExitCodes.NO_ANOMALY;
+  }
+
+  private String renderExport(byte[] input) throws IOException {
+    if (FindingFormat.hasFindingMagic(input)) {
+      if (format != null && format != Format.EDN) {
+        throw new InvalidInputException(
+            "a finding can be exported only as edn; `isofarm shrink` turns it into a case");
+      }
+      return renderEdn(FindingFormat.decodeFinding(input).counterexample().steps());
+    }
+    if (format == Format.EDN) {
+      return renderEdn(ScheduleFormat.readHistory(new ByteArrayInputStream(input)));
+    }
+    Case exportedCase = CaseFormat.decodeCase(input);
+    ExportFormat caseFormat =
+        format == null
+            ? ExportFormat.listFormats(exportedCase.origin().target().protocol()).get(0)
+            : ExportFormat.valueOf(format.name());
+    return caseFormat.exportCase(exportedCase);
+  }
+
+  private static String renderEdn(List<Step> steps) throws IOException {
+    StringBuilder text = new StringBuilder();
+    JepsenWriter.writeEdn(steps, text);
+    return text.toString();
+  }
+}

@@ -1,0 +1,70 @@
+package isofarm.report;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.api.report.GroupStatus;
+import isofarm.api.report.TargetFailureSummary;
+import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DashboardTest {
+  private static final Pattern LINK = Pattern.compile("<a [^>]*href=\"([^\"#]+)");
+
+  private final FakeSource source = new FakeSource();
+  private final Dashboard dashboard = new Dashboard(source);
+
+  @Test
+  void everyLinkResolves() throws Exception {
+    source.publishCase(Cases.createCase("a", Cases.LOST_UPDATE), GroupStatus.NEW, false);
+    source.addRetest(Cases.createCase("old", Cases.WRITE_SKEW), GroupStatus.INCONCLUSIVE, null);
+    source.addPending(Cases.createCase("b", Cases.WRITE_SKEW));
+    source.targetFailures.add(new TargetFailureSummary(0, "exit status 139", 1, 7, "host", "log"));
+
+    Set<String> visitedPaths = new HashSet<>();
+    Deque<String> queue = new ArrayDeque<>(List.of(""));
+    while (!queue.isEmpty()) {
+      String path = queue.remove();
+      if (visitedPaths.add(path)) {
+        Content content = dashboard.renderPath(path).orElseThrow(() -> new AssertionError(path));
+        LINK.matcher(new String(content.bytes(), UTF_8))
+            .results()
+            .forEach(link -> queue.add(URI.create(path).resolve(link.group(1)).getPath()));
+      }
+    }
+
+    assertThat(visitedPaths)
+        .map(path -> path.replace("campaigns/nightly-1/", ""))
+        .contains(
+            "report.json",
+            "junit.xml",
+            "summary.md",
+            "cases/a.json",
+            "exports/a.py",
+            "findings/a.finding",
+            "pages/old.html",
+            "pending/b.finding",
+            "failures/0.json");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"other", "campaigns/", "campaigns/nightly-1/cases/missing.json"})
+  void unknownPathHasNoContent(String path) throws Exception {
+    assertThat(dashboard.renderPath(path)).isEmpty();
+  }
+
+  @Test
+  void outagePageShowsWhyReplicaIsUnavailable() {
+    Content page = Dashboard.renderOutage("No leader.", source.getStatus().replicas());
+    assertThat(page.mediaType()).startsWith("text/html");
+    assertThat(new String(page.bytes(), UTF_8)).contains("No leader.", "connection refused");
+  }
+}

@@ -1,0 +1,252 @@
+package isofarm.report;
+
+import isofarm.api.campaign.CampaignState;
+import isofarm.api.finding.ScheduleSize;
+import isofarm.api.report.CampaignReport;
+import isofarm.api.report.CampaignSummary;
+import isofarm.api.report.CampaignTotals;
+import isofarm.api.report.CaseSummary;
+import isofarm.api.report.FindingState;
+import isofarm.api.report.FindingSummary;
+import isofarm.api.report.GroupStatus;
+import isofarm.api.report.GroupSummary;
+import isofarm.api.report.ProgressSample;
+import isofarm.api.report.ReportSource;
+import isofarm.api.report.RetestSummary;
+import isofarm.api.report.SeedCounts;
+import isofarm.api.report.TargetFailureSummary;
+import isofarm.api.status.ClusterStatus;
+import isofarm.api.status.ReplicaSummary;
+import isofarm.api.status.WorkerSummary;
+import isofarm.api.work.TaskResult;
+import isofarm.config.ConsistencyModel;
+import isofarm.config.IsolationLevel;
+import isofarm.history.finding.Case;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Finding;
+import isofarm.history.format.FindingFormat;
+import isofarm.history.format.StepCodec;
+import isofarm.history.step.Verb;
+import isofarm.scheduler.search.RunStatistics;
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** A coordinator with one campaign, which is clean and finished until a test changes it. */
+public final class FakeSource implements ReportSource {
+  public static final String CAMPAIGN_ID = "nightly-1";
+
+  public final List<GroupSummary> groups = new ArrayList<>();
+  public final List<FindingSummary> pending = new ArrayList<>();
+  public final List<TargetFailureSummary> targetFailures = new ArrayList<>();
+  public CampaignState state = CampaignState.FINISHED;
+  public String build = "build-1";
+  public SeedCounts seeds = new SeedCounts(100, 0, 0, 100, 0, 0, 2);
+  public long committedCount = 8000;
+  public long targetFailureCount;
+  public long sightingCount;
+  public TaskResult.Failed failure;
+  public int downloadCount;
+
+  private final Map<String, Case> cases = new HashMap<>();
+  private final List<CaseSummary> published = new ArrayList<>();
+
+  public FakeSource publishCase(Case newCase, GroupStatus status, boolean muted) {
+    pending.removeIf(finding -> finding.id().equals(newCase.id()));
+    published.add(storeCase(newCase));
+    return addGroup(newCase, status, muted, List.of(newCase.id()), List.of());
+  }
+
+  public FakeSource addRetest(Case oldCase, GroupStatus status, TaskResult.Retested result) {
+    return addGroup(
+        oldCase, status, false, List.of(), List.of(new RetestSummary(storeCase(oldCase), result)));
+  }
+
+  public FakeSource addPending(Case best) {
+    CaseSummary summary = storeCase(best);
+    pending.add(
+        new FindingSummary(
+            best.id(),
+            CAMPAIGN_ID,
+            FindingState.SHRINKING,
+            summary.anomaly(),
+            summary.signature(),
+            7,
+            "hash",
+            summary.findingSize(),
+            summary.size(),
+            "1",
+            3,
+            1.5,
+            null,
+            null));
+    return this;
+  }
+
+  private FakeSource addGroup(
+      Case member,
+      GroupStatus status,
+      boolean muted,
+      List<String> caseIds,
+      List<RetestSummary> retests) {
+    groups.add(
+        new GroupSummary(
+            member.group(),
+            member.counterexample().anomaly().anomaly(),
+            status,
+            muted,
+            "",
+            CAMPAIGN_ID,
+            12,
+            caseIds,
+            retests));
+    return this;
+  }
+
+  private CaseSummary storeCase(Case stored) {
+    cases.put(stored.id(), stored);
+    Counterexample counterexample = stored.counterexample();
+    return new CaseSummary(
+        stored.id(),
+        CAMPAIGN_ID,
+        stored.group(),
+        "1",
+        counterexample.anomaly().anomaly(),
+        counterexample.anomaly().signature(),
+        7,
+        stored.label(),
+        true,
+        stored.replays(),
+        ScheduleSize.measureSchedule(counterexample),
+        1.5,
+        stored.publishedAfterSeconds(),
+        new ScheduleSize(900, 200, 1300),
+        null,
+        null);
+  }
+
+  public CampaignReport createReport() {
+    RunStatistics statistics =
+        new RunStatistics(
+            60_000,
+            40_000,
+            10_000,
+            committedCount,
+            10_000 - committedCount,
+            0,
+            0,
+            500,
+            Map.of(
+                Verb.BEGIN, 10_000L, Verb.GET, 20_000L, Verb.PUT, 20_000L, Verb.COMMIT, 10_000L));
+    CampaignTotals totals =
+        new CampaignTotals(
+            seeds.completed(), 0, statistics, sightingCount, 0, targetFailureCount, 0, 60);
+    Instant start = Instant.parse("2026-01-01T22:00:00Z");
+    CampaignSummary summary =
+        new CampaignSummary(
+            CAMPAIGN_ID,
+            "nightly",
+            state,
+            build,
+            null,
+            IsolationLevel.SERIALIZABLE,
+            ConsistencyModel.SERIALIZABLE,
+            start,
+            start,
+            null,
+            Duration.ofMinutes(1),
+            null,
+            62,
+            totals,
+            seeds,
+            cases.size(),
+            published.size(),
+            0,
+            0,
+            failure);
+    return new CampaignReport(
+        summary,
+        List.copyOf(groups),
+        List.copyOf(published),
+        List.copyOf(pending),
+        List.copyOf(targetFailures),
+        List.of(
+            new ProgressSample(10, 1500, 300, 0),
+            new ProgressSample(60, 10_000, 420, published.size())));
+  }
+
+  /** Returns 400 workers, of which worker-399 is lost, and one unreachable replica of two. */
+  @Override
+  public ClusterStatus getStatus() {
+    URI endpoint = URI.create("https://replica.invalid:7000");
+    return new ClusterStatus(
+        List.of(
+            new ReplicaSummary(
+                "r1",
+                endpoint,
+                ReplicaSummary.State.LEADER,
+                2,
+                endpoint,
+                null,
+                900,
+                0,
+                5_000_000,
+                80_000_000_000L,
+                1000),
+            ReplicaSummary.describeUnreachable("r2", endpoint, "connection refused")),
+        IntStream.range(0, 400)
+            .mapToObj(
+                index ->
+                    new WorkerSummary(
+                        "worker-" + index,
+                        "node" + index,
+                        8,
+                        index != 399,
+                        1,
+                        8,
+                        20,
+                        9000,
+                        0,
+                        4000,
+                        null))
+            .toList(),
+        List.of(createReport().summary()));
+  }
+
+  @Override
+  public CampaignReport getReport(String campaignId) {
+    return createReport();
+  }
+
+  @Override
+  public Case getCase(String caseId) {
+    downloadCount++;
+    return cases.get(caseId);
+  }
+
+  @Override
+  public Case getConfirmedCase(String caseId) {
+    return getCase(caseId);
+  }
+
+  @Override
+  public Counterexample getBestSchedule(String findingId) {
+    return getCase(findingId).counterexample();
+  }
+
+  @Override
+  public byte[] downloadFinding(String findingId) {
+    Case stored = getCase(findingId);
+    return FindingFormat.encodeFinding(new Finding(stored.origin(), stored.counterexample()));
+  }
+
+  @Override
+  public byte[] downloadTargetFailure(String campaignId, int index) {
+    return StepCodec.encodeSteps(Cases.parseSteps(Cases.WRITE_SKEW));
+  }
+}

@@ -1,0 +1,79 @@
+package isofarm.report.text;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.report.Cases;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class CaseTextTest {
+  @Test
+  void caseShowsSessionsBlockingProofAndCommand() {
+    assertThat(renderSchedule(Cases.LOST_UPDATE))
+        .contains(
+            "Case a: lost-update",
+            "confirmed, reproduced in 20 of 20 replays; 2 transactions, 4 operations, 1-minimal")
+        .contains(
+            """
+              Step | Session 1           | Session 2
+              -----+---------------------+----------------------------
+                 1 | T1 BEGIN            |
+                 2 |                     | T2 BEGIN
+                 3 | T1 GET x -> nil [1] |
+                 4 |                     | T2 GET x -> nil [2]
+                 5 | T1 PUT x 1 [2]      |
+                 6 |                     | T2 PUT x 2 (blocks) [1]
+                 7 | T1 COMMIT           |
+                   |                     | T2 PUT (step 6 wakes) -> OK
+                 8 |                     | T2 COMMIT
+            """)
+        .containsSubsequence("[1] T1 precedes T2", "T1 read x = nil", "[2] T2 precedes T1")
+        .endsWith("Replay: isofarm replay a.json\n");
+  }
+
+  @Test
+  void uncitedTransactionsOfLongCaseAreFolded() {
+    String filler =
+        IntStream.range(0, 255)
+            .mapToObj(index -> "3 BEGIN serializable\n3 PUT z " + index + "\n3 COMMIT\n")
+            .collect(Collectors.joining());
+    String text =
+        renderSchedule(Cases.WRITE_SKEW.replace("1 PUT", filler + "3 MAINTAIN gc\n1 PUT"));
+
+    assertThat(text)
+        .contains("... | 765 steps of 255 other transactions", "MAINTAIN gc", " 771 | T1 PUT y 1")
+        .doesNotContain("PUT z");
+  }
+
+  @Test
+  void uncitedTransactionOfShortCaseIsShown() {
+    String text =
+        renderSchedule("3 BEGIN serializable\n3 PUT z 9 -> -ABORTED conflict\n" + Cases.WRITE_SKEW);
+    assertThat(text).contains("T1 PUT z 9 -> ABORTED conflict", "T2 GET x -> nil");
+  }
+
+  @Test
+  void controlCharactersAreEscapedAndLongValuesAbbreviated() {
+    String text =
+        renderSchedule(
+            Cases.WRITE_SKEW
+                .replace(" x", " x\u001b[2J\u009b\u202e")
+                .replace("PUT y 1", "PUT y " + "v".repeat(60_000) + "end"));
+
+    assertThat(text).contains("GET x\\x1b[2J\\x9b\\u202e", "vend(60003B)").hasSizeLessThan(3000);
+    assertThat(text.chars())
+        .allMatch(character -> character == '\n' || (character >= ' ' && character <= '~'));
+  }
+
+  @Test
+  void sqlStatementsFollowTable() {
+    String text =
+        renderSchedule(Cases.WRITE_SKEW.replace("1 PUT y 1", "1 PUT y 1 :: UPDATE t SET v = '1'"));
+    assertThat(text).contains("  Step  Session  SQL\n     5        1  UPDATE t SET v = '1'\n");
+  }
+
+  private static String renderSchedule(String schedule) {
+    return CaseText.renderCase(Cases.createCase("a", schedule), "isofarm replay a.json");
+  }
+}
