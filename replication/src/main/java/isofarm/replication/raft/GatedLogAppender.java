@@ -42,6 +42,7 @@ final class GatedLogAppender extends LogAppenderBase {
   private final Semaphore signals = new Semaphore(0);
   private long nextIndex;
   private boolean reachable = true;
+  private boolean failureLogged;
 
   GatedLogAppender(
       RaftServer.Division division, LeaderState leader, FollowerInfo follower, RaftSender sender) {
@@ -63,7 +64,8 @@ final class GatedLogAppender extends LogAppenderBase {
         awaitEntriesOrHeartbeat();
       } catch (IOException | RuntimeException e) {
         // An escaping exception would make Ratis treat the follower as a new, unadmitted member.
-        if (reachable && isRunning()) {
+        if (!failureLogged && isRunning()) {
+          failureLogged = true;
           LOGGER.info("cannot replicate to {}: {}", getFollowerId(), e.toString());
         }
         reachable = false;
@@ -148,6 +150,7 @@ final class GatedLogAppender extends LogAppenderBase {
   private void handleReply(AppendEntriesReplyProto reply, int entryCount, boolean counted) {
     switch (reply.getResult()) {
       case SUCCESS -> {
+        failureLogged = false;
         setNextIndex(nextIndex + entryCount);
         if (counted && getFollower().updateMatchIndex(nextIndex - 1)) {
           getLeaderState().onFollowerSuccessAppendEntries(getFollower());

@@ -8,6 +8,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -23,9 +24,11 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.exceptions.RaftException;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.function.CheckedSupplier;
 
 /**
  * Passes requests from peers to Ratis, as far as the gate allows them, and replies only once their
@@ -88,7 +91,7 @@ final class RaftReceiver {
           .setTerm(division.getInfo().getCurrentTerm())
           .build();
     }
-    RequestVoteReplyProto reply = server.requestVote(request);
+    RequestVoteReplyProto reply = writeToDisk(() -> server.requestVote(request));
     if (!request.getPreVote()) {
       directorySync.syncVote();
     }
@@ -133,7 +136,7 @@ final class RaftReceiver {
     if (lastChunk) {
       discardConflictingEntries(lastEntry);
     }
-    InstallSnapshotReplyProto reply = server.installSnapshot(request);
+    InstallSnapshotReplyProto reply = writeToDisk(() -> server.installSnapshot(request));
     acceptedChunkId = getChunkId(request.getSnapshotChunk(), 0);
     directorySync.syncTerm(Math.max(reply.getTerm(), request.getLeaderTerm()));
     if (lastChunk && reply.getResult() == InstallSnapshotResult.SUCCESS) {
@@ -179,14 +182,31 @@ final class RaftReceiver {
     return server.startLeaderElection(request);
   }
 
+  /**
+   * Ratis carries on after it fails to write a vote or a snapshot, with its memory ahead of its
+   * disk or as a follower that never catches up. Recording the failure restarts and closes the
+   * replica.
+   */
+  private <T> T writeToDisk(CheckedSupplier<T, IOException> write) throws IOException {
+    try {
+      return write.get();
+    } catch (RaftException refusal) {
+      throw refusal;
+    } catch (IOException | UncheckedIOException e) {
+      stateMachine.recordFailure(e);
+      throw e;
+    }
+  }
+
   /** Returns whether {@code write} completed in time. */
-  private static boolean awaitWrite(CompletableFuture<?> write) throws IOException {
+  private boolean awaitWrite(CompletableFuture<?> write) throws IOException {
     try {
       write.get(WRITE_WAIT_MILLIS, TimeUnit.MILLISECONDS);
       return true;
     } catch (TimeoutException e) {
       return false;
     } catch (ExecutionException e) {
+      stateMachine.recordFailure(e);
       throw new IOException("cannot append to the log", e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

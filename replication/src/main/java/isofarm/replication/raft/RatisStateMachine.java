@@ -86,7 +86,7 @@ final class RatisStateMachine extends BaseStateMachine {
       bytesSinceSnapshot.addAndGet(batch.size());
       return CompletableFuture.completedFuture(new BatchOutcomes(outcomes));
     } catch (IOException e) {
-      failure.compareAndSet(null, e);
+      recordFailure(e);
       throw new UncheckedIOException(e);
     }
   }
@@ -204,10 +204,14 @@ final class RatisStateMachine extends BaseStateMachine {
 
   @Override
   public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
+    recordFailure(cause);
+  }
+
+  void recordFailure(Throwable cause) {
     failure.compareAndSet(null, cause);
   }
 
-  /** Returns the first failure of the log, after which Ratis accepts no further entry. */
+  /** Returns the first storage failure. Only a new server recovers from it. */
   Optional<Throwable> getFailure() {
     return Optional.ofNullable(failure.get());
   }
