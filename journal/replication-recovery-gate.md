@@ -1,0 +1,46 @@
+# The recovery gate
+
+## Problem
+
+An earlier experiment showed that Ratis and SOFAJRaft both lose an acknowledged write when a replica returns with an old
+disk. The prototype gate polled a majority of open peers and then accepted appends at or above their highest term. It
+had a known hole with five replicas: A votes for C, is rolled back, helps the old leader commit, and C then wins with the
+forgotten vote. Only a wait of one election timeout made that unlikely.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Keep the wait | Rejected: a paused candidate defeats any wait. |
+| Attach a vector of start numbers to every vote and acknowledgement, and discard superseded ones | Not built. Ratis counts votes and match indexes internally, so a counted vote cannot be withdrawn without a fork. |
+| Count a closed replica toward no quorum until others have committed its nonce | Chosen. It needs one flag in the append reply, and the leader's appender does not raise the match index. |
+
+The chosen rule made the warm start simpler than the prototype: it needs no wait and no polled term. Reports only decide
+whether a cold start is necessary.
+
+## Simulation
+
+`GateSimulation` runs the real `RecoveryGate` on a textbook Raft with no clock, 4,000 steps a seed. It checks election
+safety, leader completeness, state machine safety, catch-up before opening, and recovery after the faults end.
+
+@SIM@
+
+## What went wrong on the way
+
+- **The first simulation could not find the hole:** 0 of 3,000 seeds, with one shared message pool and partitions redrawn
+  at random. A passing run of the real gate meant nothing then. I changed four things together: per-link queues that keep
+  old messages, partitions that move one replica at a time, a fault that rolls back a vote in an undecided election, and a
+  check of each commit against later leaders that were elected before it. That gave 5 of 3,000.
+- **I expected the hole with three replicas too.** It does not exist there: a majority of peers is all of them, and that
+  includes the candidate.
+- **Three liveness failures were the model's fault.** Without a pre-vote, a restricted candidate never learned the current
+  term. The model now has an equivalent.
+- **One was real** (1 in 200,000 seeds). I added a rule that a cold start stops when a majority has empty or corrupt logs,
+  so that unmounted disks do not silently become an empty cluster. If that majority appeared after the replicas were
+  already restricted, they waited without saying why. The status now names the cause. The rule also stops when one
+  erased replica meets one that never received an entry; the two cannot be told apart, and forcing is safe there.
+- **The bounds of a cold start must be able to fall.** If the replica with the newest reported log is erased afterwards,
+  no candidate could ever satisfy a fixed bound. Each complete set of reports is valid by itself, so the gate keeps the
+  minimum.
+- **A nonce needs compare-and-set.** A delayed registration from an earlier start could otherwise replace the current nonce
+  and make stale blob receipts valid again. I found this by reasoning, not by test.
