@@ -1,5 +1,6 @@
 package isofarm.benchmarks;
 
+import isofarm.benchmarks.coordinator.CoordinatorBenchmark;
 import isofarm.benchmarks.execution.OneCoreBenchmark;
 import isofarm.benchmarks.replication.ReplicationBenchmark;
 import isofarm.benchmarks.search.SearchBenchmark;
@@ -43,6 +44,7 @@ public final class Benchmarks {
     // Replication.
     commandLine.addSubcommand(new ReplicationBenchmark());
     // Coordinator.
+    commandLine.addSubcommand(new CoordinatorBenchmark());
     System.exit(CommandRunner.executeCommand(commandLine, arguments));
   }
 }

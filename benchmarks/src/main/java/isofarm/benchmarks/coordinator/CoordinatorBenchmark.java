@@ -1,0 +1,148 @@
+package isofarm.benchmarks.coordinator;
+
+import isofarm.api.campaign.Submission;
+import isofarm.api.report.SeedCounts;
+import isofarm.config.InconclusiveException;
+import isofarm.coordinator.setup.Role;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code benchmarks/run coordinator}. Every scenario ends by checking the seed accounting. */
+@Command(
+    name = "coordinator",
+    description = "Measure coordinator processes under protocol-level workers.")
+public final class CoordinatorBenchmark implements Callable<Integer> {
+  private static final Duration IN_FLIGHT_MARGIN = Duration.ofMillis(200);
+  private static final Duration WARM_UP = Duration.ofSeconds(15);
+
+  private enum Scenario {
+    STEADY,
+    FLOOD,
+    FAILOVER,
+    NIGHT
+  }
+
+  @Parameters(description = "steady, flood, failover or night.")
+  private Scenario scenario = Scenario.STEADY;
+
+  @Option(names = "--replicas", description = "Default: ${DEFAULT-VALUE}.")
+  private int replicaCount = 3;
+
+  @Option(names = "--workers", description = "Default: ${DEFAULT-VALUE}.")
+  private int workerCount = 400;
+
+  @Option(
+      names = "--run-time",
+      description = "The mean time that a worker spends on a seed (default: 1s).")
+  private Duration runTime = Duration.ofSeconds(1);
+
+  @Option(names = "--duration", description = "steady: the measured time (default: 30s).")
+  private Duration duration = Duration.ofSeconds(30);
+
+  @Option(
+      names = "--repeats",
+      description =
+          "The rare findings of flood, or the failovers of each kind (default: ${DEFAULT-VALUE}).")
+  private int repeatCount = 5;
+
+  @Option(
+      names = "--results",
+      description = "night: the number of seed results (default: ${DEFAULT-VALUE}).")
+  private long resultCount = 10_000_000;
+
+  @Option(names = "--tls", description = "Use HTTPS, except in night.")
+  private boolean usesTls;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
+    try (CoordinatorProcesses cluster =
+        new CoordinatorProcesses(replicaCount, usesTls && scenario != Scenario.NIGHT)) {
+      String campaignId =
+          cluster.admin.submitCampaign(
+              new Submission("key", SyntheticData.CAMPAIGN, 1, null, false, false));
+      long acknowledgedCount =
+          scenario == Scenario.NIGHT
+              ? new NightScenario(cluster, workerCount).reportResults(resultCount)
+              : runFleet(cluster, campaignId);
+      SeedCounts seeds = cluster.admin.getSeeds(campaignId).counts();
+      System.out.println("acknowledged " + acknowledgedCount + " results; " + seeds);
+      if (seeds.completed() != acknowledgedCount || seeds.issued() != acknowledgedCount) {
+        throw new InconclusiveException("the seed accounting differs from the acknowledgements");
+      }
+      return 0;
+    }
+  }
+
+  private long runFleet(CoordinatorProcesses cluster, String campaignId)
+      throws IOException, InterruptedException, ExecutionException {
+    FloodScenario flood = scenario == Scenario.FLOOD ? new FloodScenario() : null;
+    WorkerFleet.RunAction action =
+        (client, task) -> {
+          Thread.sleep(ThreadLocalRandom.current().nextLong(2 * runTime.toMillis() + 1));
+          if (flood != null) {
+            flood.reportCommonSighting(client, task);
+          }
+        };
+    try (WorkerFleet fleet = new WorkerFleet(cluster.directory, workerCount, action)) {
+      System.out.println("start to first lease: " + fleet.startWorkers().formatQuantiles());
+      System.out.println(
+          "after the start: "
+              + fleet.callCount.sum()
+              + " calls; replies by status "
+              + cluster.countReplies());
+      if (flood != null) {
+        flood.measureRareFindings(
+            cluster.directory.openClient(Role.WORKER), campaignId, repeatCount);
+      } else if (scenario == Scenario.FAILOVER) {
+        measureFailovers(cluster, fleet);
+      } else {
+        measureSteadyLoad(cluster, fleet);
+      }
+      fleet.stopWorkers();
+      return fleet.recordedCount.sum();
+    }
+  }
+
+  private void measureSteadyLoad(CoordinatorProcesses cluster, WorkerFleet fleet)
+      throws IOException, InterruptedException {
+    Thread.sleep(WARM_UP.toMillis());
+    String leaderId = cluster.findLeader().id();
+    fleet.leaseLatencies.clearSamples();
+    double startCpuSeconds = cluster.readCpuSeconds(leaderId);
+    Thread.sleep(duration.toMillis());
+    double seconds = duration.toMillis() / 1000.0;
+    System.out.printf(
+        "%.0f results/s; leader %.2f cores, resident %.0f MB; result and next lease: %s%n",
+        fleet.leaseLatencies.getCount() / seconds,
+        (cluster.readCpuSeconds(leaderId) - startCpuSeconds) / seconds,
+        cluster.readResidentMegabytes(leaderId),
+        fleet.leaseLatencies.formatQuantiles());
+  }
+
+  /** SIGSTOP stands for a power loss: the leader's connections stay open and silent. */
+  private void measureFailovers(CoordinatorProcesses cluster, WorkerFleet fleet)
+      throws IOException, InterruptedException, ExecutionException {
+    for (int repeat = 0; repeat < repeatCount; repeat++) {
+      for (String signal : List.of("KILL", "STOP")) {
+        Thread.sleep(WARM_UP.toMillis() / 3);
+        String leaderId = cluster.findLeader().id();
+        cluster.sendSignal(leaderId, signal);
+        System.out.println(
+            "SIG"
+                + signal
+                + " to each worker's next acknowledgement: "
+                + fleet.measureResumption(IN_FLIGHT_MARGIN).formatQuantiles());
+        cluster.killReplica(leaderId);
+        cluster.startReplica(leaderId);
+        cluster.awaitOpenReplicas();
+      }
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package isofarm.benchmarks.coordinator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import isofarm.api.CoordinatorClient;
+import isofarm.api.status.Member;
+import isofarm.api.status.ReplicaSummary;
+import isofarm.benchmarks.Benchmarks;
+import isofarm.config.InconclusiveException;
+import isofarm.coordinator.setup.ClusterConfig;
+import isofarm.coordinator.setup.ClusterDirectory;
+import isofarm.coordinator.setup.ClusterInitializer;
+import isofarm.coordinator.setup.Role;
+import isofarm.replication.tls.TlsFiles;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Coordinator processes of the packaged product, on loopback, in a temporary directory. */
+final class CoordinatorProcesses implements AutoCloseable {
+  final ClusterDirectory directory;
+  final CoordinatorClient admin;
+  private final Path root = Files.createTempDirectory("isofarm-coordinator-benchmark");
+  private final Map<String, Process> processes = new TreeMap<>();
+  private final HttpClient http;
+
+  CoordinatorProcesses(int replicaCount, boolean usesTls) throws IOException, InterruptedException {
+    ClusterConfig config =
+        ClusterConfig.forMembers(ClusterInitializer.allocateLoopbackMembers(replicaCount), usesTls);
+    directory = ClusterInitializer.initializeDirectory(root, config);
+    admin = directory.openClient(Role.ADMIN);
+    http =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .sslContext(TlsFiles.loadClientContext(directory.getAuthorityFile()))
+            .build();
+    for (Member member : config.members()) {
+      startReplica(member.id());
+    }
+    awaitOpenReplicas();
+  }
+
+  void startReplica(String id) throws IOException {
+    processes.put(
+        id,
+        new ProcessBuilder(
+                Benchmarks.getLauncher().toString(),
+                "coordinator",
+                "--config",
+                root.toString(),
+                "--id",
+                id,
+                "--exit-on-stdin-close")
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(root.resolve(id + ".log").toFile()))
+            .start());
+  }
+
+  void awaitOpenReplicas() throws InterruptedException {
+    Set<ReplicaSummary.State> openStates =
+        Set.of(ReplicaSummary.State.LEADER, ReplicaSummary.State.FOLLOWER);
+    while (!admin.probeReplicas().stream()
+        .map(ReplicaSummary::state)
+        .allMatch(openStates::contains)) {
+      if (!processes.values().stream().allMatch(Process::isAlive)) {
+        throw new InconclusiveException("a coordinator exited; its log is in " + root);
+      }
+      Thread.sleep(100);
+    }
+  }
+
+  ReplicaSummary findLeader() throws InterruptedException {
+    return admin.getStatus().replicas().stream()
+        .filter(replica -> replica.state() == ReplicaSummary.State.LEADER)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  void sendSignal(String id, String signal) throws IOException, InterruptedException {
+    runCommand("sh", "-c", "kill -" + signal + " " + getProcess(id).pid());
+  }
+
+  void killReplica(String id) throws InterruptedException {
+    getProcess(id).destroyForcibly().waitFor();
+  }
+
+  double readCpuSeconds(String id) {
+    return getProcess(id).info().totalCpuDuration().orElseThrow().toMillis() / 1000.0;
+  }
+
+  /** Returns the size of the live objects, after a full collection. */
+  double measureLiveMegabytes(String id) throws IOException, InterruptedException {
+    String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+    String histogram =
+        runCommand(jcmd, String.valueOf(getProcess(id).pid()), "GC.class_histogram").strip();
+    return Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1)) / 1e6;
+  }
+
+  double readResidentMegabytes(String id) throws IOException {
+    String status = Files.readString(Path.of("/proc/" + getProcess(id).pid() + "/status"));
+    return Long.parseLong(status.replaceAll("(?s).*VmRSS:\\s*(\\d+).*", "$1")) * 1024 / 1e6;
+  }
+
+  /** Returns, by HTTP status, the replies of all replicas since they started. */
+  Map<String, Long> countReplies() throws IOException, InterruptedException {
+    Map<String, Long> counts = new TreeMap<>();
+    for (URI endpoint : directory.readConfig().listEndpoints()) {
+      HttpRequest request =
+          HttpRequest.newBuilder(endpoint.resolve("/metrics"))
+              .header("Authorization", "Bearer " + readToken())
+              .build();
+      Pattern.compile("isofarm_http_replies_total\\{status=\"(\\d+)\"} (\\S+)")
+          .matcher(http.send(request, HttpResponse.BodyHandlers.ofString()).body())
+          .results()
+          .forEach(
+              match ->
+                  counts.merge(
+                      match.group(1), (long) Double.parseDouble(match.group(2)), Long::sum));
+    }
+    return counts;
+  }
+
+  String readToken() throws IOException {
+    return ClusterDirectory.readToken(directory.getTokenFile(Role.ADMIN));
+  }
+
+  @Override
+  public void close() throws IOException {
+    processes.values().forEach(process -> process.destroyForcibly().onExit().join());
+    try (Stream<Path> paths = Files.walk(root)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
+    }
+  }
+
+  private Process getProcess(String id) {
+    return requireNonNull(processes.get(id));
+  }
+
+  private static String runCommand(String... command) throws IOException, InterruptedException {
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    if (process.waitFor() != 0) {
+      throw new InconclusiveException(String.join(" ", command) + " failed: " + output);
+    }
+    return output;
+  }
+}

@@ -1,0 +1,75 @@
+package isofarm.benchmarks.coordinator;
+
+import isofarm.api.CoordinatorClient;
+import isofarm.api.finding.FindingUpload;
+import isofarm.api.finding.Offer;
+import isofarm.api.finding.OfferReply;
+import isofarm.api.finding.OfferReply.Decision;
+import isofarm.api.finding.Shape;
+import isofarm.api.work.Task;
+import isofarm.config.InconclusiveException;
+import isofarm.history.finding.Counterexample;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Every run sights a common bug, while a rare bug with a long history appears repeatedly. */
+final class FloodScenario {
+  private static final int COMMON_SHAPE_COUNT = 24;
+  private static final int COMMON_OPERATION_COUNT = 2_000;
+  private static final int RARE_OPERATION_COUNT = 500_000;
+
+  private final Counterexample commonHistory = SyntheticData.createHistory(COMMON_OPERATION_COUNT);
+  private final Counterexample rareHistory = SyntheticData.createHistory(RARE_OPERATION_COUNT);
+  private final LongAdder sightingCount = new LongAdder();
+  private final LongAdder uploadCount = new LongAdder();
+  private final LongAdder uploadedBytes = new LongAdder();
+
+  /** Settles one sighting whose shape follows a skewed distribution. */
+  void reportCommonSighting(CoordinatorClient client, Task.Fuzz task) throws InterruptedException {
+    int variant =
+        (int) (COMMON_SHAPE_COUNT * Math.pow(ThreadLocalRandom.current().nextDouble(), 4));
+    Shape shape = new Shape("common|" + variant, true);
+    sightingCount.increment();
+    if (settleOffer(client, task.campaignId(), shape) == Decision.UPLOAD) {
+      FindingUpload upload = SyntheticData.createUpload(shape, task.seed(), commonHistory);
+      client.uploadFinding(task.campaignId(), upload);
+      uploadCount.increment();
+      uploadedBytes.add(upload.finding().length);
+    }
+  }
+
+  void measureRareFindings(CoordinatorClient client, String campaignId, int count)
+      throws InterruptedException {
+    Latencies latencies = new Latencies();
+    int byteCount = 0;
+    for (int number = 0; number < count; number++) {
+      FindingUpload upload =
+          SyntheticData.createUpload(new Shape("rare|" + number, true), number, rareHistory);
+      byteCount = upload.finding().length;
+      long startNanos = System.nanoTime();
+      if (settleOffer(client, campaignId, upload.shape()) != Decision.UPLOAD) {
+        throw new InconclusiveException("a new shape was answered as a duplicate");
+      }
+      client.uploadFinding(campaignId, upload);
+      latencies.addSince(startNanos);
+    }
+    System.out.printf(
+        "rare finding of %d bytes, offer to acknowledgement: %s%n",
+        byteCount, latencies.formatQuantiles());
+    System.out.printf(
+        "common bug: %d sightings of %d shapes, %d uploads, %d bytes%n",
+        sightingCount.sum(), COMMON_SHAPE_COUNT, uploadCount.sum(), uploadedBytes.sum());
+  }
+
+  private static Decision settleOffer(CoordinatorClient client, String campaignId, Shape shape)
+      throws InterruptedException {
+    while (true) {
+      OfferReply reply = client.offerShapes(campaignId, new Offer(List.of(shape)));
+      if (reply.decisions().get(0) != Decision.ASK_AGAIN) {
+        return reply.decisions().get(0);
+      }
+      Thread.sleep(reply.retryAfter().toMillis());
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package isofarm.benchmarks.coordinator;
+
+import isofarm.api.finding.FindingUpload;
+import isofarm.api.finding.Shape;
+import isofarm.api.work.TaskResult;
+import isofarm.checker.Checker;
+import isofarm.config.Campaign;
+import isofarm.config.ConsistencyModel;
+import isofarm.config.IsolationLevel;
+import isofarm.config.Json;
+import isofarm.config.TargetSpec;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Finding;
+import isofarm.history.finding.RunOrigin;
+import isofarm.history.format.FindingFormat;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import isofarm.scheduler.search.RunFeedback;
+import isofarm.scheduler.search.RunStatistics;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+
+/** Valid campaigns, results and findings that need no target. */
+final class SyntheticData {
+  static final Campaign CAMPAIGN =
+      Campaign.forTarget(
+              "benchmark",
+              TargetSpec.forCommand(List.of("unused")),
+              IsolationLevel.SERIALIZABLE,
+              ConsistencyModel.SERIALIZABLE)
+          .withDuration(Duration.ofHours(8));
+
+  static final TaskResult.Fuzzed SEED_RESULT =
+      new TaskResult.Fuzzed(
+          "build",
+          new RunStatistics(
+              3000, 2000, 500, 450, 40, 10, 0, 0, Map.of(Verb.GET, 1000L, Verb.APPEND, 1000L)),
+          RunFeedback.EMPTY,
+          0,
+          0,
+          null);
+
+  private static final Request BEGIN = new Request(Verb.BEGIN, "serializable", "");
+  private static final int OPERATIONS_PER_TRANSACTION = 4;
+  private static final int OPERATIONS_PER_KEY_ROTATION = 400;
+
+  private SyntheticData() {}
+
+  /** Returns a serial list-append history over rotating keys that ends in a lost update. */
+  static Counterexample createHistory(int operationCount) {
+    Random random = new Random(1);
+    List<Step> steps = new ArrayList<>();
+    Map<String, String> lists = new HashMap<>();
+    for (int index = 0; index < operationCount; index += OPERATIONS_PER_TRANSACTION) {
+      int session = 1 + random.nextInt(16);
+      steps.add(new Step(session, BEGIN, Reply.OK, 0));
+      for (int number = index; number < index + OPERATIONS_PER_TRANSACTION; number++) {
+        String key = "k" + (number / OPERATIONS_PER_KEY_ROTATION * 10 + random.nextInt(10));
+        if (random.nextBoolean()) {
+          lists.merge(key, number + ",", String::concat);
+          steps.add(new Step(session, new Request(Verb.APPEND, key, number + ","), Reply.OK, 0));
+        } else {
+          Reply reply = lists.containsKey(key) ? new Reply.Value(lists.get(key)) : Reply.NIL;
+          steps.add(new Step(session, new Request(Verb.GET, key, ""), reply, 0));
+        }
+      }
+      steps.add(new Step(session, Request.COMMIT, Reply.OK, 0));
+    }
+    appendLostUpdate(steps);
+    return new Counterexample(
+        steps, Checker.checkSteps(steps, CAMPAIGN.model()).anomalies().get(0));
+  }
+
+  static FindingUpload createUpload(Shape shape, long seed, Counterexample history) {
+    RunOrigin origin =
+        new RunOrigin(
+            seed,
+            Json.MAPPER.createObjectNode(),
+            "build",
+            CAMPAIGN.target(),
+            CAMPAIGN.isolation(),
+            CAMPAIGN.model());
+    return new FindingUpload(shape, FindingFormat.encodeFinding(new Finding(origin, history)));
+  }
+
+  private static void appendLostUpdate(List<Step> steps) {
+    for (int session = 1; session <= 2; session++) {
+      steps.add(new Step(session, BEGIN, Reply.OK, 0));
+      steps.add(new Step(session, new Request(Verb.GET, "x", ""), Reply.NIL, 0));
+    }
+    for (int session = 1; session <= 2; session++) {
+      steps.add(new Step(session, new Request(Verb.PUT, "x", "v" + session), Reply.OK, 0));
+      steps.add(new Step(session, Request.COMMIT, Reply.OK, 0));
+    }
+  }
+}

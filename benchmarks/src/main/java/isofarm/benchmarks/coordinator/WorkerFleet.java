@@ -1,0 +1,180 @@
+package isofarm.benchmarks.coordinator;
+
+import isofarm.api.CoordinatorClient;
+import isofarm.api.work.Heartbeat;
+import isofarm.api.work.HeartbeatReply;
+import isofarm.api.work.LeaseReply;
+import isofarm.api.work.LeaseRequest;
+import isofarm.api.work.ResultStatus;
+import isofarm.api.work.ShrunkCase;
+import isofarm.api.work.Task;
+import isofarm.api.work.TaskReport;
+import isofarm.api.work.TaskResult;
+import isofarm.api.work.WorkerIdentity;
+import isofarm.coordinator.setup.ClusterDirectory;
+import isofarm.coordinator.setup.Role;
+import isofarm.history.finding.Label;
+import isofarm.history.finding.Minimality;
+import isofarm.history.finding.ReplayCounts;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** One-slot workers, each with its own client, that sleep instead of running their seeds. */
+final class WorkerFleet implements AutoCloseable {
+  final Latencies leaseLatencies = new Latencies();
+  final LongAdder recordedCount = new LongAdder();
+  final LongAdder callCount = new LongAdder();
+
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private final List<Future<?>> slots = new ArrayList<>();
+  private final CountDownLatch startSignal = new CountDownLatch(1);
+  private final RunAction action;
+  private final int workerCount;
+  private volatile Probe probe = new Probe(0, 0, new Latencies());
+  private volatile boolean isStopping;
+
+  /** What a worker does between a lease and its result. */
+  interface RunAction {
+    void runSeed(CoordinatorClient client, Task.Fuzz task) throws InterruptedException;
+  }
+
+  /** Collects each worker's first acknowledgement at least {@code marginNanos} after a start. */
+  private record Probe(long startNanos, long marginNanos, Latencies latencies) {}
+
+  WorkerFleet(ClusterDirectory directory, int workerCount, RunAction action) throws IOException {
+    this.action = action;
+    this.workerCount = workerCount;
+    for (int index = 0; index < workerCount; index++) {
+      SimulatedWorker worker =
+          new SimulatedWorker(
+              new WorkerIdentity("w" + index, "host" + index, 1),
+              directory.openClient(Role.WORKER).withRetryTimeout(Duration.ofMinutes(2)));
+      slots.add(threads.submit(worker::runSlot));
+      Future<?> unused = threads.submit(worker::sendHeartbeats);
+    }
+  }
+
+  /** Starts all workers at once, and returns their times to the first lease. */
+  Latencies startWorkers() throws InterruptedException, ExecutionException {
+    probe = new Probe(System.nanoTime(), 0, new Latencies());
+    startSignal.countDown();
+    return awaitProbe();
+  }
+
+  /** Returns each worker's time from now to its next acknowledgement, ignoring those in flight. */
+  Latencies measureResumption(Duration margin) throws InterruptedException, ExecutionException {
+    probe = new Probe(System.nanoTime(), margin.toNanos(), new Latencies());
+    return awaitProbe();
+  }
+
+  /** Returns once every worker has reported its last result. */
+  void stopWorkers() throws InterruptedException, ExecutionException {
+    isStopping = true;
+    for (Future<?> slot : slots) {
+      slot.get();
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+  }
+
+  private Latencies awaitProbe() throws InterruptedException, ExecutionException {
+    while (probe.latencies().getCount() < workerCount) {
+      for (Future<?> slot : slots) {
+        if (slot.isDone()) {
+          slot.get();
+        }
+      }
+      Thread.sleep(50);
+    }
+    return probe.latencies();
+  }
+
+  private final class SimulatedWorker {
+    private final WorkerIdentity identity;
+    private final CoordinatorClient client;
+    private volatile List<Heartbeat.HeldTask> heldTasks = List.of();
+    private long answeredProbeNanos;
+
+    SimulatedWorker(WorkerIdentity identity, CoordinatorClient client) {
+      this.identity = identity;
+      this.client = client;
+    }
+
+    boolean runSlot() throws InterruptedException {
+      startSignal.await();
+      TaskReport previous = null;
+      for (long number = 0; !isStopping; number++) {
+        long startNanos = System.nanoTime();
+        LeaseReply reply =
+            client.leaseTask(
+                new LeaseRequest(identity, String.valueOf(number), previous, Duration.ZERO));
+        recordReply(startNanos, previous, reply.previousStatus());
+        previous = reply.task() == null ? null : runTask(reply.task());
+      }
+      if (previous != null) {
+        recordReply(System.nanoTime(), previous, client.reportResult(previous));
+      }
+      return true;
+    }
+
+    boolean sendHeartbeats() throws InterruptedException {
+      startSignal.await();
+      while (!isStopping) {
+        HeartbeatReply reply =
+            client.sendHeartbeat(new Heartbeat(identity, heldTasks, List.of(), 0, 0));
+        callCount.increment();
+        Thread.sleep(reply.interval().toMillis());
+      }
+      return true;
+    }
+
+    private TaskReport runTask(Task task) throws InterruptedException {
+      heldTasks = List.of(new Heartbeat.HeldTask(task.taskId(), task.taskId()));
+      ReplayCounts replays = new ReplayCounts(10, 10);
+      TaskResult result = new TaskResult.Replayed(Label.CONFIRMED, replays);
+      if (task instanceof Task.Fuzz fuzz) {
+        action.runSeed(client, fuzz);
+        result = SyntheticData.SEED_RESULT;
+      } else if (task instanceof Task.Shrink) {
+        ShrunkCase shrunk =
+            new ShrunkCase(
+                SyntheticData.createHistory(0),
+                Label.CONFIRMED,
+                new ReplayCounts(20, 20),
+                new Minimality(0.5, 1e-6),
+                "");
+        result = new TaskResult.Shrunk(shrunk, "lost update", null);
+      }
+      return new TaskReport(identity.id(), task.taskId(), result);
+    }
+
+    private void recordReply(
+        long startNanos, @Nullable TaskReport report, @Nullable ResultStatus status) {
+      callCount.increment();
+      leaseLatencies.addSince(startNanos);
+      if (report != null
+          && report.result() instanceof TaskResult.Fuzzed
+          && status == ResultStatus.RECORDED) {
+        recordedCount.increment();
+      }
+      Probe current = probe;
+      if (answeredProbeNanos != current.startNanos()
+          && System.nanoTime() - current.startNanos() >= current.marginNanos()) {
+        answeredProbeNanos = current.startNanos();
+        current.latencies().addSince(current.startNanos());
+      }
+    }
+  }
+}
