@@ -1,0 +1,133 @@
+package isofarm.shrinker;
+
+import isofarm.checker.Checker;
+import isofarm.config.ConsistencyModel;
+import isofarm.config.IsolationLevel;
+import isofarm.config.Json;
+import isofarm.config.TargetSpec;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Finding;
+import isofarm.history.finding.RunOrigin;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.step.Step;
+import isofarm.scheduler.replay.Replay;
+import isofarm.scheduler.replay.ReplayMode;
+import isofarm.scheduler.replay.ReplayObserver;
+import isofarm.scheduler.replay.Replayer;
+import isofarm.scheduler.replay.ScheduleReplay;
+import isofarm.standin.engine.Bug;
+import isofarm.standin.engine.EngineKind;
+import isofarm.standin.server.Database;
+import isofarm.standin.server.Feature;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+
+/** A seeded, synchronous replayer on one configuration of the stand-in's engine. */
+final class InMemoryBuild implements Replayer {
+  private final EngineKind engine;
+  private final Set<Bug> bugs;
+  private SplittableRandom random = new SplittableRandom(1);
+  private double timerAbortProbability;
+  private int parallelism = 1;
+  private InMemoryInstance reusedInstance;
+
+  InMemoryBuild(EngineKind engine, Set<Bug> bugs) {
+    this.engine = engine;
+    this.bugs = bugs;
+  }
+
+  static InMemoryBuild withBugs(Bug first, Bug... others) {
+    return new InMemoryBuild(first.getEngine(), EnumSet.of(first, others));
+  }
+
+  InMemoryBuild withoutBugs() {
+    return new InMemoryBuild(engine, Set.of());
+  }
+
+  InMemoryBuild setSeed(long seed) {
+    random = new SplittableRandom(seed);
+    return this;
+  }
+
+  /** Makes the share {@code drift} of replays with 8 statements after their BEGINs diverge. */
+  InMemoryBuild setDrift(double drift) {
+    timerAbortProbability = 1 - Math.pow(1 - drift, 1.0 / 8);
+    return this;
+  }
+
+  InMemoryBuild setParallelism(int newParallelism) {
+    parallelism = newParallelism;
+    return this;
+  }
+
+  IsolationLevel getIsolation() {
+    return engine == EngineKind.SNAPSHOT
+        ? IsolationLevel.SNAPSHOT_ISOLATION
+        : IsolationLevel.SERIALIZABLE;
+  }
+
+  ConsistencyModel getModel() {
+    return ConsistencyModel.parseName(getIsolation().toString());
+  }
+
+  InMemoryInstance startInstance() {
+    return new InMemoryInstance(
+        new Database(engine, bugs, EnumSet.allOf(Feature.class), "in-memory", random.split()),
+        () -> random.nextDouble() < timerAbortProbability);
+  }
+
+  @Override
+  public CompletableFuture<Replay> replaySchedule(List<Step> schedule, ReplayMode mode) {
+    if (mode == ReplayMode.FRESH || reusedInstance == null || !reusedInstance.resetData()) {
+      reusedInstance = startInstance();
+    }
+    try {
+      return CompletableFuture.completedFuture(
+          ScheduleReplay.replaySchedule(reusedInstance, schedule, ReplayObserver.NONE));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @Override
+  public int getParallelism() {
+    return parallelism;
+  }
+
+  List<Step> recordSteps(List<Step> schedule) {
+    return replaySchedule(schedule, ReplayMode.FRESH).join().steps();
+  }
+
+  List<Anomaly> findAnomalies(List<Step> history) {
+    return Checker.checkSteps(history, getModel()).anomalies();
+  }
+
+  boolean givesAnomaly(List<Step> schedule, String anomaly) {
+    return findAnomalies(recordSteps(schedule)).stream()
+        .anyMatch(found -> found.anomaly().equals(anomaly));
+  }
+
+  /** Runs {@code script} on fresh instances until it gives an anomaly, and returns the first. */
+  Finding recordFinding(String script) {
+    for (int attempt = 0; attempt < 100; attempt++) {
+      List<Step> history = recordSteps(Scripts.parseScript(script, getIsolation()));
+      List<Anomaly> anomalies = findAnomalies(history);
+      if (!anomalies.isEmpty()) {
+        return createFinding(new Counterexample(history, anomalies.get(0)));
+      }
+    }
+    throw new AssertionError("no anomaly in 100 runs of:\n" + script);
+  }
+
+  Finding createFinding(Counterexample counterexample) {
+    TargetSpec target = TargetSpec.forCommand(List.of("unused"));
+    return new Finding(
+        new RunOrigin(
+            1, Json.MAPPER.createObjectNode(), "in-memory", target, getIsolation(), getModel()),
+        counterexample);
+  }
+}

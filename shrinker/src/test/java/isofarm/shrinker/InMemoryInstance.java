@@ -1,0 +1,125 @@
+package isofarm.shrinker;
+
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.standin.engine.Reply.Array;
+import isofarm.standin.engine.Reply.Bulk;
+import isofarm.standin.engine.Reply.Line;
+import isofarm.standin.server.Database;
+import isofarm.standin.server.Session;
+import isofarm.target.Feature;
+import isofarm.target.Instance;
+import isofarm.target.ReplyConsumer;
+import isofarm.target.TargetInfo;
+import isofarm.target.WaitGraph;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+
+/** The stand-in's engine without a process or a socket, so that tests are seeded and fast. */
+final class InMemoryInstance implements Instance {
+  private final Database database;
+  private final BooleanSupplier isTimerAbortDue;
+  private final Map<Integer, Session> sessions = new TreeMap<>();
+  private final Map<Integer, Integer> sessionNumbers = new HashMap<>();
+  private final Map<Integer, Reply> replies = new TreeMap<>();
+  private final List<isofarm.standin.engine.Reply> controlReplies = new ArrayList<>();
+  private final Session control;
+
+  InMemoryInstance(Database database, BooleanSupplier isTimerAbortDue) {
+    this.database = database;
+    this.isTimerAbortDue = isTimerAbortDue;
+    control = database.openSession(controlReplies::add);
+  }
+
+  @Override
+  public TargetInfo getInfo() {
+    return new TargetInfo("in-memory", EnumSet.allOf(Feature.class), List.of("gc", "flush"), 1);
+  }
+
+  @Override
+  public Duration getStatementTimeout() {
+    return Duration.ofSeconds(60);
+  }
+
+  @Override
+  public void sendRequest(int session, Request request) {
+    Session connection = sessions.computeIfAbsent(session, this::openSession);
+    if (isTimerAbortDue.getAsBoolean()) {
+      connection.abortTransaction("timer");
+    }
+    connection.handleRequest(request.listWords());
+  }
+
+  private Session openSession(int number) {
+    Session session = database.openSession(reply -> replies.put(number, convertReply(reply)));
+    // Identifiers are consecutive, and the control session has the first.
+    sessionNumbers.put(sessionNumbers.size() + 2, number);
+    return session;
+  }
+
+  private static Reply convertReply(isofarm.standin.engine.Reply reply) {
+    if (reply instanceof Line line) {
+      String text = line.text().substring(1);
+      return line.text().startsWith("+") ? new Reply.Status(text) : new Reply.Failure(text);
+    } else if (reply instanceof Bulk bulk) {
+      return bulk.value() == null ? Reply.NIL : new Reply.Value(bulk.value());
+    }
+    return new Reply.Rows(
+        ((Array) reply).elements().stream().map(element -> ((Bulk) element).value()).toList());
+  }
+
+  @Override
+  public boolean pollReplies(long timeoutNanos, ReplyConsumer consumer) {
+    Map<Integer, Reply> arrived = new TreeMap<>(replies);
+    replies.clear();
+    arrived.forEach(consumer::acceptReply);
+    return !arrived.isEmpty();
+  }
+
+  @Override
+  public WaitGraph probeWaits() {
+    control.handleRequest(List.of("WAITS"));
+    return new WaitGraph(
+        ((Array) controlReplies.remove(0))
+            .elements().stream()
+                .map(element -> Integer.parseInt(((Line) element).text().substring(1)))
+                .mapToInt(sessionNumbers::get)
+                .toArray());
+  }
+
+  @Override
+  public void closeSession(int session) {
+    sessions.remove(session).closeSession();
+  }
+
+  @Override
+  public void checkHealth() {}
+
+  @Override
+  public boolean resetData() {
+    List.copyOf(sessions.keySet()).forEach(this::closeSession);
+    replies.clear();
+    control.handleRequest(List.of("RESET"));
+    return controlReplies.remove(0).equals(Line.OK);
+  }
+
+  @Override
+  public String readLog() {
+    return "in-memory log";
+  }
+
+  @Override
+  public Path getDataDirectory() {
+    return null;
+  }
+
+  @Override
+  public void close() {}
+}

@@ -1,0 +1,223 @@
+package isofarm.shrinker;
+
+import static isofarm.shrinker.Scripts.LOST_UPDATE;
+import static isofarm.shrinker.Scripts.createFiller;
+import static isofarm.shrinker.Scripts.formatScript;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import isofarm.checker.verifier.ProofVerifier;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Finding;
+import isofarm.history.finding.Label;
+import isofarm.history.finding.Minimality;
+import isofarm.history.finding.ReplayCounts;
+import isofarm.history.step.Verb;
+import isofarm.scheduler.replay.Replayer;
+import isofarm.shrinker.ShrinkResult.Shrunk;
+import isofarm.shrinker.edit.Recording;
+import isofarm.shrinker.edit.Units;
+import isofarm.standin.engine.Bug;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ShrinkerTest {
+  private static final String NOISY_LOST_UPDATE =
+      createFiller("before", 30)
+          + "1 GET account; 2 GET unrelated; 2 GET account; 1 PUT audit 1; 2 PUT account 70\n"
+          + createFiller("during", 10)
+          + "2 COMMIT; 1 PUT account 80; 1 GET unrelated; 1 COMMIT\n";
+
+  private static final String ABORT_ERASES_STAMP =
+      createFiller("before", 20)
+          + "1 GET x; 2 GET x; 2 PUT x 1; 2 COMMIT\n"
+          + createFiller("during", 10)
+          + "3 GET y; 3 PUT x 3; 3 ROLLBACK; 1 PUT x 2; 1 COMMIT";
+
+  private static final String WRAPAROUND = createFiller("before", 511) + LOST_UPDATE;
+
+  static Shrunk shrinkFinding(Finding finding, Replayer replayer) throws InterruptedException {
+    return (Shrunk) Shrinker.shrinkFinding(finding, null, replayer, ShrinkListener.NONE);
+  }
+
+  /** Checks the claims of {@code result} on {@code build}, which must be free of noise. */
+  static void assertMinimalFailure(InMemoryBuild build, Shrunk result) {
+    Counterexample shrunk = result.counterexample();
+    String anomaly = shrunk.anomaly().anomaly();
+    assertThat(result.minimality()).isNotNull();
+    assertThat(ProofVerifier.verifyProof(shrunk.steps(), build.getModel(), shrunk.anomaly()))
+        .isEmpty();
+    assertThat(build.givesAnomaly(shrunk.steps(), anomaly))
+        .as(formatScript(shrunk.steps()))
+        .isTrue();
+    Recording recording = Recording.fromCounterexample(shrunk);
+    for (int unit : new Units(recording).listAllUnits()) {
+      assertThat(
+              build.givesAnomaly(
+                  recording.schedule().removeUnits(IntSet.of(unit)).getSteps(), anomaly))
+          .as("%s without step %d", formatScript(shrunk.steps()), unit)
+          .isFalse();
+    }
+  }
+
+  @Test
+  void lostUpdateBecomesTheTextbookCaseWith21Starts() throws Exception {
+    InMemoryBuild build = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
+
+    Shrunk result = shrinkFinding(build.recordFinding(NOISY_LOST_UPDATE), build);
+
+    assertThat(formatScript(result.counterexample().steps()))
+        .isEqualTo("1 BEGIN; 1 GET x; 2 BEGIN; 2 GET x; 2 PUT x 1; 2 COMMIT; 1 PUT x 2; 1 COMMIT");
+    assertThat(result.label()).isEqualTo(Label.CONFIRMED);
+    assertThat(result.replays()).isEqualTo(new ReplayCounts(20, 20));
+    assertThat(result.minimality()).isEqualTo(new Minimality(0.5, 1e-6));
+    assertThat(result.groupKey()).isEqualTo("lost-update");
+    assertThat(result.targetLog()).isEqualTo("in-memory log");
+    assertThat(result.cost().freshReplayCount()).isEqualTo(21);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  void abortedTransactionOutsideTheCycleIsKept(int parallelism) throws Exception {
+    InMemoryBuild build =
+        InMemoryBuild.withBugs(Bug.ABORT_ERASES_STAMP).setParallelism(parallelism);
+
+    Shrunk result = shrinkFinding(build.recordFinding(ABORT_ERASES_STAMP), build);
+
+    assertMinimalFailure(build, result);
+    assertThat(result.counterexample().countOperations()).isEqualTo(5);
+    assertThat(result.groupKey()).isEqualTo("lost-update+uncommitted-bystander");
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.03, 0.1, 0.3})
+  void claimsHoldUnderDrift(double drift) throws Exception {
+    InMemoryBuild quiet = InMemoryBuild.withBugs(Bug.ABORT_ERASES_STAMP);
+    Finding finding = quiet.recordFinding(ABORT_ERASES_STAMP);
+    for (int seed = 0; seed < 25; seed++) {
+      Replayer noisy = InMemoryBuild.withBugs(Bug.ABORT_ERASES_STAMP).setDrift(drift).setSeed(seed);
+
+      Shrunk result = shrinkFinding(finding, noisy);
+
+      assertMinimalFailure(quiet, result);
+      assertThat(result.label() == Label.CONFIRMED)
+          .as("seed %d", seed)
+          .isEqualTo(
+              result.replays().hits() == result.replays().runs() || result.replays().hits() >= 36);
+    }
+  }
+
+  @Test
+  void accumulatedStateIsShrunkOnFreshInstances() throws Exception {
+    InMemoryBuild build = InMemoryBuild.withBugs(Bug.TIMESTAMP_WRAPAROUND).setParallelism(4);
+
+    Shrunk result = shrinkFinding(build.recordFinding(WRAPAROUND), build);
+
+    assertMinimalFailure(build, result);
+    assertThat(result.counterexample().countOperations()).isEqualTo(259);
+    assertThat(result.minimality()).isEqualTo(new Minimality(0.99, 1e-6));
+    assertThat(result.groupKey()).isEqualTo("lost-update+many-bystanders");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"COIN_TOSS", "PROCESS_COIN_TOSS"})
+  void coinTossIsMinimalAndFlaky(Bug bug) throws Exception {
+    for (int seed = 0; seed < 10; seed++) {
+      InMemoryBuild build = InMemoryBuild.withBugs(bug).setSeed(seed);
+
+      Shrunk result = shrinkFinding(build.recordFinding(NOISY_LOST_UPDATE), build);
+
+      assertThat(result.label()).as("seed %d", seed).isEqualTo(Label.FLAKY);
+      assertThat(result.counterexample().countOperations()).isEqualTo(4);
+      assertThat(result.minimality().reproductionFloor()).isLessThanOrEqualTo(0.5);
+      assertThat(result.smallestConfirmed()).isNull();
+    }
+  }
+
+  @Test
+  void keyThatTheBugNeedsIsKept() throws Exception {
+    InMemoryBuild build = InMemoryBuild.withBugs(Bug.LAST_SHARD_UNCHECKED);
+
+    Shrunk result =
+        shrinkFinding(build.recordFinding(LOST_UPDATE.replace("account", "k47")), build);
+
+    assertMinimalFailure(build, result);
+    assertThat(result.groupKey()).isEqualTo("lost-update+key");
+  }
+
+  @Test
+  void findingThatNeverReproducesIsReportedAsSuch() throws Exception {
+    InMemoryBuild build = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
+
+    assertThat(
+            Shrinker.shrinkFinding(
+                build.recordFinding(NOISY_LOST_UPDATE),
+                null,
+                build.withoutBugs(),
+                ShrinkListener.NONE))
+        .isInstanceOf(ShrinkResult.NotReproducible.class);
+  }
+
+  @Test
+  void checkpointThatDoesNotReproduceIsIgnored() throws Exception {
+    InMemoryBuild build = InMemoryBuild.withBugs(Bug.ABORT_ERASES_STAMP);
+    Counterexample foreign =
+        InMemoryBuild.withBugs(Bug.LOST_UPDATE).recordFinding(LOST_UPDATE).counterexample();
+
+    ShrinkResult result =
+        Shrinker.shrinkFinding(
+            build.recordFinding(ABORT_ERASES_STAMP), foreign, build, ShrinkListener.NONE);
+
+    assertMinimalFailure(build, (Shrunk) result);
+  }
+
+  @Test
+  void interruptedShrinksLeaveFailingCheckpointsThatOnlyShrink() throws Exception {
+    InMemoryBuild build = InMemoryBuild.withBugs(Bug.TIMESTAMP_WRAPAROUND);
+    Finding finding = build.recordFinding(WRAPAROUND);
+    List<Counterexample> checkpoints = new ArrayList<>(List.of(finding.counterexample()));
+    SplittableRandom random = new SplittableRandom(7);
+    for (int round = 1; round <= 6; round++) {
+      int replayLimit = random.nextInt(60 * round, 120 * round);
+      ShrinkListener listener =
+          new ShrinkListener() {
+            @Override
+            public void acceptCheckpoint(Counterexample checkpoint) {
+              checkpoints.add(checkpoint);
+            }
+
+            @Override
+            public void acceptProgress(ShrinkProgress progress) {
+              if (progress.cost().replayCount() == replayLimit) {
+                Thread.currentThread().interrupt();
+              }
+            }
+          };
+      Counterexample stored = checkpoints.get(checkpoints.size() - 1);
+      assertThatThrownBy(() -> Shrinker.shrinkFinding(finding, stored, build, listener))
+          .isInstanceOf(InterruptedException.class);
+    }
+
+    assertThat(checkpoints).isSortedAccordingTo(CounterexampleOrder.TOTAL.reversed());
+    assertThat(checkpoints).allMatch(each -> build.givesAnomaly(each.steps(), "lost-update"));
+    assertThat(checkpoints.get(checkpoints.size() - 1).countOperations()).isEqualTo(259);
+  }
+
+  @Test
+  void irrelevantPausePointsAndMaintenanceAreRemoved() throws Exception {
+    InMemoryBuild build = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
+    String script = "1 YIELDS ON; 2 YIELDS ON; 3 MAINTAIN gc\n" + LOST_UPDATE + "3 MAINTAIN gc";
+
+    Shrunk result = shrinkFinding(build.recordFinding(script), build);
+
+    assertThat(result.counterexample().steps())
+        .extracting(step -> step.request().verb())
+        .doesNotContain(Verb.YIELDS, Verb.RESUME, Verb.MAINTAIN);
+  }
+}

@@ -1,0 +1,45 @@
+package isofarm.shrinker;
+
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
+import isofarm.scheduler.replay.Replay;
+import isofarm.scheduler.replay.ReplayMode;
+import isofarm.scheduler.replay.Replayer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+
+/** A replayer whose results come from a function. */
+record SynchronousReplayer(BiFunction<List<Step>, ReplayMode, Replay> function)
+    implements Replayer {
+  /** Returns a replay of only the first step, with a reply that depends on {@code variant}. */
+  static Replay createDivergedReplay(List<Step> schedule, int variant) {
+    Step first = schedule.get(0);
+    Step step = new Step(first.session(), first.request(), new Reply.Failure("ERR" + variant), 0);
+    return new Replay(List.of(step), new int[] {0}, 0, null, "");
+  }
+
+  /** Returns a replayer that never gives the same trace twice. */
+  static Replayer createDiverging() {
+    AtomicInteger count = new AtomicInteger();
+    return new SynchronousReplayer(
+        (schedule, mode) -> createDivergedReplay(schedule, count.incrementAndGet()));
+  }
+
+  static Replayer createCrashing() {
+    return new SynchronousReplayer(
+        (schedule, mode) ->
+            new Replay(List.of(), new int[0], 0, "exit code 134", "assertion failed"));
+  }
+
+  @Override
+  public CompletableFuture<Replay> replaySchedule(List<Step> schedule, ReplayMode mode) {
+    return CompletableFuture.completedFuture(function.apply(schedule, mode));
+  }
+
+  @Override
+  public int getParallelism() {
+    return 1;
+  }
+}
