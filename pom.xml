@@ -27,6 +27,7 @@
     <module>report</module>
     <module>coordinator</module>
     <module>worker</module>
+    <module>examples/rocksdb-shim</module>
     <module>cli</module>
     <module>benchmarks</module>
   </modules>

@@ -17,6 +17,9 @@
         <include>docs/**</include>
         <include>examples/**</include>
       </includes>
+      <excludes>
+        <exclude>examples/*/build/**</exclude>
+      </excludes>
     </fileSet>
   </fileSets>
   <files>

@@ -1,0 +1,6 @@
+# RocksDB's OptimisticTransactionDB with snapshots. Expected: no anomaly.
+# Build the shim first:  mvn -q -Dquick -DskipTests -pl examples/rocksdb-shim package
+target:
+  command: [rocksdb-shim/serve, optimistic, "{port}", "{data_dir}"]
+isolation: snapshot-isolation
+duration: 30s

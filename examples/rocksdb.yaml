@@ -1,0 +1,6 @@
+# RocksDB's TransactionDB with snapshots. Expected: no anomaly.
+# Build the shim first:  mvn -q -Dquick -DskipTests -pl examples/rocksdb-shim package
+target:
+  command: [rocksdb-shim/serve, pessimistic, "{port}", "{data_dir}"]
+isolation: snapshot-isolation
+duration: 30s
