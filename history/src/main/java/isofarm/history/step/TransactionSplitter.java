@@ -30,7 +30,7 @@ final class TransactionSplitter {
     final int index;
     final int session;
     final IntArrayList stepIndexes = new IntArrayList();
-    final List<Statement> operations = new ArrayList<>();
+    final IntArrayList operationIndexPairs = new IntArrayList();
     Outcome outcome = Outcome.ABORTED;
     boolean isOpen = true;
 
@@ -49,9 +49,15 @@ final class TransactionSplitter {
       isOpen = false;
     }
 
-    Transaction build() {
+    Transaction build(List<Step> steps) {
+      stepIndexes.trim();
       return new Transaction(
-          stepIndexes.getInt(0), session, stepIndexes, operations, outcome, endIndex);
+          stepIndexes.getInt(0),
+          session,
+          stepIndexes,
+          new StatementList(steps, operationIndexPairs.toIntArray()),
+          outcome,
+          endIndex);
     }
   }
 
@@ -69,7 +75,7 @@ final class TransactionSplitter {
     sessions.values().forEach(this::cancelPausedStatement);
     List<Transaction> transactions = new ArrayList<>(builders.size());
     for (Builder builder : builders) {
-      transactions.add(builder.build());
+      transactions.add(builder.build(steps));
     }
     return new Transactions(
         Collections.unmodifiableList(transactions), transactionIndexOfStep, statementStartOfStep);
@@ -161,7 +167,8 @@ final class TransactionSplitter {
     Verb verb = request.verb();
     // A statement that was refused after the end of a transaction is not one of its operations.
     if (verb.isOperation() && (owner.isOpen || start == owner.stepIndexes.getInt(0))) {
-      owner.operations.add(new Statement(start, replyIndex, request, reply));
+      owner.operationIndexPairs.add(start);
+      owner.operationIndexPairs.add(reply.equals(Reply.CLOSED) ? ~replyIndex : replyIndex);
     }
     if (!owner.isOpen) {
       return;

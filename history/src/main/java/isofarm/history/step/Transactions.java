@@ -18,6 +18,7 @@ public final class Transactions {
     this.statementStartOfStep = statementStartOfStep;
   }
 
+  /** Splits {@code steps}, which must not change while the result is in use. */
   public static Transactions splitSteps(List<Step> steps) {
     return new TransactionSplitter(steps).splitSteps();
   }

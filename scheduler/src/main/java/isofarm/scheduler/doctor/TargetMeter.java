@@ -2,6 +2,7 @@ package isofarm.scheduler.doctor;
 
 import isofarm.config.Campaign;
 import isofarm.history.step.Step;
+import isofarm.scheduler.execution.ContentionGuard;
 import isofarm.scheduler.execution.Executor;
 import isofarm.scheduler.execution.RandomTransactionSource;
 import isofarm.scheduler.execution.StatementSource;
@@ -106,7 +107,7 @@ final class TargetMeter {
 
   private static List<Step> recordSchedule(
       Instance instance, StatementSource source, Duration timeLimit) throws InterruptedException {
-    Executor executor = new Executor(instance, source);
+    Executor executor = new Executor(instance, new ContentionGuard(source));
     executor.executeSteps(Integer.MAX_VALUE, timeLimit);
     TargetFailure failure = executor.getFailure();
     if (failure != null) {

@@ -12,10 +12,9 @@ import isofarm.target.Instance;
 import isofarm.target.TargetFailure;
 import isofarm.target.TargetFailureException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,9 +31,9 @@ public final class Executor {
   private final StatementSource source;
   private final Sessions sessions;
   private final QuiescenceDetector detector;
+  private final ReplyInterner interner = new ReplyInterner();
 
-  /** An outstanding step is null until its reply is recorded. */
-  private final List<@Nullable Step> steps = new ArrayList<>();
+  private final StepLog steps = new StepLog();
 
   /** The latest release, if it raced and quiescence is still to be awaited. */
   private @Nullable Session racing;
@@ -72,7 +71,8 @@ public final class Executor {
     try {
       while (!isFinished
           && (racing != null
-              || (steps.size() < totalStepCount && System.nanoTime() - startNanos < limitNanos))) {
+              || (steps.getSize() < totalStepCount
+                  && System.nanoTime() - startNanos < limitNanos))) {
         if (Thread.interrupted()) {
           throw new InterruptedException();
         }
@@ -86,19 +86,24 @@ public final class Executor {
   }
 
   public int getStepCount() {
-    return steps.size();
+    return steps.getSize();
   }
 
-  /** Returns a copy of the steps so far. A step with no reply yet has {@link Reply#CLOSED}. */
+  /**
+   * Returns an immutable list of the steps so far. A step with no reply yet has {@link
+   * Reply#CLOSED}.
+   */
   public List<Step> getSteps() {
-    Step[] copy = steps.toArray(new Step[0]);
+    NavigableMap<Integer, Step> unsetSteps = new TreeMap<>();
     for (Session session : sessions.getOutstanding()) {
-      copy[session.stepIndex] = createStep(session, Reply.CLOSED);
+      unsetSteps.put(session.stepIndex, createStep(session, Reply.CLOSED));
     }
     for (Session session : sessions.getAnswered()) {
-      copy[session.stepIndex] = createStep(session, requireNonNull(session.reply));
+      if (session.reply != null) {
+        unsetSteps.put(session.stepIndex, createStep(session, session.reply));
+      }
     }
-    return Collections.unmodifiableList(Arrays.asList(copy));
+    return steps.createSnapshot(unsetSteps);
   }
 
   /** Returns the crash, hang or protocol violation that ended the run, or null. */
@@ -109,8 +114,9 @@ public final class Executor {
   private void executeNextStep() throws InterruptedException {
     Release release = source.chooseRelease();
     if (release != null) {
-      sessions.sendRelease(release, steps.size());
-      steps.add(null);
+      sessions.sendRelease(release, steps.getSize());
+      steps.reserveStep();
+      interner.rememberRequest(release.request());
       Session released = sessions.getSession(release.session());
       if (release.raced()) {
         racing = released;
@@ -159,7 +165,7 @@ public final class Executor {
     boolean hasLostConnection = false;
     for (int index = 0; index < answered.size(); index++) {
       Session session = answered.get(index);
-      recordReply(session, requireNonNull(session.reply));
+      recordReply(session, interner.internReply(requireNonNull(session.reply)));
       hasLostConnection |= session.state.isClosed();
     }
     answered.clear();
@@ -170,7 +176,7 @@ public final class Executor {
 
   private void recordReply(Session session, Reply reply) {
     session.reply = null;
-    steps.set(session.stepIndex, createStep(session, reply));
+    steps.setStep(session.stepIndex, createStep(session, reply));
     if (session.request.verb() == Verb.COMMIT && !session.state.isClosed()) {
       consecutiveStallCount = 0;
     } else if (!hasBegunTransaction && session.request.verb() == Verb.BEGIN) {
@@ -197,7 +203,7 @@ public final class Executor {
         session.number,
         session.request,
         reply,
-        steps.size() - 1 - session.stepIndex,
+        steps.getSize() - 1 - session.stepIndex,
         session.isRaced,
         null);
   }

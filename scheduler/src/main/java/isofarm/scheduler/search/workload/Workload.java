@@ -12,6 +12,9 @@ import isofarm.target.TargetInfo;
 
 /** The state that all programs of a run share: the target, unique values and unique key ranges. */
 public final class Workload {
+  /** Bounds the memory of a long run's history; later values are not padded. */
+  private static final long PADDING_BYTE_BUDGET = 12 << 20;
+
   private static final int RADIX = 36;
   private static final int PREFIX_COUNT = RADIX * RADIX * RADIX * RADIX;
 
@@ -24,6 +27,7 @@ public final class Workload {
   private final Statement begin;
   private final int prefixOffset;
   private int prefixCount;
+  private long paddingByteCount;
   private int valueCount;
 
   /** Creates a workload that uses only the features that {@code target} lists. */
@@ -74,7 +78,9 @@ public final class Workload {
   }
 
   /** Returns a value that is unique in the run and at least {@code minimumSize} bytes long. */
-  String createValue(int minimumSize) {
+  String createValue(int requestedSize) {
+    paddingByteCount += requestedSize;
+    int minimumSize = paddingByteCount <= PADDING_BYTE_BUDGET ? requestedSize : 0;
     String number = Integer.toString(++valueCount);
     return minimumSize <= number.length()
         ? number
