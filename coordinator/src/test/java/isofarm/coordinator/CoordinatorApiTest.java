@@ -18,6 +18,7 @@ import isofarm.api.finding.Shape;
 import isofarm.api.report.CampaignSummary;
 import isofarm.api.report.FindingState;
 import isofarm.api.report.FindingSummary;
+import isofarm.api.report.FindingTimes;
 import isofarm.api.report.TargetFailureSummary;
 import isofarm.api.trial.Trial;
 import isofarm.api.trial.TrialBatch;
@@ -45,6 +46,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterAll;
@@ -236,8 +238,9 @@ class CoordinatorApiTest {
   @CsvSource({
     "GET, /v1/status, , 401",
     "GET, /metrics, , 401",
-    "GET, /health/ready, , 401",
-    "GET, /health/ready, READ, 200",
+    "GET, /health/live, , 200",
+    "GET, /health/ready, , 200",
+    "GET, /v1/replica, , 401",
     "GET, /v1/status, READ, 200",
     "GET, /v1/status, WORKER, 403",
     "GET, /v1/campaigns/c1/definition, READ, 403",
@@ -296,10 +299,33 @@ class CoordinatorApiTest {
 
     assertThat(sendRequest("GET", "/metrics", Role.READ, "").body())
         .contains("isofarm_replica_leader 1.0")
+        .contains("isofarm_worker_transactions_total{host=\"host-1\",worker=\"worker-1\"}")
+        .contains("isofarm_http_requests_seconds_count{route=\"POST /v1/leases\",status=\"200\"}")
         .contains(
             "isofarm_campaign_transactions_total{campaign=\""
                 + campaignId
                 + "\",name=\"nightly\"} 10.0");
+  }
+
+  @Test
+  void findingTimesRunFromSightingToPublication() throws Exception {
+    Instant sightedAt = Instant.now().minus(Duration.ofHours(1));
+    FindingUpload upload = Samples.createUpload("shape", 1, Samples.createLostUpdate(3));
+    cluster.worker.uploadFinding(
+        campaignId, new FindingUpload(upload.shape(), upload.finding(), sightedAt));
+    assertThat(cluster.admin.listFindings(campaignId).get(0).times().publishedAt()).isNull();
+    cluster.reportResult(
+        cluster.leaseTask(), Samples.createShrunk(Samples.createLostUpdate(0), 20));
+
+    FindingTimes times = cluster.admin.listFindings(campaignId).get(0).times();
+    assertThat(times.sightedAt()).isEqualTo(sightedAt);
+    assertThat(times.acknowledgedAt())
+        .isBetween(sightedAt.plus(Duration.ofHours(1)), times.publishedAt());
+    assertThat(sendRequest("GET", "/metrics", Role.READ, "").body())
+        .containsPattern(
+            "isofarm_finding_acknowledgement_seconds\\{.*quantile=\"0.99\"} 3[67]\\d\\d\\.")
+        .containsPattern(
+            "isofarm_finding_publication_seconds\\{.*quantile=\"1.0\"} 3[67]\\d\\d\\.");
   }
 
   @Test

@@ -8,6 +8,7 @@ import isofarm.api.report.CampaignTotals;
 import isofarm.api.report.CaseSummary;
 import isofarm.api.report.FindingState;
 import isofarm.api.report.FindingSummary;
+import isofarm.api.report.FindingTimes;
 import isofarm.api.report.GroupStatus;
 import isofarm.api.report.GroupSummary;
 import isofarm.api.report.ProgressSample;
@@ -83,6 +84,7 @@ public final class FakeSource implements ReportSource {
             "1",
             3,
             1.5,
+            new FindingTimes(null, Instant.EPOCH, null),
             null,
             null));
     return this;
@@ -211,6 +213,7 @@ public final class FakeSource implements ReportSource {
                         8,
                         20,
                         9000,
+                        60,
                         0,
                         4000,
                         null))

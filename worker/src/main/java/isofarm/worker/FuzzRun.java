@@ -25,6 +25,7 @@ import isofarm.worker.outbox.Sighting;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +54,9 @@ final class FuzzRun implements RunListener {
   private long lastTriageNanos;
 
   private int triagedCount;
+
+  /** When the oldest untriaged anomaly was reported. */
+  private Instant sightedAt = Instant.EPOCH;
 
   FuzzRun(SlotInstances instances, Outbox outbox, HeldTask held, Task.Fuzz task) {
     this.instances = instances;
@@ -111,6 +115,9 @@ final class FuzzRun implements RunListener {
   @Override
   public void acceptAnomalies(List<Step> stepsSoFar, List<Anomaly> anomalies) {
     steps = stepsSoFar;
+    if (untriaged.isEmpty()) {
+      sightedAt = Instant.now();
+    }
     untriaged.addAll(anomalies);
 
     boolean hasSpareInstance = instances.getCampaign().target().maxInstances() == null;
@@ -160,6 +167,7 @@ final class FuzzRun implements RunListener {
                 offer ->
                     new Sighting(
                         new Shape(offer.shape(), offer.reduced() != null),
+                        sightedAt,
                         () -> FindingFormat.encodeFinding(new Finding(origin, offer.prefix()))))
             .toList();
     if (!sightings.isEmpty()) {

@@ -27,5 +27,6 @@ public record FindingSummary(
     String bestVersion,
     int checkpointCount,
     double acknowledgedAfterSeconds,
+    FindingTimes times,
     TaskResult.@Nullable Replayed confirmation,
     @Nullable String failureCause) {}

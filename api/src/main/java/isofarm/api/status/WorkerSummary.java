@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
  * One worker that is live or was lost within the last hour.
  *
  * @param live false once the worker has been silent for the lease timeout
+ * @param fuzzSeconds the slot time of the leases whose results {@code seedCount} counts
  * @param setupFailure why the worker cannot start a campaign's target
  */
 public record WorkerSummary(
@@ -17,6 +18,7 @@ public record WorkerSummary(
     int taskCount,
     long seedCount,
     long transactionCount,
+    double fuzzSeconds,
     int spooledFindingCount,
     long diskBytes,
     @Nullable String setupFailure) {}

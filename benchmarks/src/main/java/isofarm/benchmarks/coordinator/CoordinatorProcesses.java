@@ -120,7 +120,7 @@ final class CoordinatorProcesses implements AutoCloseable {
           HttpRequest.newBuilder(endpoint.resolve("/metrics"))
               .header("Authorization", "Bearer " + readToken())
               .build();
-      Pattern.compile("isofarm_http_replies_total\\{status=\"(\\d+)\"} (\\S+)")
+      Pattern.compile("isofarm_http_requests_seconds_count\\{.*status=\"(\\d+)\"} (\\S+)")
           .matcher(http.send(request, HttpResponse.BodyHandlers.ofString()).body())
           .results()
           .forEach(

@@ -11,6 +11,7 @@ import isofarm.history.finding.ReplayCounts;
 import isofarm.history.finding.RunOrigin;
 import isofarm.scheduler.search.RunParameters;
 import java.net.URI;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +83,8 @@ public sealed interface Command {
       RunOrigin origin,
       String anomaly,
       String signature,
-      boolean confirmable)
+      boolean confirmable,
+      @Nullable Instant sightedAt)
       implements Command {}
 
   /** Offers a verified schedule to a finding's registers. The result is the best size. */

@@ -75,11 +75,11 @@ public final class ApiServer implements AutoCloseable {
     QueuedThreadPool threads = new QueuedThreadPool(MAX_THREAD_COUNT);
     threads.setName("http");
     config.jetty.threadPool = threads;
-    Metrics metrics = new Metrics(services);
-    config.requestLogger.http((context, unusedMillis) -> metrics.countReply(context.statusCode()));
+    RequestMetrics requests = new RequestMetrics();
+    config.requestLogger.http(requests::recordReply);
     Router router = new Router(config.routes, services.state(), authenticator, threads);
     new WorkerRoutes(services, router).addRoutes();
-    new ReadRoutes(services, router).addRoutes(metrics);
+    new ReadRoutes(services, router).addRoutes(new Metrics(services, requests));
     new AdminRoutes(services, router).addRoutes();
     new DashboardRoutes(authenticator, services.peerClient()).addRoutes(config.routes);
   }

@@ -2,47 +2,44 @@ package isofarm.coordinator.http;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
-import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import isofarm.api.report.CampaignSummary;
 import isofarm.api.report.CampaignTotals;
+import isofarm.api.report.FindingSummary;
+import isofarm.api.report.FindingTimes;
 import isofarm.api.status.ReplicaSummary;
 import isofarm.api.status.WorkerSummary;
 import isofarm.coordinator.leader.Services;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Prometheus metrics. Each scrape builds them from the state, so they need no maintenance. */
 final class Metrics {
   static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
+  private static final List<Double> LATENCY_QUANTILES = List.of(0.5, 0.99, 1.0);
+
   private final Services services;
-  private final Map<Integer, LongAdder> replyCounts = new ConcurrentHashMap<>();
+  private final RequestMetrics requests;
 
-  Metrics(Services services) {
+  Metrics(Services services, RequestMetrics requests) {
     this.services = services;
-  }
-
-  void countReply(int httpStatus) {
-    replyCounts.computeIfAbsent(httpStatus, unused -> new LongAdder()).increment();
+    this.requests = requests;
   }
 
   String formatMetrics() {
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     try {
-      new JvmMemoryMetrics().bindTo(registry);
-      new ProcessorMetrics().bindTo(registry);
-      replyCounts.forEach(
-          (status, count) ->
-              registry
-                  .counter("isofarm.http.replies", "status", status.toString())
-                  .increment(count.doubleValue()));
+
       ReplicaSummary replica = services.monitor().describeReplica();
       addReplica(registry, replica);
       // Only the leader reports the shared state, so that a sum over the replicas is correct.
@@ -51,7 +48,7 @@ final class Metrics {
         addCampaigns(
             registry, services.state().readLocal(view -> view.getReports().listCampaigns()));
       }
-      return registry.scrape();
+      return requests.formatMetrics() + registry.scrape();
     } finally {
       registry.close();
     }
@@ -76,14 +73,32 @@ final class Metrics {
         registry,
         "spooled.findings",
         live.stream().mapToInt(WorkerSummary::spooledFindingCount).sum());
+    for (WorkerSummary worker : live) {
+      String[] tags = {"worker", worker.id(), "host", worker.host()};
+      registry.counter("isofarm.worker.seeds", tags).increment((double) worker.seedCount());
+      registry
+          .counter("isofarm.worker.transactions", tags)
+          .increment((double) worker.transactionCount());
+      registry.counter("isofarm.worker.fuzz.seconds", tags).increment(worker.fuzzSeconds());
+    }
   }
 
   /** Reports the active campaigns, and the newest one of each name. */
-  private static void addCampaigns(MeterRegistry registry, List<CampaignSummary> campaigns) {
+  private void addCampaigns(MeterRegistry registry, List<CampaignSummary> campaigns) {
     Set<String> names = new HashSet<>();
     for (CampaignSummary campaign : campaigns) {
       if (names.add(campaign.name()) || !campaign.state().hasEnded()) {
-        addCampaign(registry, campaign, "campaign", campaign.id(), "name", campaign.name());
+        String[] tags = {"campaign", campaign.id(), "name", campaign.name()};
+        addCampaign(registry, campaign, tags);
+        List<FindingTimes> times =
+            services
+                .state()
+                .readLocal(view -> view.getReports().listFindings(campaign.id()))
+                .stream()
+                .map(FindingSummary::times)
+                .toList();
+        addLatencies(registry, "acknowledgement", times, FindingTimes::acknowledgedAt, tags);
+        addLatencies(registry, "publication", times, FindingTimes::publishedAt, tags);
       }
     }
   }
@@ -107,6 +122,34 @@ final class Metrics {
     addGauge(registry, "campaign.findings", campaign.findingCount(), tags);
     addGauge(registry, "campaign.cases", campaign.caseCount(), tags);
     addGauge(registry, "campaign.unfinished.tasks", campaign.unfinishedTaskCount(), tags);
+  }
+
+  /** Adds exact quantiles of the time from sighting to {@code stage}. */
+  private static void addLatencies(
+      MeterRegistry registry,
+      String stage,
+      List<FindingTimes> findings,
+      Function<FindingTimes, @Nullable Instant> getStageTime,
+      String... tags) {
+    List<Duration> latencies = new ArrayList<>();
+    for (FindingTimes times : findings) {
+      Instant stageTime = getStageTime.apply(times);
+      if (times.sightedAt() != null && stageTime != null) {
+        latencies.add(Duration.between(times.sightedAt(), stageTime));
+      }
+    }
+    if (latencies.isEmpty()) {
+      return;
+    }
+    Collections.sort(latencies);
+    for (double quantile : LATENCY_QUANTILES) {
+      Duration latency = latencies.get((int) Math.ceil(quantile * latencies.size()) - 1);
+      double seconds = Math.max(0, latency.toSeconds() + latency.toMillisPart() / 1000.0);
+      Gauge.builder("isofarm.finding." + stage + ".seconds", () -> seconds)
+          .tags(tags)
+          .tag("quantile", Double.toString(quantile))
+          .register(registry);
+    }
   }
 
   private static void addGauge(MeterRegistry registry, String name, Number value, String... tags) {

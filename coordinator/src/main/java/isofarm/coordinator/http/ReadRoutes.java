@@ -9,6 +9,7 @@ import isofarm.coordinator.leader.ScheduleStore;
 import isofarm.coordinator.leader.Services;
 import isofarm.coordinator.setup.Role;
 import isofarm.coordinator.state.ReportView;
+import isofarm.replication.ReplicaStatus;
 import java.io.IOException;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -63,14 +64,15 @@ final class ReadRoutes {
   private void addReplicaRoutes(Metrics metrics) {
     router.addLocalRoute(
         GET, "/v1/replica", EVERYONE, unused -> services.monitor().describeReplica());
-    router.addLocalRoute(GET, "/health/live", EVERYONE, unused -> true);
-    router.addLocalRoute(
+    // Load balancers and service managers probe without a token, so these replies name no cause.
+    router.addPublicRoute(GET, "/health/live", unused -> true);
+    router.addPublicRoute(
         GET,
         "/health/ready",
-        EVERYONE,
         unused -> {
-          if (services.state().requireOpen().leaderId() == null) {
-            throw new ApiException(ErrorCode.UNAVAILABLE, "no leader is known");
+          ReplicaStatus status = services.state().getReplica().getStatus();
+          if (!status.isOpen() || status.leaderId() == null) {
+            throw new ApiException(ErrorCode.UNAVAILABLE, "the replica is closed or has no leader");
           }
           return true;
         });

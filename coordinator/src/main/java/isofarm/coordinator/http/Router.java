@@ -78,11 +78,23 @@ final class Router {
 
   /** Adds a route that every replica answers. */
   <T> void addLocalRoute(HandlerType method, String path, Set<Role> roles, Action<T> action) {
-    routes.addHttpHandler(
+    addPublicRoute(
         method,
         path,
         context -> {
           authenticator.requireRole(context, roles);
+          return action.handleRequest(context);
+        });
+  }
+
+  /** Adds a route that every replica answers, and that needs no token. */
+  <T> void addPublicRoute(HandlerType method, String path, Action<T> action) {
+    String route = method + " " + path;
+    routes.addHttpHandler(
+        method,
+        path,
+        context -> {
+          RequestMetrics.labelRequest(context, route);
           Object reply = action.handleRequest(context);
           if (reply instanceof CompletableFuture<?> future) {
             context.future(

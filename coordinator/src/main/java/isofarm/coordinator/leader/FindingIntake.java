@@ -121,7 +121,8 @@ public final class FindingIntake {
           origin,
           counterexample.anomaly().anomaly(),
           counterexample.anomaly().signature(),
-          counterexample.anomaly().isConfirmable());
+          counterexample.anomaly().isConfirmable(),
+          upload.sightedAt());
     } finally {
       decodePermits.release();
     }

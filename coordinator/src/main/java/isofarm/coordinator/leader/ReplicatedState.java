@@ -89,7 +89,7 @@ public final class ReplicatedState {
   }
 
   /** Throws unless the recovery gate is open. */
-  public ReplicaStatus requireOpen() {
+  private ReplicaStatus requireOpen() {
     ReplicaStatus status = replica.getStatus();
     if (!status.isOpen()) {
       throw new ApiException(

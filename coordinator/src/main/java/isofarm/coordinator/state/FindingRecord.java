@@ -8,6 +8,7 @@ import isofarm.coordinator.command.CaseRef;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.ScheduleRef;
 import isofarm.history.finding.Label;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /** One acknowledged finding, its registers and its case. */
@@ -19,6 +20,7 @@ final class FindingRecord {
   final Command.AddFinding upload;
   FindingState state = FindingState.DUPLICATE;
   double acknowledgedAfterSeconds;
+  Instant acknowledgedAt = Instant.EPOCH;
   @Nullable String failureCause;
   TaskResult.@Nullable Replayed confirmation;
 
@@ -35,6 +37,7 @@ final class FindingRecord {
 
   @Nullable CaseRef publishedCase;
   double publishedAfterSeconds;
+  @Nullable Instant publishedAt;
   String caseSignature = "";
   String groupId = "";
 

@@ -30,6 +30,7 @@ final class FindingRules {
     }
     FindingRecord finding = new FindingRecord(id, upload);
     finding.acknowledgedAfterSeconds = campaign.getElapsedSeconds(state.getNow());
+    finding.acknowledgedAt = state.clock.getWallTime();
     state.findings.put(id, finding);
     campaign.findingIds.add(id);
     campaign.counters.uploadedBytes += upload.byteCount();
@@ -108,6 +109,7 @@ final class FindingRules {
       finding.publishedCase = shrunkCase;
       finding.caseSignature = result.signature();
       finding.publishedAfterSeconds = campaign.getElapsedSeconds(state.getNow());
+      finding.publishedAt = state.clock.getWallTime();
       campaign.caseIds.add(finding.id);
       GroupRules.assignGroup(state, campaign, finding, result.groupKey());
       endShrink(state, finding, FindingState.PUBLISHED);

@@ -6,6 +6,7 @@ import isofarm.api.report.CampaignTotals;
 import isofarm.api.report.CaseSummary;
 import isofarm.api.report.FindingState;
 import isofarm.api.report.FindingSummary;
+import isofarm.api.report.FindingTimes;
 import isofarm.api.report.GroupSummary;
 import isofarm.api.report.RetestSummary;
 import isofarm.api.report.SeedLedgerReport;
@@ -193,6 +194,7 @@ public final class ReportView {
         formatVersion(finding.getBestSchedule()),
         finding.checkpointCount,
         finding.acknowledgedAfterSeconds,
+        new FindingTimes(finding.upload.sightedAt(), finding.acknowledgedAt, finding.publishedAt),
         finding.confirmation,
         finding.failureCause);
   }
@@ -223,6 +225,7 @@ public final class ReportView {
         worker.taskIds.size(),
         worker.seedCount,
         worker.transactionCount,
+        worker.fuzzMillis / 1000.0,
         worker.spooledFindingCount,
         worker.diskBytes,
         campaigns.stream()

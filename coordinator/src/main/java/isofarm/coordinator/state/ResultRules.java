@@ -76,6 +76,7 @@ final class ResultRules {
     CampaignRecord campaign = state.getCampaign(task.campaignId());
     if (task instanceof Task.Fuzz fuzz && outcome instanceof Outcome.Seed seed) {
       campaign.seeds.completedCount++;
+      worker.fuzzMillis += state.getNow() - lease.grant.startMillis();
       countSeed(campaign, worker, fuzz.seed(), seed);
     } else if (task instanceof Task.Shrink shrink && outcome instanceof Outcome.Shrunk shrunk) {
       campaign.shrinkMillis += state.getNow() - lease.grant.startMillis();

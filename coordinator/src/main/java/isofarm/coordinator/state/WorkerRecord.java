@@ -20,6 +20,7 @@ final class WorkerRecord {
   long heardMillis;
   long seedCount;
   long transactionCount;
+  long fuzzMillis;
   int spooledFindingCount;
   long diskBytes;
 

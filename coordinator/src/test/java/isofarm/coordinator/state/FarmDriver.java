@@ -163,7 +163,8 @@ final class FarmDriver {
                 Samples.createOrigin(1),
                 "lost-update",
                 signature,
-                true),
+                true,
+                time.minusSeconds(2)),
             Identifier.class)
         .id();
   }

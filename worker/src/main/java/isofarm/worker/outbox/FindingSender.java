@@ -46,7 +46,7 @@ final class FindingSender {
     for (int index = 0; index < sightings.size(); index++) {
       Sighting sighting = sightings.get(index);
       if (decisions.get(index) == OfferReply.Decision.UPLOAD) {
-        FindingUpload upload = new FindingUpload(sighting.shape(), sighting.encoder().get());
+        FindingUpload upload = sighting.encodeUpload();
         if (!uploadFinding(campaignId, upload)) {
           waits.add(spool.addFinding(campaignId, upload).settled());
         }
@@ -129,9 +129,7 @@ final class FindingSender {
     if (sighting.shape().reduced() && sameShape.size() >= SPOOLED_FINDINGS_PER_SHAPE) {
       return sameShape.get(0).settled();
     }
-    return spool
-        .addFinding(campaignId, new FindingUpload(sighting.shape(), sighting.encoder().get()))
-        .settled();
+    return spool.addFinding(campaignId, sighting.encodeUpload()).settled();
   }
 
   private List<OfferReply.Decision> offerShapes(String campaignId, List<Shape> shapes)

@@ -1,6 +1,8 @@
 package isofarm.worker.outbox;
 
+import isofarm.api.finding.FindingUpload;
 import isofarm.api.finding.Shape;
+import java.time.Instant;
 import java.util.function.Supplier;
 
 /**
@@ -8,4 +10,8 @@ import java.util.function.Supplier;
  *
  * @param encoder produces the finding in {@code FindingFormat} form; a duplicate is never encoded
  */
-public record Sighting(Shape shape, Supplier<byte[]> encoder) {}
+public record Sighting(Shape shape, Instant sightedAt, Supplier<byte[]> encoder) {
+  FindingUpload encodeUpload() {
+    return new FindingUpload(shape, encoder.get(), sightedAt);
+  }
+}
