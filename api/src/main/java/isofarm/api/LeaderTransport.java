@@ -19,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -33,6 +35,19 @@ final class LeaderTransport {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
   private static final long POLL_MILLIS = 100;
 
+  /**
+   * The default pool of {@link HttpClient} adds a thread whenever none is idle. On saturated cores
+   * that feeds itself: 400 clients reached 32,000 threads. No task on this pool waits for another.
+   */
+  private static final ExecutorService IO_THREADS =
+      Executors.newFixedThreadPool(
+          Math.max(2, Runtime.getRuntime().availableProcessors()),
+          task -> {
+            Thread thread = new Thread(task, "coordinator-client");
+            thread.setDaemon(true);
+            return thread;
+          });
+
   private final List<URI> endpoints;
   private final String authorization;
   private final HttpClient http;
@@ -45,6 +60,7 @@ final class LeaderTransport {
     HttpClient.Builder builder =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
+            .executor(IO_THREADS)
             .connectTimeout(CONNECT_TIMEOUT);
     this.http = (tls == null ? builder : builder.sslContext(tls)).build();
     this.current = new AtomicReference<>(endpoints.get(0));

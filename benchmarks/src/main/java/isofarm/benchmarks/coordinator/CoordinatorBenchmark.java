@@ -3,9 +3,11 @@ package isofarm.benchmarks.coordinator;
 import isofarm.api.campaign.Submission;
 import isofarm.api.report.SeedCounts;
 import isofarm.config.InconclusiveException;
+import isofarm.config.InvalidInputException;
 import isofarm.coordinator.setup.Role;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -60,10 +62,22 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
   @Option(names = "--tls", description = "Use HTTPS, except in night.")
   private boolean usesTls;
 
+  @Option(
+      names = "--replica-cores",
+      paramLabel = "LIST",
+      split = ":",
+      description =
+          "One taskset list per replica, such as 0-3:4-7:8-11. Confine the benchmark to other cores.")
+  private List<String> replicaCores = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
+    if (!replicaCores.isEmpty() && replicaCores.size() != replicaCount) {
+      throw new InvalidInputException("--replica-cores needs " + replicaCount + " lists");
+    }
     try (CoordinatorProcesses cluster =
-        new CoordinatorProcesses(replicaCount, usesTls && scenario != Scenario.NIGHT)) {
+        new CoordinatorProcesses(
+            replicaCount, usesTls && scenario != Scenario.NIGHT, replicaCores)) {
       String campaignId =
           cluster.admin.submitCampaign(
               new Submission("key", SyntheticData.CAMPAIGN, 1, null, false, false));
@@ -106,6 +120,11 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
         measureSteadyLoad(cluster, fleet);
       }
       fleet.stopWorkers();
+      System.out.println(
+          "at the end: "
+              + fleet.callCount.sum()
+              + " calls; replies by status "
+              + cluster.countReplies());
       return fleet.recordedCount.sum();
     }
   }

@@ -20,7 +20,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -33,9 +35,11 @@ final class CoordinatorProcesses implements AutoCloseable {
   final CoordinatorClient admin;
   private final Path root = Files.createTempDirectory("isofarm-coordinator-benchmark");
   private final Map<String, Process> processes = new TreeMap<>();
+  private final Map<String, String> coresById = new TreeMap<>();
   private final HttpClient http;
 
-  CoordinatorProcesses(int replicaCount, boolean usesTls) throws IOException, InterruptedException {
+  CoordinatorProcesses(int replicaCount, boolean usesTls, List<String> replicaCores)
+      throws IOException, InterruptedException {
     ClusterConfig config =
         ClusterConfig.forMembers(ClusterInitializer.allocateLoopbackMembers(replicaCount), usesTls);
     directory = ClusterInitializer.initializeDirectory(root, config);
@@ -45,6 +49,9 @@ final class CoordinatorProcesses implements AutoCloseable {
             .version(HttpClient.Version.HTTP_1_1)
             .sslContext(TlsFiles.loadClientContext(directory.getAuthorityFile()))
             .build();
+    for (int index = 0; index < replicaCores.size(); index++) {
+      coresById.put(config.members().get(index).id(), replicaCores.get(index));
+    }
     for (Member member : config.members()) {
       startReplica(member.id());
     }
@@ -52,16 +59,22 @@ final class CoordinatorProcesses implements AutoCloseable {
   }
 
   void startReplica(String id) throws IOException {
+    List<String> command = new ArrayList<>();
+    if (coresById.containsKey(id)) {
+      command.addAll(List.of("taskset", "-c", coresById.get(id)));
+    }
+    command.addAll(
+        List.of(
+            Benchmarks.getLauncher().toString(),
+            "coordinator",
+            "--config",
+            root.toString(),
+            "--id",
+            id,
+            "--exit-on-stdin-close"));
     processes.put(
         id,
-        new ProcessBuilder(
-                Benchmarks.getLauncher().toString(),
-                "coordinator",
-                "--config",
-                root.toString(),
-                "--id",
-                id,
-                "--exit-on-stdin-close")
+        new ProcessBuilder(command)
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(root.resolve(id + ".log").toFile()))
             .start());
@@ -78,6 +91,21 @@ final class CoordinatorProcesses implements AutoCloseable {
       }
       Thread.sleep(100);
     }
+  }
+
+  /** Kills every replica, and returns the time from their start to the first linearizable read. */
+  double measureRestartSeconds() throws IOException, InterruptedException {
+    List<String> ids = List.copyOf(processes.keySet());
+    for (String id : ids) {
+      killReplica(id);
+    }
+    long startNanos = System.nanoTime();
+    for (String id : ids) {
+      startReplica(id);
+    }
+    awaitOpenReplicas();
+    admin.listCampaigns();
+    return (System.nanoTime() - startNanos) / 1e9;
   }
 
   ReplicaSummary findLeader() throws InterruptedException {

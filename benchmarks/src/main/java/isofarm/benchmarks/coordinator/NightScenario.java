@@ -52,11 +52,19 @@ final class NightScenario {
     try {
       for (int sample = 0; sample < SAMPLE_COUNT; sample++) {
         measureSample(threads, resultCount / SAMPLE_COUNT);
+        if (sample == 0) {
+          measureRestart();
+        }
       }
+      measureRestart();
       return recordedCount.sum();
     } finally {
       threads.shutdownNow();
     }
+  }
+
+  private void measureRestart() throws IOException, InterruptedException {
+    System.out.printf("restart of all replicas: %.1f s%n", cluster.measureRestartSeconds());
   }
 
   private void measureSample(ExecutorService threads, long count)

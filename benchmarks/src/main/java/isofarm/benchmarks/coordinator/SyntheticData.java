@@ -19,6 +19,7 @@ import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.scheduler.search.RunFeedback;
 import isofarm.scheduler.search.RunStatistics;
+import isofarm.scheduler.search.feedback.LevelShares;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,7 +42,7 @@ final class SyntheticData {
           "build",
           new RunStatistics(
               3000, 2000, 500, 450, 40, 10, 0, 0, Map.of(Verb.GET, 1000L, Verb.APPEND, 1000L)),
-          RunFeedback.EMPTY,
+          createFeedback(),
           0,
           0,
           null);
@@ -51,6 +52,14 @@ final class SyntheticData {
   private static final int OPERATIONS_PER_KEY_ROTATION = 400;
 
   private SyntheticData() {}
+
+  /** Returns feedback with coverage, so that the leader steers and stores swarm weights. */
+  private static RunFeedback createFeedback() {
+    byte[] patterns = new byte[1024];
+    new Random(1).nextBytes(patterns);
+    return new RunFeedback(
+        Duration.ofMillis(200), Duration.ofSeconds(3), 2000, 0, patterns, LevelShares.NONE);
+  }
 
   /** Returns a serial list-append history over rotating keys that ends in a lost update. */
   static Counterexample createHistory(int operationCount) {

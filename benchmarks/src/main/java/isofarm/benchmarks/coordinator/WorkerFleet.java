@@ -25,11 +25,15 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** One-slot workers, each with its own client, that sleep instead of running their seeds. */
 final class WorkerFleet implements AutoCloseable {
+  /** The long poll of a real slot. It delays the detection of a silent leader. */
+  private static final Duration LEASE_WAIT = Duration.ofSeconds(5);
+
   final Latencies leaseLatencies = new Latencies();
   final LongAdder recordedCount = new LongAdder();
   final LongAdder callCount = new LongAdder();
@@ -119,7 +123,7 @@ final class WorkerFleet implements AutoCloseable {
         long startNanos = System.nanoTime();
         LeaseReply reply =
             client.leaseTask(
-                new LeaseRequest(identity, String.valueOf(number), previous, Duration.ZERO));
+                new LeaseRequest(identity, String.valueOf(number), previous, LEASE_WAIT));
         recordReply(startNanos, previous, reply.previousStatus());
         previous = reply.task() == null ? null : runTask(reply.task());
       }
@@ -135,7 +139,8 @@ final class WorkerFleet implements AutoCloseable {
         HeartbeatReply reply =
             client.sendHeartbeat(new Heartbeat(identity, heldTasks, List.of(), 0, 0));
         callCount.increment();
-        Thread.sleep(reply.interval().toMillis());
+        long intervalMillis = reply.interval().toMillis();
+        Thread.sleep(ThreadLocalRandom.current().nextLong(intervalMillis / 2, intervalMillis));
       }
       return true;
     }
