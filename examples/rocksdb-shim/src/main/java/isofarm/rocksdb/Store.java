@@ -17,7 +17,7 @@ import org.rocksdb.TransactionOptions;
 import org.rocksdb.WriteOptions;
 
 /** A TransactionDB, which locks keys, or an OptimisticTransactionDB, which validates at commit. */
-final class Store implements AutoCloseable {
+final class Store {
   static final List<String> TASKS = List.of("flush", "compact");
 
   /** A native lock wait cannot be interrupted, so this bounds how late a disconnect is noticed. */
@@ -91,10 +91,5 @@ final class Store implements AutoCloseable {
       }
       iterator.status();
     }
-  }
-
-  @Override
-  public void close() {
-    database.close();
   }
 }

@@ -16,11 +16,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Renders a RESP case as a Python script: the resource replay.py with the case's data inserted. */
 final class PythonScript {
   private static final String TEMPLATE = Resources.readText(PythonScript.class, "replay.py");
-  private static final String DATA_MARKER = "# @CASE@\n";
+  private static final Pattern DATA_BLOCK = Pattern.compile("(?s)# BEGIN CASE.*# END CASE\n");
 
   private PythonScript() {}
 
@@ -43,7 +45,7 @@ final class PythonScript {
     for (int index = 0; index < steps.size(); index++) {
       data.append(formatStep(steps.get(index), finalReplies[index], decisiveSteps.contains(index)));
     }
-    return TEMPLATE.replace(DATA_MARKER, data.append("]\n"));
+    return DATA_BLOCK.matcher(TEMPLATE).replaceFirst(Matcher.quoteReplacement(data + "]\n"));
   }
 
   /**

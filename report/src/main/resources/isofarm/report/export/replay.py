@@ -40,7 +40,12 @@ class Step:
     decisive: bool = False  # the anomaly recurs if every decisive step gets its recorded result
 
 
-# @CASE@
+# BEGIN CASE: the export replaces this block.
+ANOMALY = ""
+TIMEOUT = 0.0
+START_TIMEOUT = 0.0
+STEPS: list[Step] = []
+# END CASE
 
 
 class ScheduleBlocked(Exception):
@@ -230,7 +235,7 @@ def start_server(command: list[str], start_timeout: float) -> Iterator[int]:
             for placeholder in {"{port}", *re.findall(r"\{port:[\w.-]+}", " ".join(command))}:
                 listener = reservations.enter_context(socket.create_server(("127.0.0.1", 0)))
                 ports[placeholder] = listener.getsockname()[1]
-        for placeholder, value in {**ports, "{data_dir}": data_directory}.items():
+        for placeholder, value in [*ports.items(), ("{data_dir}", data_directory)]:
             command = [word.replace(placeholder, str(value)) for word in command]
         process = subprocess.Popen(command, stdout=sys.stderr, start_new_session=True)
         try:

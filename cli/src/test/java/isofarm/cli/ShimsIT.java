@@ -1,0 +1,90 @@
+package isofarm.cli;
+
+import static isofarm.cli.IsofarmProcess.ROOT;
+import static isofarm.cli.IsofarmProcess.runIsofarm;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import isofarm.config.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The example shims and their campaign files, with default search settings. */
+class ShimsIT {
+  private static final Path EXAMPLES = ROOT.resolve("examples");
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rocksdb", "rocksdb-optimistic", "sqlite"})
+  void passesDoctorAndShowsNoAnomalyAtPromisedLevel(String name) throws Exception {
+    Path campaign = getCampaign(name);
+    IsofarmProcess.Result doctor = runIsofarm(directory, "doctor", campaign);
+    assertThat(doctor.exitCode()).as(doctor.toString()).isZero();
+
+    IsofarmProcess.Result run = runCampaign(campaign);
+    assertThat(run.exitCode()).as(run.toString()).isZero();
+    assertThat(readReport().at("/totals/transaction_count").asLong()).isPositive();
+    assertThat(readReport().get("target_failures")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pessimistic", "optimistic"})
+  void rocksdbSnapshotsShowWriteSkewWhenCheckedAsSerializable(String kind) throws Exception {
+    Path campaign =
+        Files.writeString(
+            directory.resolve("campaign.yaml"),
+            Files.readString(getCampaign("rocksdb-write-skew"))
+                .replace(
+                    "rocksdb-shim/serve, pessimistic",
+                    Json.MAPPER.writeValueAsString(EXAMPLES + "/rocksdb-shim/serve")
+                        + ", "
+                        + kind));
+    IsofarmProcess.Result run = runCampaign(campaign);
+
+    assertThat(run.exitCode()).as(run.toString()).isEqualTo(1);
+    assertThat(readReport().get("cases"))
+        .anySatisfy(
+            published -> {
+              assertThat(published.get("anomaly").asText()).isEqualTo("write-skew");
+              assertThat(published.get("label").asText()).isEqualTo("confirmed");
+              assertThat(published.get("minimal").asBoolean()).isTrue();
+            });
+  }
+
+  /** Skips a RocksDB campaign outside CI if the reactor left the shim out, as {@code -pl} does. */
+  private static Path getCampaign(String name) {
+    assumeTrue(
+        !name.startsWith("rocksdb")
+            || System.getenv("CI") != null
+            || Files.exists(EXAMPLES.resolve("rocksdb-shim/build/rocksdb-shim.jar")),
+        "the module examples/rocksdb-shim is not built");
+    return EXAMPLES.resolve(name + ".yaml");
+  }
+
+  private IsofarmProcess.Result runCampaign(Path campaign) throws Exception {
+    return runIsofarm(
+        directory,
+        "run",
+        campaign,
+        "--out",
+        "out",
+        "--duration",
+        "4s",
+        "--workers",
+        1,
+        "--seed",
+        1,
+        "--slots",
+        2);
+  }
+
+  private JsonNode readReport() throws IOException {
+    return Json.MAPPER.readTree(directory.resolve("out/report.json").toFile());
+  }
+}
