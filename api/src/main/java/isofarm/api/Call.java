@@ -14,6 +14,8 @@ import java.time.Duration;
  * @param maxWait how long the server may hold the request on purpose
  */
 record Call(String method, String path, HttpRequest.BodyPublisher body, Duration maxWait) {
+  static final Call GET_REPLICA = withoutBody("GET", "/v1/replica");
+
   private static final Duration BASE_TIMEOUT = Duration.ofSeconds(30);
   private static final long MIN_BYTES_PER_SECOND = 100_000;
 

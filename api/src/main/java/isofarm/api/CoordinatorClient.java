@@ -178,13 +178,12 @@ public final class CoordinatorClient implements ReportSource {
 
   /** Asks each known replica for its own status. This needs no leader. */
   public List<ReplicaSummary> probeReplicas() {
-    return askReplicas(Call.withoutBody("GET", "/v1/replica"));
+    return askReplicas(Call.GET_REPLICA);
   }
 
   /** Asks one replica for its own status. The future fails if the replica does not answer. */
   public CompletableFuture<ReplicaSummary> probeReplica(URI endpoint) {
-    return transport.sendToReplica(
-        endpoint, Call.withoutBody("GET", "/v1/replica"), ReplicaSummary.class);
+    return transport.sendToReplica(endpoint, Call.GET_REPLICA, ReplicaSummary.class);
   }
 
   /** Returns every campaign, newest first. */

@@ -17,21 +17,19 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** Sends calls to the leader: follows hints, retries with jitter and abandons a silent replica. */
 final class LeaderTransport {
-  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration PROBE_INTERVAL = Duration.ofMillis(400);
+  /** Includes the TLS handshake. Giving up on a busy leader would only add to its load. */
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
+
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
   private static final long POLL_MILLIS = 100;
 
@@ -48,14 +46,12 @@ final class LeaderTransport {
             return thread;
           });
 
-  private final List<URI> endpoints;
   private final String authorization;
   private final HttpClient http;
-  private final AtomicReference<URI> current;
-  private final AtomicLong lastProbeNanos = new AtomicLong(System.nanoTime());
+  private final LeaderLocator locator;
 
   LeaderTransport(List<URI> endpoints, String token, @Nullable SSLContext tls) {
-    this.endpoints = new CopyOnWriteArrayList<>(endpoints);
+
     this.authorization = "Bearer " + token;
     HttpClient.Builder builder =
         HttpClient.newBuilder()
@@ -63,24 +59,25 @@ final class LeaderTransport {
             .executor(IO_THREADS)
             .connectTimeout(CONNECT_TIMEOUT);
     this.http = (tls == null ? builder : builder.sslContext(tls)).build();
-    this.current = new AtomicReference<>(endpoints.get(0));
+    this.locator = new LeaderLocator(endpoints, this::probeReplica, System::nanoTime);
   }
 
   List<URI> listEndpoints() {
-    return List.copyOf(endpoints);
+    return locator.listEndpoints();
   }
 
   /** Returns the body of the leader's successful reply. */
   <T> T sendToLeader(Call call, BodyReader<T> reader, Duration retryTimeout)
       throws InterruptedException {
-    Backoff backoff = new Backoff(retryTimeout, endpoints.size());
+    Backoff backoff = new Backoff(retryTimeout, listEndpoints().size());
     Map<URI, String> failures = new TreeMap<>();
     while (true) {
-      URI endpoint = requireNonNull(current.get());
+      URI endpoint = locator.getPreferredEndpoint();
       ApiError error;
       try {
         HttpResponse<byte[]> response = awaitResponse(endpoint, call, reader.getBodyHandler());
         if (response.statusCode() == 200) {
+          locator.recordLeader(endpoint);
           return reader.readBody(response.body());
         }
         error = Json.MAPPER.readValue(response.body(), ApiError.class);
@@ -92,7 +89,7 @@ final class LeaderTransport {
       }
       failures.put(endpoint, endpoint + ": " + error.message());
       if (error.code() != ErrorCode.OVERLOADED) {
-        switchEndpoint(endpoint, error.leader());
+        locator.recordFailure(endpoint, error.leader());
       }
       if (!backoff.awaitRetry(error.code() == ErrorCode.OVERLOADED)) {
         throw new CoordinatorUnavailableException(
@@ -106,6 +103,10 @@ final class LeaderTransport {
     HttpRequest request = buildRequest(endpoint, call, PROBE_TIMEOUT);
     return http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
         .thenApply(response -> parseReply(response, replyType));
+  }
+
+  private CompletableFuture<ReplicaSummary> probeReplica(URI endpoint) {
+    return sendToReplica(endpoint, Call.GET_REPLICA, ReplicaSummary.class);
   }
 
   static String describeFailure(Throwable failure) {
@@ -136,16 +137,17 @@ final class LeaderTransport {
   private HttpResponse<byte[]> awaitResponse(
       URI endpoint, Call call, HttpResponse.BodyHandler<byte[]> handler)
       throws IOException, InterruptedException {
-    long probeStartNanos = System.nanoTime() + call.maxWait().plus(PROBE_INTERVAL).toNanos();
+    long startNanos = System.nanoTime();
+    long probeStartNanos = startNanos + call.maxWait().plus(LeaderLocator.PROBE_INTERVAL).toNanos();
     CompletableFuture<HttpResponse<byte[]>> response =
         http.sendAsync(buildRequest(endpoint, call, call.computeTimeout()), handler);
     try {
-      while (endpoint.equals(current.get()) || response.isDone()) {
+      while (!locator.isSuperseded(endpoint, startNanos) || response.isDone()) {
         try {
           return response.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
         } catch (TimeoutException e) {
           if (System.nanoTime() - probeStartNanos > 0) {
-            probeForLeader(endpoint);
+            locator.probeForLeader(endpoint);
           }
         }
       }
@@ -154,36 +156,6 @@ final class LeaderTransport {
       throw new IOException(describeFailure(requireNonNull(e.getCause())), e);
     } finally {
       response.cancel(true);
-    }
-  }
-
-  private void probeForLeader(URI silentEndpoint) {
-    long last = lastProbeNanos.get();
-    long now = System.nanoTime();
-    if (now - last < PROBE_INTERVAL.toNanos() || !lastProbeNanos.compareAndSet(last, now)) {
-      return;
-    }
-    for (URI endpoint : endpoints) {
-      if (!endpoint.equals(silentEndpoint)) {
-        CompletableFuture<?> unused =
-            sendToReplica(endpoint, Call.withoutBody("GET", "/v1/replica"), ReplicaSummary.class)
-                .thenAccept(
-                    replica -> {
-                      if (replica.state() == ReplicaSummary.State.LEADER) {
-                        current.compareAndSet(silentEndpoint, endpoint);
-                      }
-                    });
-      }
-    }
-  }
-
-  private synchronized void switchEndpoint(URI failedEndpoint, @Nullable URI leader) {
-    if (leader != null && !endpoints.contains(leader)) {
-      endpoints.add(leader);
-    }
-    URI next = endpoints.get((endpoints.indexOf(failedEndpoint) + 1) % endpoints.size());
-    if (failedEndpoint.equals(current.get())) {
-      current.set(leader == null ? next : leader);
     }
   }
 
