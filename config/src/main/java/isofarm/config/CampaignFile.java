@@ -10,6 +10,7 @@ import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Reads a campaign file. */
 public final class CampaignFile {
@@ -64,7 +65,7 @@ public final class CampaignFile {
         isolation,
         root.findValue("model", ConsistencyModel::parseName)
             .orElse(PromisedModels.getPromisedModel(target, isolation)),
-        readSearchSettings(root),
+        readSearchSettings(root, PromisedModels.listUnsoundFeatures(target, isolation)),
         root.findValue("duration", Durations::parseDuration).orElse(defaultDuration),
         root.findValue("drain_timeout", Durations::parseDuration)
             .orElse(Campaign.DEFAULT_DRAIN_TIMEOUT),
@@ -72,7 +73,7 @@ public final class CampaignFile {
         root.findValue("webhook", ScalarParsers::parseWebhook).orElse(null));
   }
 
-  private static SearchSettings readSearchSettings(YamlSection root) {
+  private static SearchSettings readSearchSettings(YamlSection root, List<String> unsoundFeatures) {
     SearchSettings defaults = SearchSettings.DEFAULT;
     return new SearchSettings(
         root.findValue("sessions", SessionRange::parseRange).orElse(defaults.sessions()),
@@ -80,7 +81,11 @@ public final class CampaignFile {
             .orElse(defaults.strategy()),
         root.findValue("race_share", ScalarParsers::parseShare).orElse(defaults.raceShare()),
         root.findValue("operations", ScalarParsers::parseCount).orElse(null),
-        root.readList("disabled_features", ScalarParsers::parseFeature),
+        Stream.concat(
+                root.readList("disabled_features", ScalarParsers::parseFeature).stream(),
+                unsoundFeatures.stream())
+            .distinct()
+            .toList(),
         root.readList("client_command", word -> word));
   }
 }

@@ -1,5 +1,6 @@
 package isofarm.config;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 
@@ -20,6 +21,18 @@ public final class PromisedModels {
               ? ConsistencyModel.SNAPSHOT_ISOLATION
               : ConsistencyModel.SERIALIZABLE;
     };
+  }
+
+  /**
+   * Returns the features whose use would cause false alarms. A SQL DELETE that matches no row
+   * writes nothing, whereas the checker counts every delete as a write. Only a serializable
+   * database makes the two indistinguishable.
+   */
+  public static List<String> listUnsoundFeatures(TargetSpec target, IsolationLevel isolation) {
+    return target.protocol() == Protocol.RESP
+            || getPromisedModel(target, isolation) == ConsistencyModel.SERIALIZABLE
+        ? List.of()
+        : List.of("delete");
   }
 
   private static boolean providesSnapshotIsolation(TargetSpec target, IsolationLevel isolation) {

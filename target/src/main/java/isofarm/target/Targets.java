@@ -1,10 +1,10 @@
 package isofarm.target;
 
-import isofarm.config.InvalidInputException;
 import isofarm.config.Protocol;
 import isofarm.config.TargetSpec;
 import isofarm.target.process.ProcessLauncher;
 import isofarm.target.resp.RespInstanceFactory;
+import isofarm.target.sql.SqlInstanceFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,9 +27,12 @@ public final class Targets {
    * @param keepsData whether the directory and the log of an instance remain after it stops
    */
   public static Target openTarget(TargetSpec spec, Path workDirectory, boolean keepsData) {
-    requireResp(spec);
     ProcessLauncher launcher = new ProcessLauncher(spec, workDirectory, keepsData);
-    return new Target(spec, new RespInstanceFactory(spec, launcher), launcher::close);
+    InstanceFactory factory =
+        spec.protocol() == Protocol.RESP
+            ? new RespInstanceFactory(spec, launcher)
+            : new SqlInstanceFactory(spec, launcher);
+    return new Target(spec, factory, launcher::close);
   }
 
   /**
@@ -41,16 +44,17 @@ public final class Targets {
    */
   public static Target attachTarget(
       TargetSpec spec, InetSocketAddress address, boolean resetsData) {
-    requireResp(spec);
-    return new Target(
-        spec,
-        () -> RespInstanceFactory.attachInstance(address, ATTACHED_STATEMENT_TIMEOUT, resetsData),
-        () -> {});
-  }
-
-  private static void requireResp(TargetSpec spec) {
-    if (spec.protocol() != Protocol.RESP) {
-      throw new InvalidInputException("expected target.protocol resp, got " + spec.protocol());
-    }
+    InstanceFactory factory =
+        spec.protocol() == Protocol.RESP
+            ? () ->
+                RespInstanceFactory.attachInstance(address, ATTACHED_STATEMENT_TIMEOUT, resetsData)
+            : () ->
+                SqlInstanceFactory.attachInstance(
+                    spec.protocol(),
+                    address,
+                    System.getenv(),
+                    ATTACHED_STATEMENT_TIMEOUT,
+                    resetsData);
+    return new Target(spec, factory, () -> {});
   }
 }

@@ -1,0 +1,128 @@
+package isofarm.target.sql;
+
+import isofarm.config.SqlSchema;
+import isofarm.target.TargetFailure;
+import isofarm.target.TargetFailureException;
+import isofarm.target.process.TargetProcess;
+import isofarm.target.sql.dialect.Dialect;
+import isofarm.target.sql.dialect.Endpoint;
+import isofarm.target.sql.dialect.LockWait;
+import java.sql.Connection;
+import java.sql.DatabaseMetaData;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The connection for statements that belong to no session. It turns errors into failures. */
+final class ControlConnection implements AutoCloseable {
+  private final Dialect dialect;
+  private final Endpoint endpoint;
+  private final @Nullable TargetProcess process;
+  private final Duration timeout;
+  private Connection connection;
+
+  @FunctionalInterface
+  private interface Call<T> {
+    T callServer() throws SQLException;
+  }
+
+  ControlConnection(
+      Dialect dialect, Endpoint endpoint, @Nullable TargetProcess process, Duration timeout)
+      throws SQLException {
+    this.dialect = dialect;
+    this.endpoint = endpoint;
+    this.process = process;
+    this.timeout = timeout;
+    connection = dialect.openConnection(endpoint, timeout);
+  }
+
+  DatabaseMetaData getMetadata() throws SQLException {
+    return connection.getMetaData();
+  }
+
+  /** Runs {@code sql}, which must be idempotent. {@code purpose} names it in a failure. */
+  void executeSql(String purpose, String sql) throws InterruptedException {
+    callWithRetry(purpose, () -> executeOnce(sql));
+  }
+
+  private boolean executeOnce(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      return statement.execute(sql);
+    }
+  }
+
+  /** Ends the session with {@code sessionId}, unless it has ended already. */
+  void terminateSession(long sessionId) throws InterruptedException {
+    try {
+      executeOnce(dialect.formatTerminate(sessionId));
+    } catch (SQLException e) {
+      checkHealth();
+    }
+  }
+
+  void checkHealth() throws InterruptedException {
+    executeSql("SELECT 1", "SELECT 1");
+  }
+
+  List<LockWait> probeWaits(List<Long> sessionIds) throws InterruptedException {
+    return callWithRetry("the wait probe", () -> dialect.probeWaits(connection, sessionIds));
+  }
+
+  boolean hasRows() throws InterruptedException {
+    return callWithRetry(
+        "SELECT",
+        () -> {
+          try (Statement statement = connection.createStatement();
+              ResultSet rows =
+                  statement.executeQuery("SELECT 1 FROM " + SqlSchema.TABLE + " LIMIT 1")) {
+            return rows.next();
+          }
+        });
+  }
+
+  /** Repeats {@code call} once on a new connection, which tells a crash from a lost connection. */
+  private <T> T callWithRetry(String purpose, Call<T> call) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    try {
+      return call.callServer();
+    } catch (SQLException firstError) {
+      checkTimeout(purpose, startNanos);
+    }
+    try {
+      close();
+      connection = dialect.openConnection(endpoint, timeout);
+    } catch (SQLException e) {
+      checkTimeout(purpose, startNanos);
+      throw process != null
+          ? process.diagnoseCrash()
+          : new TargetFailureException(
+              TargetFailure.Kind.CRASH, "the target stopped accepting connections");
+    }
+    try {
+      return call.callServer();
+    } catch (SQLException e) {
+      checkTimeout(purpose, startNanos);
+      throw createRefusal(purpose, e);
+    }
+  }
+
+  private void checkTimeout(String purpose, long startNanos) {
+    if (System.nanoTime() - startNanos >= timeout.toNanos()) {
+      throw TargetFailureException.forTimeout(purpose, timeout);
+    }
+  }
+
+  static TargetFailureException createRefusal(String purpose, SQLException error) {
+    return new TargetFailureException(
+        TargetFailure.Kind.PROTOCOL_VIOLATION,
+        "the target refused " + purpose + ": " + SqlErrors.describeError(error));
+  }
+
+  @Override
+  public void close() {
+    SqlErrors.closeQuietly(connection);
+  }
+}

@@ -1,0 +1,32 @@
+package isofarm.target.sql;
+
+import isofarm.config.Protocol;
+import isofarm.config.SqlSchema;
+import isofarm.target.sql.dialect.Dialect;
+import isofarm.target.sql.dialect.H2Dialect;
+import isofarm.target.sql.dialect.MariadbDialect;
+import isofarm.target.sql.dialect.MysqlDialect;
+import isofarm.target.sql.dialect.PostgresqlDialect;
+import isofarm.target.sql.server.H2Commands;
+import isofarm.target.sql.server.MariadbCommands;
+import isofarm.target.sql.server.MysqlCommands;
+import isofarm.target.sql.server.PostgresqlCommands;
+import isofarm.target.sql.server.ServerCommands;
+
+/** The parts that make up the adapter for one SQL protocol. */
+record SqlDatabase(Protocol protocol, Dialect dialect, ServerCommands commands) {
+  static SqlDatabase forProtocol(Protocol protocol) {
+    return switch (protocol) {
+      case POSTGRESQL ->
+          new SqlDatabase(protocol, new PostgresqlDialect(), new PostgresqlCommands());
+      case MYSQL -> new SqlDatabase(protocol, new MysqlDialect(), new MysqlCommands());
+      case MARIADB -> new SqlDatabase(protocol, new MariadbDialect(), new MariadbCommands());
+      case H2 -> new SqlDatabase(protocol, new H2Dialect(), new H2Commands());
+      case RESP -> throw new IllegalArgumentException("protocol resp is not a SQL protocol");
+    };
+  }
+
+  SqlSchema getSchema() {
+    return SqlSchema.forProtocol(protocol);
+  }
+}

@@ -1,0 +1,25 @@
+package isofarm.target.sql.dialect;
+
+import java.net.InetSocketAddress;
+import java.util.Properties;
+
+/** The address of a SQL server and the account to use there. */
+public record Endpoint(InetSocketAddress address, String database, String user, String password) {
+  /** Returns HOST:PORT. */
+  public String formatAddress() {
+    return address.getHostString() + ":" + address.getPort();
+  }
+
+  Properties createLoginProperties() {
+    Properties properties = new Properties();
+    properties.setProperty("user", user);
+    properties.setProperty("password", password);
+    return properties;
+  }
+
+  /** Omits the password. */
+  @Override
+  public String toString() {
+    return "database " + database + " at " + formatAddress() + " as user " + user;
+  }
+}

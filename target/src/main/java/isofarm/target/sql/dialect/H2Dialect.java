@@ -1,0 +1,86 @@
+package isofarm.target.sql.dialect;
+
+import isofarm.config.IsolationLevel;
+import isofarm.history.step.Verb;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Properties;
+import java.util.Set;
+import org.h2.Driver;
+
+/** H2 2.x as a TCP server. A byte is stored as the character with the same code. */
+public final class H2Dialect implements Dialect {
+  /** Deadlock or serialization failure, duplicate key, lock timeout and concurrent update. */
+  private static final Set<String> CONFLICT_STATES = Set.of("40001", "23505", "HYT00", "90131");
+
+  /** A waiter keeps its blocker_id until it runs again, so the blocker must still be in flight. */
+  private static final String WAITS_QUERY =
+      """
+      SELECT waiter.session_id, holder.session_id
+      FROM information_schema.sessions AS waiter
+      JOIN information_schema.sessions AS holder ON holder.session_id = waiter.blocker_id
+      WHERE holder.contains_uncommitted""";
+
+  @Override
+  public Connection openConnection(Endpoint endpoint, Duration timeout) throws SQLException {
+    Properties properties = endpoint.createLoginProperties();
+    properties.setProperty("NETWORK_TIMEOUT", Long.toString(timeout.toMillis()));
+    String url = "jdbc:h2:tcp://" + endpoint.formatAddress() + "/" + endpoint.database();
+    return new Driver().connect(url, properties);
+  }
+
+  @Override
+  public String formatLiteral(String bytes) {
+    return (SqlText.isPlain(bytes) ? "" : "U&") + SqlText.quoteBytes(bytes, "\\%04x"::formatted);
+  }
+
+  @Override
+  public String readColumn(ResultSet row, int columnIndex) throws SQLException {
+    return row.getString(columnIndex);
+  }
+
+  @Override
+  public String formatBegin(IsolationLevel level) {
+    return "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL "
+        + (level == IsolationLevel.SNAPSHOT_ISOLATION ? "SNAPSHOT" : SqlText.formatLevel(level))
+        + "; BEGIN";
+  }
+
+  @Override
+  public List<String> listWriteForms(Verb verb, int majorVersion) {
+    String newValue = verb == Verb.APPEND ? "t.v || $value" : "$value";
+    return List.of(
+        SqlText.formatMerge(newValue, "$key, $value, $hash"),
+        "INSERT INTO $table SELECT $key, $value, $hash WHERE NOT EXISTS (SELECT k FROM FINAL TABLE"
+            + " (UPDATE $table AS t SET v = "
+            + newValue
+            + " WHERE k = $key))");
+  }
+
+  @Override
+  public String getSessionIdQuery() {
+    return "SELECT SESSION_ID()";
+  }
+
+  @Override
+  public List<LockWait> probeWaits(Connection connection, List<Long> sessionIds)
+      throws SQLException {
+    try (PreparedStatement query = connection.prepareStatement(WAITS_QUERY)) {
+      return LockWait.queryWaits(query);
+    }
+  }
+
+  @Override
+  public String formatTerminate(long sessionId) {
+    return "CALL ABORT_SESSION(" + sessionId + ")";
+  }
+
+  @Override
+  public boolean isConflict(SQLException error) {
+    return CONFLICT_STATES.contains(String.valueOf(error.getSQLState()));
+  }
+}

@@ -1,0 +1,61 @@
+package isofarm.target.sql.dialect;
+
+import isofarm.config.IsolationLevel;
+import java.util.function.IntFunction;
+
+/** Fragments of SQL that several dialects share. */
+final class SqlText {
+  private SqlText() {}
+
+  /** Returns the standard's upsert, which sets {@code newValue} or inserts {@code newRow}. */
+  static String formatMerge(String newValue, String newRow) {
+    return "MERGE INTO $table t USING (VALUES (1)) AS s (n) ON t.k = $key"
+        + " WHEN MATCHED THEN UPDATE SET v = "
+        + newValue
+        + " WHEN NOT MATCHED THEN INSERT VALUES ("
+        + newRow
+        + ")";
+  }
+
+  /** Returns the standard's name for {@code level}; snapshot isolation is REPEATABLE READ. */
+  static String formatLevel(IsolationLevel level) {
+    return switch (level) {
+      case READ_COMMITTED -> "READ COMMITTED";
+      case REPEATABLE_READ, SNAPSHOT_ISOLATION -> "REPEATABLE READ";
+      case SERIALIZABLE -> "SERIALIZABLE";
+    };
+  }
+
+  /** Returns whether every character may stand for itself between single quotes. */
+  static boolean isPlain(String bytes) {
+    for (int index = 0; index < bytes.length(); index++) {
+      if (!isPlain(bytes.charAt(index))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** A closing brace would end a step in an isolationtester spec. */
+  private static boolean isPlain(char character) {
+    return character >= ' '
+        && character <= '~'
+        && character != '\''
+        && character != '\\'
+        && character != '}';
+  }
+
+  /** Returns {@code bytes} in single quotes, with {@code escaper} applied to what is not plain. */
+  static String quoteBytes(String bytes, IntFunction<String> escaper) {
+    StringBuilder literal = new StringBuilder(bytes.length() + 2).append('\'');
+    for (int index = 0; index < bytes.length(); index++) {
+      char character = bytes.charAt(index);
+      if (isPlain(character)) {
+        literal.append(character);
+      } else {
+        literal.append(escaper.apply(character));
+      }
+    }
+    return literal.append('\'').toString();
+  }
+}

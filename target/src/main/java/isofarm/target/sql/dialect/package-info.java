@@ -1,0 +1,5 @@
+/** The SQL text, the wait probe and the error codes of each database. */
+@NullMarked
+package isofarm.target.sql.dialect;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,57 @@
+package isofarm.target.sql.server;
+
+import java.net.URISyntaxException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.h2.Driver;
+
+/** Initializes and starts H2: the jar in {@code bin_dir}, or else the one that has the driver. */
+public final class H2Commands implements ServerCommands {
+  @Override
+  public String formatAccountFile(String password) {
+    return "SET PASSWORD '" + password + "';\n";
+  }
+
+  /** H2 stores the settings in the database, and their syntax is that of its URL. */
+  @Override
+  public List<List<String>> listInitCommands(
+      ProgramFinder programs, Path template, Path accountFile, Map<String, String> settings) {
+    StringBuilder url = new StringBuilder("jdbc:h2:" + template.resolve(getDatabaseName()));
+    settings.forEach((name, value) -> url.append(';').append(name).append('=').append(value));
+    List<String> command = buildJavaCommand(programs, "org.h2.tools.RunScript");
+    command.addAll(
+        List.of("-url", url.toString(), "-user", USER, "-script", accountFile.toString()));
+    return List.of(command);
+  }
+
+  @Override
+  public List<String> buildServerCommand(
+      ProgramFinder programs, Path accountFile, Map<String, String> settings) {
+    List<String> command = buildJavaCommand(programs, "org.h2.tools.Server");
+    command.addAll(List.of("-tcp", "-tcpPort", "{port}", "-baseDir", "{data_dir}"));
+    return command;
+  }
+
+  private static List<String> buildJavaCommand(ProgramFinder programs, String mainClass) {
+    return new ArrayList<>(
+        List.of(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-XX:+UseSerialGC",
+            "-XX:TieredStopAtLevel=1",
+            "-XX:-UsePerfData",
+            "-Dh2.bindAddress=127.0.0.1",
+            "-cp",
+            programs.findInBinDirectory("h2*.jar").orElseGet(H2Commands::findDriverJar).toString(),
+            mainClass));
+  }
+
+  private static Path findDriverJar() {
+    try {
+      return Path.of(Driver.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+    } catch (URISyntaxException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

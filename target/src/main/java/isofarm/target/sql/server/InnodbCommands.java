@@ -1,0 +1,58 @@
+package isofarm.target.sql.server;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** What the command lines of MySQL and MariaDB have in common. */
+abstract class InnodbCommands implements ServerCommands {
+  private static final List<String> STORAGE_OPTIONS =
+      List.of(
+          "--innodb-buffer-pool-size=32M",
+          "--innodb-flush-log-at-trx-commit=0",
+          "--innodb-doublewrite=0",
+          "--innodb-use-native-aio=0",
+          // Background statistics would make query plans, and so locks, differ between runs.
+          "--innodb-stats-persistent=0");
+
+  abstract String getServerProgramName();
+
+  /** Returns the options of both initialization and the server that only this vendor has. */
+  abstract List<String> listVendorOptions();
+
+  @Override
+  public String formatAccountFile(String password) {
+    String account = USER + "@'127.0.0.1'";
+    return "CREATE USER IF NOT EXISTS %s IDENTIFIED BY '%s';\n".formatted(account, password)
+        + "GRANT ALL ON *.* TO %s;\n".formatted(account)
+        + "CREATE DATABASE IF NOT EXISTS %s;\n".formatted(getDatabaseName());
+  }
+
+  @Override
+  public List<String> buildServerCommand(
+      ProgramFinder programs, Path accountFile, Map<String, String> settings) {
+    return buildCommand(
+        programs.findProgram(getServerProgramName()),
+        "{data_dir}",
+        List.of(
+            "--port={port}",
+            "--bind-address=127.0.0.1",
+            "--socket=",
+            "--skip-name-resolve",
+            "--tmpdir={data_dir}",
+            "--init-file=" + accountFile),
+        settings);
+  }
+
+  final List<String> buildCommand(
+      String program, String dataDirectory, List<String> options, Map<String, String> settings) {
+    List<String> command =
+        new ArrayList<>(List.of(program, "--no-defaults", "--datadir=" + dataDirectory));
+    command.addAll(STORAGE_OPTIONS);
+    command.addAll(listVendorOptions());
+    command.addAll(options);
+    settings.forEach((name, value) -> command.add("--" + name + "=" + value));
+    return command;
+  }
+}

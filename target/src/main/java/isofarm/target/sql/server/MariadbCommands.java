@@ -1,0 +1,29 @@
+package isofarm.target.sql.server;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/** Initializes and starts MariaDB. */
+public final class MariadbCommands extends InnodbCommands {
+  @Override
+  String getServerProgramName() {
+    return "mariadbd";
+  }
+
+  @Override
+  List<String> listVendorOptions() {
+    return List.of("--innodb-log-file-size=8M", "--debug-no-sync");
+  }
+
+  @Override
+  public List<List<String>> listInitCommands(
+      ProgramFinder programs, Path template, Path accountFile, Map<String, String> settings) {
+    return List.of(
+        buildCommand(
+            programs.findProgram("mariadb-install-db"),
+            template.toString(),
+            List.of("--skip-test-db", "--skip-name-resolve", "--tmpdir=" + template),
+            settings));
+  }
+}

@@ -1,0 +1,63 @@
+package isofarm.target.sql.server;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Initializes and starts PostgreSQL. */
+public final class PostgresqlCommands implements ServerCommands {
+  /** On SIGTERM the server waits for its clients to leave, so the signal is turned into SIGQUIT. */
+  private static final List<String> IMMEDIATE_SHUTDOWN =
+      List.of("sh", "-c", "trap 'kill -QUIT $!' TERM; \"$@\" & wait $!", "sh");
+
+  private static final List<String> SETTINGS =
+      List.of(
+          "listen_addresses=127.0.0.1",
+          "unix_socket_directories=",
+          "fsync=off",
+          "full_page_writes=off",
+          "shared_buffers=16MB",
+          // Background work would make runs differ; VACUUM is a scheduled step instead.
+          "autovacuum=off",
+          "restart_after_crash=off",
+          "log_min_error_statement=fatal");
+
+  @Override
+  public String getDatabaseName() {
+    return "postgres";
+  }
+
+  @Override
+  public String formatAccountFile(String password) {
+    return password + "\n";
+  }
+
+  @Override
+  public List<List<String>> listInitCommands(
+      ProgramFinder programs, Path template, Path accountFile, Map<String, String> settings) {
+    return List.of(
+        List.of(
+            programs.findProgram("initdb"),
+            "--pgdata=" + template,
+            "--username=" + USER,
+            "--pwfile=" + accountFile,
+            // SCRAM's key stretching costs more than the rest of a connection, and adds nothing to
+            // a random password.
+            "--auth=md5",
+            "--no-sync",
+            "--no-locale",
+            "--encoding=UTF8",
+            "--wal-segsize=1"));
+  }
+
+  @Override
+  public List<String> buildServerCommand(
+      ProgramFinder programs, Path accountFile, Map<String, String> settings) {
+    List<String> command = new ArrayList<>(IMMEDIATE_SHUTDOWN);
+    command.addAll(List.of(programs.findProgram("postgres"), "-D", "{data_dir}", "-p", "{port}"));
+    SETTINGS.forEach(setting -> command.add("--" + setting));
+    settings.forEach((name, value) -> command.add("--" + name + "=" + value));
+    return command;
+  }
+}

@@ -1,0 +1,31 @@
+package isofarm.target.sql.server;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/** The command lines of one SQL database. Implementations are stateless. */
+public interface ServerCommands {
+  /** The superuser of every started server. */
+  String USER = "isofarm";
+
+  /** Returns the database in which the table is created. */
+  default String getDatabaseName() {
+    return "isofarm";
+  }
+
+  /** Returns the content of the file through which {@link #USER} gets {@code password}. */
+  String formatAccountFile(String password);
+
+  /** Returns the commands that fill the empty directory {@code template}, in order. */
+  List<List<String>> listInitCommands(
+      ProgramFinder programs, Path template, Path accountFile, Map<String, String> settings);
+
+  /**
+   * Returns the server's command, with the placeholders {@code {data_dir}} and {@code {port}}.
+   *
+   * @param settings the campaign's server settings, which override this command's own
+   */
+  List<String> buildServerCommand(
+      ProgramFinder programs, Path accountFile, Map<String, String> settings);
+}

@@ -1,0 +1,136 @@
+package isofarm.target.sql.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.attribute.PosixFilePermissions.asFileAttribute;
+import static java.nio.file.attribute.PosixFilePermissions.fromString;
+
+import isofarm.config.Durations;
+import isofarm.config.InconclusiveException;
+import isofarm.config.TargetSpec;
+import isofarm.target.process.DirectoryInitializer;
+import isofarm.target.process.ProcessLauncher;
+import isofarm.target.process.ServerConnector;
+import isofarm.target.process.TargetProcess;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.UUID;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Starts servers on copies of a template directory, which the first start creates. Thread-safe. */
+public final class SqlServerLauncher {
+  private final TargetSpec spec;
+  private final ServerCommands commands;
+  private final ProcessLauncher launcher;
+
+  /** Any local user can reach a loopback port, and a superuser's SQL can write files. */
+  private final String password = UUID.randomUUID().toString();
+
+  private final ReentrantLock templateLock = new ReentrantLock();
+  private @Nullable Template template;
+
+  private record Template(Path directory, List<String> serverCommand) {}
+
+  public SqlServerLauncher(TargetSpec spec, ServerCommands commands, ProcessLauncher launcher) {
+    this.spec = spec;
+    this.commands = commands;
+    this.launcher = launcher;
+  }
+
+  /** Returns the password of {@link ServerCommands#USER}. */
+  public String getPassword() {
+    return password;
+  }
+
+  /** Starts a fresh server, and returns the result of {@code connector} once it is ready. */
+  public <T> T startServer(ServerConnector<T> connector) throws InterruptedException {
+    Template source = getTemplate();
+    return launcher.startServer(
+        source.serverCommand(),
+        dataDirectory -> copyDirectory(source.directory(), dataDirectory),
+        connector);
+  }
+
+  private Template getTemplate() throws InterruptedException {
+    templateLock.lockInterruptibly();
+    try {
+      if (template == null) {
+        template = createTemplate();
+      }
+      return template;
+    } catch (IOException e) {
+      throw new InconclusiveException("cannot initialize a data directory: " + e.getMessage(), e);
+    } finally {
+      templateLock.unlock();
+    }
+  }
+
+  private Template createTemplate() throws IOException, InterruptedException {
+    // The parent has the umask's permissions, as that of each data directory has.
+    Path parent = Files.createDirectories(launcher.getDirectory().resolve("templates"));
+    Path directory = Files.createTempDirectory(parent, "template-");
+    Path accountFile =
+        Files.createTempFile(
+            launcher.getDirectory(), "account-", "", asFileAttribute(fromString("rw-------")));
+    Files.writeString(accountFile, commands.formatAccountFile(password));
+    ServerAccount.transferOwnership(directory);
+    ServerAccount.transferOwnership(accountFile);
+
+    ProgramFinder programs = new ProgramFinder(spec, launcher.getWorkingDirectory());
+    List<String> serverCommand =
+        commands.buildServerCommand(programs, accountFile, spec.settings());
+    List<List<String>> initCommands =
+        commands.listInitCommands(programs, directory, accountFile, spec.settings());
+    ServerAccount account =
+        ServerAccount.chooseAccount(
+            Stream.concat(Stream.of(directory.toString()), serverCommand.stream())
+                .filter(word -> word.startsWith("/"))
+                .toList());
+    for (List<String> command : initCommands) {
+      runInitCommand(account.wrapCommand(prependDirectoryChange(directory.toString(), command)));
+    }
+    return new Template(
+        directory, account.wrapCommand(prependDirectoryChange("{data_dir}", serverCommand)));
+  }
+
+  /** The server's account may be unable to enter the campaign's directory. */
+  private static List<String> prependDirectoryChange(String directory, List<String> command) {
+    List<String> result = new ArrayList<>(List.of("env", "--chdir=" + directory));
+    result.addAll(command);
+    return result;
+  }
+
+  private void runInitCommand(List<String> command) throws IOException, InterruptedException {
+    try (TargetProcess process =
+        launcher.startProcess(command, Map.of(), DirectoryInitializer.EMPTY)) {
+      OptionalInt exitCode = process.awaitExit(spec.startTimeout());
+      if (exitCode.isEmpty() || exitCode.getAsInt() != 0) {
+        String cause =
+            exitCode.isEmpty()
+                ? "took over " + Durations.formatDuration(spec.startTimeout()) + " (start_timeout)"
+                : "exited with code " + exitCode.getAsInt();
+        throw new IOException("the command " + cause + process.describeCommandAndLog());
+      }
+    }
+  }
+
+  /** Unlike the JDK, cp keeps owners and holes, and clones blocks where the file system can. */
+  private static void copyDirectory(Path source, Path destination)
+      throws IOException, InterruptedException {
+    Process copy =
+        new ProcessBuilder(
+                "cp", "-RT", "--preserve=mode,ownership", source.toString(), destination.toString())
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(copy.getInputStream().readAllBytes(), UTF_8);
+    if (copy.waitFor() != 0) {
+      throw new IOException("cannot copy the template directory: " + output.strip());
+    }
+  }
+}
