@@ -30,11 +30,11 @@ public final class IsofarmProcess implements AutoCloseable {
   private final Path stdout;
   private final Path stderr;
 
-  private IsofarmProcess(Path directory, Object... arguments) throws IOException {
+  IsofarmProcess(Path launcher, Path directory, Object... arguments) throws IOException {
     stdout = Files.createTempFile(directory, "stdout", ".txt");
     stderr = Files.createTempFile(directory, "stderr", ".txt");
     List<String> command =
-        Stream.concat(Stream.of(LAUNCHER), Arrays.stream(arguments)).map(Object::toString).toList();
+        Stream.concat(Stream.of(launcher), Arrays.stream(arguments)).map(Object::toString).toList();
     process =
         new ProcessBuilder(command)
             .directory(directory.toFile())
@@ -46,7 +46,7 @@ public final class IsofarmProcess implements AutoCloseable {
 
   public static IsofarmProcess startIsofarm(Path directory, Object... arguments)
       throws IOException {
-    return new IsofarmProcess(directory, arguments);
+    return new IsofarmProcess(LAUNCHER, directory, arguments);
   }
 
   public static Result runIsofarm(Path directory, Object... arguments)
