@@ -13,9 +13,7 @@ import isofarm.history.proof.Observation;
 import isofarm.history.proof.Proof;
 import isofarm.history.proof.Signatures;
 import isofarm.history.table.History;
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -37,7 +35,7 @@ final class AnomalyCollector implements ViolationSink {
   private final Map<Shape, Sample<List<Dependency>>> cycles = new HashMap<>();
   private final Map<Violation, IntArrayList> violations = new EnumMap<>(Violation.class);
   private final Map<Violation, Integer> accessCounts = new EnumMap<>(Violation.class);
-  private final LongOpenHashSet cycleHashes = new LongOpenHashSet();
+  private final CycleSet cycleSet;
 
   /** The transactions of the cycles that need no process or real-time edge. */
   private final BitSet provedTransactions = new BitSet();
@@ -49,6 +47,7 @@ final class AnomalyCollector implements ViolationSink {
 
   AnomalyCollector(History history, int signatureLimit) {
     this.history = history;
+    cycleSet = new CycleSet(history);
     this.signatureLimit = signatureLimit;
   }
 
@@ -64,21 +63,14 @@ final class AnomalyCollector implements ViolationSink {
     acceptCycle(List.of(first, second));
   }
 
-  /** Records a simple cycle, unless one of its class has the same transactions. */
   void acceptCycle(List<Dependency> cycle) {
-    CycleClass cycleClass = CycleClass.classifyCycle(history, cycle);
-    long hash = HashCommon.murmurHash3((long) cycleClass.name().hashCode());
+    cycleSet.addCycle(cycle);
+  }
+
+  private void sampleCycle(CycleClass cycleClass, List<Dependency> cycle) {
     List<EdgeType> types = new ArrayList<>(cycle.size());
-    boolean isProvedByData = true;
-    for (Dependency edge : cycle) {
-      hash += HashCommon.murmurHash3(edge.from() + 1L);
-      types.add(edge.type());
-      isProvedByData &= !edge.type().isOrder();
-    }
-    if (!cycleHashes.add(hash)) {
-      return;
-    }
-    if (isProvedByData) {
+    cycle.forEach(edge -> types.add(edge.type()));
+    if (!types.contains(EdgeType.PROCESS) && !types.contains(EdgeType.REALTIME)) {
       cycle.forEach(edge -> provedTransactions.set(edge.from()));
     }
     int distance = -Signatures.findCanonicalRotation(types);
@@ -90,8 +82,9 @@ final class AnomalyCollector implements ViolationSink {
         .offerInstance(rotated);
   }
 
-  /** Returns the sample: provable and short cycles first, and then in history order. */
-  List<Anomaly> buildAnomalies(Inference inference) {
+  /** Returns the sample: provable and short cycles first. */
+  List<Anomaly> buildAnomalies(Inference inference, boolean keepsEveryClass) {
+    cycleSet.forEachPrimaryCycle(keepsEveryClass, this::sampleCycle);
     int quota = Math.max(1, SAMPLE_SIZE / Math.max(1, cycles.size() + violations.size()));
     List<Anomaly> anomalies = new ArrayList<>();
     cycles.forEach(
@@ -109,7 +102,8 @@ final class AnomalyCollector implements ViolationSink {
                     new Proof(describeCycle(cycle, inference), List.of())));
           }
         });
-    violations.forEach((type, accesses) -> addViolations(type, accesses, quota, anomalies));
+    violations.forEach(
+        (type, accesses) -> addViolations(type, accesses, quota, keepsEveryClass, anomalies));
     anomalies.sort(
         Comparator.comparing((Anomaly anomaly) -> !anomaly.isConfirmable())
             .thenComparing(anomaly -> anomaly.proof().cycle().size())
@@ -123,12 +117,16 @@ final class AnomalyCollector implements ViolationSink {
   }
 
   private void addViolations(
-      Violation violation, IntArrayList instances, int quota, List<Anomaly> anomalies) {
+      Violation violation,
+      IntArrayList instances,
+      int quota,
+      boolean keepsEveryClass,
+      List<Anomaly> anomalies) {
     int width = accessCounts.getOrDefault(violation, 1);
     Sample<int[]> sample = new Sample<>(signatureLimit);
     for (int start = 0; start < instances.size(); start += width) {
       int[] accesses = Arrays.copyOfRange(instances.elements(), start, start + width);
-      if (!isSubsumedByCycle(violation, accesses)) {
+      if (keepsEveryClass || !isSubsumedByCycle(violation, accesses)) {
         sample.offerInstance(accesses);
       }
     }
@@ -148,14 +146,22 @@ final class AnomalyCollector implements ViolationSink {
   }
 
   private boolean isSubsumedByCycle(Violation violation, int[] accesses) {
-    return violation == Violation.CHANGED_REREAD
+    return (violation == Violation.CHANGED_REREAD || violation == Violation.INCOMPATIBLE_ORDER)
         && provedTransactions.get(history.getTransaction(accesses[0]));
   }
 
   private List<Edge> describeCycle(List<Dependency> cycle, Inference inference) {
     List<Edge> edges = new ArrayList<>(cycle.size());
+    // A write conflict affects the class only among several anti-dependencies.
+    boolean citesConflicts =
+        cycle.stream().filter(edge -> edge.type().isAntiDependency()).count() > 1
+            && !CycleClass.isSingleKeyConflict(history, cycle);
     for (Dependency dependency : cycle) {
-      List<Observation> evidence = describeAccesses(inference.listEvidence(dependency));
+      IntArrayList accesses = new IntArrayList(inference.listEvidence(dependency));
+      if (citesConflicts && dependency.isWriteConflict()) {
+        accesses.add(inference.findConflictingWrite(dependency));
+      }
+      List<Observation> evidence = describeAccesses(accesses.toIntArray());
       edges.add(
           new Edge(
               history.getTransactionId(dependency.from()),

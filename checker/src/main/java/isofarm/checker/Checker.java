@@ -17,20 +17,31 @@ public final class Checker {
 
   private Checker() {}
 
-  /** Checks any prefix of a run that started from an empty database. */
+  /**
+   * Checks any prefix of a run that started from an empty database. It omits anomalies that a
+   * simpler one in the same transactions explains, since each result is shrunk and reported.
+   */
   public static CheckResult checkSteps(List<Step> steps, ConsistencyModel model) {
-    return checkHistory(StepTabulator.tabulateSteps(steps), model, RUN_SIGNATURE_LIMIT);
+    return checkTable(StepTabulator.tabulateSteps(steps), model, RUN_SIGNATURE_LIMIT, false);
   }
 
-  /** Checks {@code history} and proves at most {@code signatureLimit} instances per signature. */
+  /**
+   * Checks {@code history} and proves at most {@code signatureLimit} instances per signature. Every
+   * class that the search finds has at least one.
+   */
   public static CheckResult checkHistory(
       History history, ConsistencyModel model, int signatureLimit) {
+    return checkTable(history, model, signatureLimit, true);
+  }
+
+  private static CheckResult checkTable(
+      History history, ConsistencyModel model, int signatureLimit, boolean keepsEveryClass) {
     AnomalyCollector collector = new AnomalyCollector(history, signatureLimit);
     Inference inference = new Inference(history, ModelRules.forModel(model), collector);
     CycleSimplifier simplifier = new CycleSimplifier(history, inference);
     CycleSearch.findCycles(
         inference.getGraph(), model, walk -> collector.acceptCycle(simplifier.simplifyWalk(walk)));
-    List<Anomaly> anomalies = collector.buildAnomalies(inference);
+    List<Anomaly> anomalies = collector.buildAnomalies(inference, keepsEveryClass);
     int committedCount = 0;
     for (int transaction = 0; transaction < history.getTransactionCount(); transaction++) {
       committedCount += history.isCommitted(transaction) ? 1 : 0;

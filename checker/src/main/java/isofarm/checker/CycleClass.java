@@ -8,6 +8,8 @@ import java.util.List;
 
 /** The common name, Adya's class and the weakest violated model of a cycle. */
 record CycleClass(String name, String adyaClass, ConsistencyModel weakestViolatedModel) {
+  static final String LOST_UPDATE = "lost-update";
+
   static CycleClass classifyCycle(History history, List<Dependency> cycle) {
     int predicateCount = countEdges(cycle, EdgeType.PREDICATE_RW);
     CycleClass base = classifyDataEdges(history, cycle, predicateCount);
@@ -42,8 +44,8 @@ record CycleClass(String name, String adyaClass, ConsistencyModel weakestViolate
     ConsistencyModel model = ConsistencyModel.SNAPSHOT_ISOLATION;
     if (isSingleKey && countEdges(cycle, EdgeType.WR) == 0) {
       // Both transactions write the key, so of two rw edges one is also ww.
-      return new CycleClass("lost-update", "G-single" + suffix, model);
-    } else if (rwCount == 1) {
+      return new CycleClass(LOST_UPDATE, "G-single" + suffix, model);
+    } else if (countVulnerableEdges(cycle) <= 1) {
       String rereadName = hasPredicate ? "phantom" : "non-repeatable-read";
       return new CycleClass(isSingleKey ? rereadName : "read-skew", "G-single" + suffix, model);
     } else if (!hasAdjacentRw(cycle)) {
@@ -69,12 +71,19 @@ record CycleClass(String name, String adyaClass, ConsistencyModel weakestViolate
 
   static boolean hasAdjacentRw(List<Dependency> cycle) {
     for (int index = 0; index < cycle.size(); index++) {
-      if (cycle.get(index).type().isAntiDependency()
-          && cycle.get((index + 1) % cycle.size()).type().isAntiDependency()) {
+      if (cycle.get(index).isVulnerable() && cycle.get((index + 1) % cycle.size()).isVulnerable()) {
         return true;
       }
     }
     return false;
+  }
+
+  private static int countVulnerableEdges(List<Dependency> cycle) {
+    int count = 0;
+    for (Dependency edge : cycle) {
+      count += edge.isVulnerable() ? 1 : 0;
+    }
+    return count;
   }
 
   private static int countEdges(List<Dependency> cycle, EdgeType type) {

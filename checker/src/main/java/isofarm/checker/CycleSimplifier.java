@@ -82,7 +82,7 @@ final class CycleSimplifier {
             index < edges.size() || merged.isEmpty()
                 ? edges.get((index + 1) % edges.size())
                 : merged.get(0);
-        boolean mayEndInRw = mayJoinRw || !following.type().isAntiDependency();
+        boolean mayEndInRw = mayJoinRw || !following.isVulnerable();
         while (!merged.isEmpty()) {
           Dependency joined = joinEdges(merged.get(merged.size() - 1), edge, mayEndInRw);
           if (joined == null) {
@@ -111,17 +111,27 @@ final class CycleSimplifier {
     } else if (first.type() == EdgeType.WW && second.type() == EdgeType.WR) {
       type = EdgeType.WR;
     } else if (second.type() == EdgeType.WW
-        && (first.type() == EdgeType.WW || (first.type().isAntiDependency() && mayEndInRw))) {
+        && (first.type() == EdgeType.WW
+            || first.isWriteConflict()
+            || (first.isVulnerable() && mayEndInRw))) {
       type = first.type();
     } else {
       return null;
     }
     Dependency joined =
-        new Dependency(first.from(), second.to(), type, first.fromAccess(), second.toAccess());
+        new Dependency(
+            first.from(),
+            second.to(),
+            type,
+            first.fromAccess(),
+            second.toAccess(),
+            first.isWriteConflict());
     return type.isOrder() || inference.isProvedByVersionOrder(joined) ? joined : null;
   }
 
-  /** Replaces an anti-dependency or an order edge by a parallel wr or ww edge. */
+  /**
+   * Replaces an anti-dependency or an order edge by a parallel edge that weaker models also forbid.
+   */
   private Dependency findPreferredEdge(Dependency dependency) {
     if (dependency.type() == EdgeType.WW || dependency.type() == EdgeType.WR) {
       return dependency;
@@ -129,9 +139,9 @@ final class CycleSimplifier {
     Dependency best = dependency;
     int edge = graph.getFirstEdge(dependency.from());
     for (int step = 0; edge != NONE && step < MAXIMUM_PARALLEL_EDGE_STEPS; step++) {
-      if (graph.getTarget(edge) == dependency.to()
-          && rankType(graph.getType(edge)) < rankType(best.type())) {
-        best = graph.describePath(dependency.from(), edge, edge);
+      if (graph.getTarget(edge) == dependency.to() && !graph.getType(edge).isOrder()) {
+        Dependency parallel = graph.describePath(dependency.from(), edge, edge);
+        best = rankEdge(parallel) < rankEdge(best) ? parallel : best;
       }
       edge = graph.getNextEdge(edge);
     }
@@ -139,11 +149,12 @@ final class CycleSimplifier {
   }
 
   /** A wr edge ranks first because it needs no witness. */
-  private static int rankType(EdgeType type) {
-    return switch (type) {
+  private static int rankEdge(Dependency edge) {
+    return switch (edge.type()) {
       case WR -> 0;
       case WW -> 1;
-      case RW, PREDICATE_RW, PROCESS, REALTIME -> 2;
+      case RW -> edge.isWriteConflict() ? 2 : 3;
+      case PREDICATE_RW, PROCESS, REALTIME -> 3;
     };
   }
 }

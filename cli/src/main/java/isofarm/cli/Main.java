@@ -2,6 +2,7 @@ package isofarm.cli;
 
 import isofarm.cli.command.AdminCommand;
 import isofarm.cli.command.CancelCommand;
+import isofarm.cli.command.CheckCommand;
 import isofarm.cli.command.CoordinatorCommand;
 import isofarm.cli.command.DoctorCommand;
 import isofarm.cli.command.ExportCommand;
@@ -47,6 +48,7 @@ public final class Main {
     commands.put("fuzz", FuzzCommand.class);
     commands.put("run", RunCommand.class);
     // Histories and cases.
+    commands.put("check", CheckCommand.class);
     commands.put("replay", ReplayCaseCommand.class);
     commands.put("shrink", ShrinkCommand.class);
     commands.put("retest", RetestCommand.class);

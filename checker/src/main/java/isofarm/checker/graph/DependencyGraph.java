@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * A multigraph in adjacency lists. The first vertices are the transactions. The others are relays,
@@ -16,6 +17,7 @@ import java.util.Arrays;
 public final class DependencyGraph {
   static final int RELAY_BIT = 1 << 6;
 
+  private static final int WRITE_CONFLICT_BIT = 1 << 7;
   private static final EdgeType[] TYPES = EdgeType.values();
   private static final int TARGET = 0;
   private static final int NEXT = 1;
@@ -25,6 +27,7 @@ public final class DependencyGraph {
 
   private final int transactionCount;
   private final IntArrayList firstEdges;
+  private final BitSet updatingReads = new BitSet();
   private int[] fields;
   private byte[] typeBits;
   private int edgeCount;
@@ -47,6 +50,11 @@ public final class DependencyGraph {
     return mask;
   }
 
+  /** Declares that the transaction of {@code read} writes its key. Call it before adding edges. */
+  public void markUpdatingRead(int read) {
+    updatingReads.set(read);
+  }
+
   public int addRelay() {
     firstEdges.add(NONE);
     return firstEdges.size() - 1;
@@ -55,7 +63,8 @@ public final class DependencyGraph {
   /** Adds an edge from a transaction to another transaction or to a relay. Ignores a self-loop. */
   public void addEdge(int from, int to, EdgeType type, int fromAccess, int toAccess) {
     if (from != to) {
-      appendEdge(from, to, 1 << type.ordinal(), fromAccess, toAccess);
+      int flag = type.isAntiDependency() && updatingReads.get(fromAccess) ? WRITE_CONFLICT_BIT : 0;
+      appendEdge(from, to, 1 << type.ordinal() | flag, fromAccess, toAccess);
     }
   }
 
@@ -96,7 +105,11 @@ public final class DependencyGraph {
   }
 
   int getTypeBit(int edge) {
-    return typeBits[edge];
+    return typeBits[edge] & (WRITE_CONFLICT_BIT - 1);
+  }
+
+  boolean isWriteConflict(int edge) {
+    return (typeBits[edge] & WRITE_CONFLICT_BIT) != 0;
   }
 
   /** Returns the type of an edge that leaves a transaction. */
@@ -111,6 +124,7 @@ public final class DependencyGraph {
         getTarget(lastEdge),
         getType(firstEdge),
         fields[firstEdge * FIELD_COUNT + FROM_ACCESS],
-        fields[lastEdge * FIELD_COUNT + TO_ACCESS]);
+        fields[lastEdge * FIELD_COUNT + TO_ACCESS],
+        isWriteConflict(firstEdge));
   }
 }

@@ -6,7 +6,8 @@ import isofarm.history.proof.EdgeType;
 
 /**
  * The edges of some types, as a graph of states. A state is {@code 2 * vertex}, plus 1 if {@code
- * forbidsAdjacentRw} is set and the vertex was reached by an rw edge.
+ * forbidsAdjacentRw} is set and the vertex was reached by a {@linkplain Dependency#isVulnerable
+ * vulnerable} rw edge.
  */
 record Subgraph(DependencyGraph graph, int typeMask, boolean forbidsAdjacentRw) {
   static final int RW_MASK = DependencyGraph.createMask(EdgeType.RW, EdgeType.PREDICATE_RW);
@@ -27,7 +28,7 @@ record Subgraph(DependencyGraph graph, int typeMask, boolean forbidsAdjacentRw) 
       return target | (state & 1);
     } else if ((typeBit & typeMask) == 0) {
       return NONE;
-    } else if (forbidsAdjacentRw && (typeBit & RW_MASK) != 0) {
+    } else if (forbidsAdjacentRw && (typeBit & RW_MASK) != 0 && !graph.isWriteConflict(edge)) {
       return (state & 1) == 0 ? target | 1 : NONE;
     }
     return target;

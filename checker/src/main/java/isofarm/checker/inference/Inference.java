@@ -92,6 +92,7 @@ public final class Inference {
     if (keyDefects.size() > warnings.size()) {
       warnings.add((keyDefects.size() - warnings.size()) + " more keys are not checked");
     }
+    warnings.addAll(history.listWarnings());
     return warnings;
   }
 
@@ -106,6 +107,16 @@ public final class Inference {
     return from != NONE
         && to != NONE
         && (dependency.type() == EdgeType.WR ? from <= to : from < to);
+  }
+
+  /** Returns the first write of a write conflict's reader to the key. */
+  public int findConflictingWrite(Dependency dependency) {
+    int write = history.getAccessStart(dependency.from());
+    while (history.getKey(write) != history.getKey(dependency.fromAccess())
+        || !history.getVerb(write).isWrite()) {
+      write++;
+    }
+    return write;
   }
 
   /** Returns the accesses that prove {@code dependency}. */

@@ -101,6 +101,9 @@ final class KeyContext {
 
   /** Records {@code read} of {@code version} unless it repeats its transaction's previous read. */
   void addExternalRead(int read, int version, int update) {
+    if (update != NONE) {
+      graph.markUpdatingRead(read);
+    }
     int previous = externalReads.isEmpty() ? NONE : externalReads.topInt();
     if (isSameTransaction(previous, read)) {
       if (externalVersions.topInt() == version) {
@@ -181,6 +184,7 @@ final class KeyContext {
         history.getTransaction(write),
         getAntiDependencyType(read),
         read,
-        write);
+        write,
+        true);
   }
 }

@@ -56,15 +56,22 @@ public final class ProofText {
       case REALTIME -> "the commit of " + from + " was acknowledged before " + to + " began";
       case WR -> cited.get(0) + ", and " + cited.get(1);
       case WW -> cited.get(0) + ", " + cited.get(1) + ", and " + cited.get(2);
-      case RW, PREDICATE_RW ->
-          cited.size() == 2
-              ? cited.get(0) + ", and so did not see that " + cited.get(1)
-              : cited.get(0)
-                  + ", and "
-                  + to
-                  + " read the same value and then "
-                  + describeAction(edge.evidence().get(2));
+      case RW, PREDICATE_RW -> describeAntiDependency(edge, cited);
     };
+  }
+
+  private String describeAntiDependency(Edge edge, List<String> cited) {
+    String cause =
+        edge.evidence().get(1).verb().isWrite()
+            ? cited.get(0) + ", and so did not see that " + cited.get(1)
+            : cited.get(0)
+                + ", and "
+                + names.apply(edge.to())
+                + " read the same value and then "
+                + describeAction(edge.evidence().get(2));
+    return edge.citesWriteConflict()
+        ? cause + "; " + cited.get(cited.size() - 1) + ", so the edge is also a write conflict"
+        : cause;
   }
 
   private String describeObservation(Observation observation) {

@@ -42,6 +42,7 @@ final class CycleVerifier {
           cycle.get(index).to() == cycle.get((index + 1) % cycle.size()).from(),
           "edge " + index + " does not end where the next one starts");
       EdgeVerifier.verifyEdge(history, cycle.get(index));
+      verifyConflictCitation(history, cycle.get(index));
     }
     require(anomaly.adyaClass().equals(getAdyaClass()), "the cycle's class is " + getAdyaClass());
     require(anomaly.anomaly().equals(getName()), "the cycle's name is " + getName());
@@ -54,6 +55,26 @@ final class CycleVerifier {
         anomaly.weakestViolatedModel() + " allows the cycle");
   }
 
+  private void verifyConflictCitation(RecordedHistory history, Edge edge) {
+    boolean isExpected =
+        edge.type().isAntiDependency()
+            && rwCount > 1
+            && !isSingleKey
+            && history.listAccesses(edge.from(), edge.evidence().get(0).key()).stream()
+                .anyMatch(access -> access.verb().isWrite());
+    require(
+        edge.citesWriteConflict() == isExpected,
+        "an rw edge misstates whether its reader writes the key");
+  }
+
+  private static boolean isVulnerable(Edge edge) {
+    return edge.type().isAntiDependency() && !edge.citesWriteConflict();
+  }
+
+  private boolean isGSingle() {
+    return isLostUpdate() || cycle.stream().filter(CycleVerifier::isVulnerable).count() <= 1;
+  }
+
   /** Two rw edges on one key join two writers of that key, so one of the edges is also ww. */
   private boolean isLostUpdate() {
     return isSingleKey && rwCount > 0 && !types.contains(EdgeType.WR);
@@ -61,8 +82,7 @@ final class CycleVerifier {
 
   private boolean isG2() {
     for (int index = 0; index < types.size(); index++) {
-      if (types.get(index).isAntiDependency()
-          && types.get((index + 1) % types.size()).isAntiDependency()) {
+      if (isVulnerable(cycle.get(index)) && isVulnerable(cycle.get((index + 1) % cycle.size()))) {
         return !isLostUpdate();
       }
     }
@@ -80,7 +100,7 @@ final class CycleVerifier {
     if (rwCount == 0) {
       return (types.contains(EdgeType.WR) ? "G1c" : "G0") + getOrderSuffix();
     }
-    String nonAdjacent = rwCount == 1 || isLostUpdate() ? "G-single" : "G-nonadjacent";
+    String nonAdjacent = isGSingle() ? "G-single" : "G-nonadjacent";
     return (isG2() ? "G2" : nonAdjacent) + (hasPredicate ? "" : "-item") + getOrderSuffix();
   }
 
@@ -90,7 +110,7 @@ final class CycleVerifier {
       name = types.contains(EdgeType.WR) ? "circular-information-flow" : "dirty-write";
     } else if (isLostUpdate()) {
       name = "lost-update";
-    } else if (rwCount > 1) {
+    } else if (!isGSingle()) {
       name = isG2() ? (hasPredicate ? "phantom-write-skew" : "write-skew") : "long-fork";
     } else if (isSingleKey) {
       name = hasPredicate ? "phantom" : "non-repeatable-read";

@@ -40,7 +40,7 @@ final class EdgeVerifier {
     switch (edge.type()) {
       case WR -> verifyReadDependency(evidence);
       case WW -> verifyWriteDependency(evidence);
-      default -> verifyAntiDependency(evidence, edge.type());
+      default -> verifyAntiDependency(evidence, edge);
     }
   }
 
@@ -61,12 +61,13 @@ final class EdgeVerifier {
         "the witness of a ww edge does not order the appends");
   }
 
-  private static void verifyAntiDependency(KeyEvidence evidence, EdgeType type) {
+  private static void verifyAntiDependency(KeyEvidence evidence, Edge edge) {
     Observation read = evidence.getCited(0);
     boolean isInitialOrList = evidence.isList() || read.value() == null;
-    evidence.requireShape(isInitialOrList ? "rw" : "rrw");
+    evidence.requireShape(
+        (isInitialOrList ? "rw" : "rrw") + (edge.citesWriteConflict() ? "w" : ""));
     require(
-        evidence.isAbsentFromScan(read) == (type == EdgeType.PREDICATE_RW),
+        evidence.isAbsentFromScan(read) == (edge.type() == EdgeType.PREDICATE_RW),
         "an edge is a predicate edge exactly if a scan lacks the key");
     List<String> version = evidence.listExternalValues(read);
     if (evidence.isList()) {

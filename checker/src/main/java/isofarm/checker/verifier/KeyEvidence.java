@@ -35,7 +35,7 @@ final class KeyEvidence {
           "a cited read is not committed");
     }
     writes = history.listWrites(key);
-    isList = writes.stream().anyMatch(write -> write.verb() == Verb.APPEND);
+    isList = writes.stream().allMatch(write -> write.verb() == Verb.APPEND);
     Set<String> values = new HashSet<>();
     for (Observation write : writes) {
       require(isList == (write.verb() == Verb.APPEND), "the key is both a list and a register");
@@ -83,7 +83,7 @@ final class KeyEvidence {
   /** Returns the elements of a list read, or the value of a register read unless it is nil. */
   List<String> listValues(Observation read) {
     String text = read.value();
-    if (text == null || (isList && text.isEmpty())) {
+    if (text == null || (isList && text.isEmpty() && !writes.isEmpty())) {
       return List.of();
     }
     return isList ? List.of(text.split("(?<=" + Request.ELEMENT_TERMINATOR + ")")) : List.of(text);

@@ -121,8 +121,7 @@ final class WitnessVerifier {
     List<String> first = evidence.listExternalValues(getCited(0));
     List<String> second = evidence.listExternalValues(getCited(1));
     int length = Math.min(first.size(), second.size());
-    return (evidence.isList() || evidence.listWrites().isEmpty())
-        && !first.subList(0, length).equals(second.subList(0, length));
+    return evidence.isList() && !first.subList(0, length).equals(second.subList(0, length));
   }
 
   private boolean showsReordering() {

@@ -10,4 +10,14 @@ import org.jspecify.annotations.Nullable;
  * @param evidence the operations that imply the edge, including those of third transactions
  */
 public record Edge(
-    long from, long to, EdgeType type, @Nullable String key, List<Observation> evidence) {}
+    long from, long to, EdgeType type, @Nullable String key, List<Observation> evidence) {
+  /**
+   * Returns whether the last evidence of an anti-dependency is the reader's own write to the key.
+   * Snapshot isolation forbids such an edge between concurrent transactions, as it does ww.
+   */
+  public boolean citesWriteConflict() {
+    return type.isAntiDependency()
+        && evidence.size() > 2
+        && evidence.get(evidence.size() - 1).transaction() == from;
+  }
+}

@@ -5,7 +5,9 @@ import isofarm.history.step.Outcome;
 import isofarm.history.step.Verb;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,7 @@ public final class History {
   private final IntArrayList accessKeys = new IntArrayList();
   private final IntArrayList accessValues = new IntArrayList();
   private long operationCount;
+  private final List<String> warnings = new ArrayList<>();
 
   /** Adds a write of {@code token}, or a register read that returned it. */
   public void addValueAccess(int operation, Verb verb, int key, int token) {
@@ -95,6 +98,23 @@ public final class History {
   /** Records why nothing can be inferred from {@code key}. */
   void markDefect(int key, String description) {
     keyDefects.putIfAbsent(key, description);
+  }
+
+  /** Records that a part of the input is not in this history. */
+  public void addWarning(String warning) {
+    warnings.add(warning);
+  }
+
+  public List<String> listWarnings() {
+    return List.copyOf(warnings);
+  }
+
+  /** Returns {@code list-append}, {@code rw-register}, {@code mixed} or {@code empty}. */
+  public String detectWorkload() {
+    if (listKeys.isEmpty()) {
+      return registerKeys.isEmpty() ? "empty" : "rw-register";
+    }
+    return registerKeys.isEmpty() ? "list-append" : "mixed";
   }
 
   /** Ends the additions. */

@@ -1,4 +1,4 @@
-package isofarm.history.format;
+package isofarm.history.jepsen;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import isofarm.history.step.Outcome;

@@ -1,0 +1,140 @@
+package isofarm.checker;
+
+import isofarm.checker.SimulatedRun.SimulatedTransaction;
+import isofarm.config.ConsistencyModel;
+import isofarm.history.step.Outcome;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Decides validity with no dependency graph, by trying every commit order of the committed
+ * transactions and any subset of the unknown ones. The definitions follow Crooks et al., "Seeing is
+ * Believing" (2017): a model says which earlier states a transaction may read.
+ */
+final class Oracle {
+  private final List<SimulatedTransaction> transactions;
+  private final ConsistencyModel model;
+  private final List<SimulatedTransaction> order = new ArrayList<>();
+  private final List<Map<String, String>> states = new ArrayList<>(List.of(Map.of()));
+
+  private Oracle(List<SimulatedTransaction> transactions, ConsistencyModel model) {
+    this.transactions = transactions;
+    this.model = model;
+  }
+
+  static boolean isValid(SimulatedRun run, ConsistencyModel model) {
+    return new Oracle(run.transactions, model).extendOrder();
+  }
+
+  private boolean extendOrder() {
+    if (transactions.stream().allMatch(r -> r.outcome != Outcome.COMMITTED || order.contains(r))) {
+      return true;
+    }
+    for (SimulatedTransaction next : transactions) {
+      if (next.outcome == Outcome.ABORTED
+          || order.contains(next)
+          || (next.outcome == Outcome.COMMITTED && !mayCommitNext(next))) {
+        continue;
+      }
+      states.add(SimulatedRun.applyWrites(states.get(order.size()), next.operations));
+      order.add(next);
+      if (extendOrder()) {
+        return true;
+      }
+      states.remove(order.size());
+      order.remove(next);
+    }
+    return false;
+  }
+
+  private boolean mayCommitNext(SimulatedTransaction transaction) {
+    int oldest = 0;
+    for (SimulatedTransaction other : transactions) {
+      if (mustPrecede(other, transaction) && !order.contains(other)) {
+        return false;
+      }
+      if (mustPrecede(other, transaction) || haveWriteConflict(other, transaction)) {
+        oldest = Math.max(oldest, order.indexOf(other) + 1);
+      }
+    }
+    int latest = order.size();
+    if (model == ConsistencyModel.READ_COMMITTED) {
+      return areReadsExplained(transaction, 0, 0, latest);
+    } else if (model == ConsistencyModel.REPEATABLE_READ) {
+      return areReadsExplained(transaction, latest, 0, latest);
+    }
+    int first = model.toString().endsWith("snapshot-isolation") ? oldest : latest;
+    for (int snapshot = first; snapshot <= latest; snapshot++) {
+      if (areReadsExplained(transaction, snapshot, snapshot, snapshot)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean mustPrecede(SimulatedTransaction first, SimulatedTransaction second) {
+    boolean isEarlier = first.outcome == Outcome.COMMITTED && first.end < second.start;
+    return model.toString().startsWith("strong-session")
+        ? isEarlier && first.session == second.session
+        : isEarlier && model.toString().startsWith("str");
+  }
+
+  private static boolean haveWriteConflict(
+      SimulatedTransaction first, SimulatedTransaction second) {
+    return SimulatedRun.KEYS.stream()
+        .anyMatch(key -> writesKey(first, key) && writesKey(second, key));
+  }
+
+  private static boolean writesKey(SimulatedTransaction transaction, String key) {
+    return transaction.operations.stream()
+        .anyMatch(step -> step.request().verb().isWrite() && step.request().first().equals(key));
+  }
+
+  /**
+   * An item read may use the states from {@code firstItem}, an absent row those from {@code
+   * firstAbsent}.
+   */
+  private boolean areReadsExplained(
+      SimulatedTransaction transaction, int firstItem, int firstAbsent, int last) {
+    for (int index = 0; index < transaction.operations.size(); index++) {
+      Step read = transaction.operations.get(index);
+      for (String key : SimulatedRun.KEYS) {
+        if (!readsKey(read.request(), key)) {
+          continue;
+        }
+        String value = getResult(read.reply(), key);
+        boolean isExplained = false;
+        boolean isAbsentRow = value == null && read.request().verb() == Verb.SCAN;
+        for (int state = isAbsentRow ? firstAbsent : firstItem; state <= last; state++) {
+          List<Step> ownOperations = transaction.operations.subList(0, index);
+          isExplained |=
+              Objects.equals(
+                  value, SimulatedRun.applyWrites(states.get(state), ownOperations).get(key));
+        }
+        if (!isExplained) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private static boolean readsKey(Request request, String key) {
+    return request.verb() == Verb.SCAN
+        ? request.first().compareTo(key) <= 0 && key.compareTo(request.second()) < 0
+        : request.verb().isRead() && request.first().equals(key);
+  }
+
+  private static String getResult(Reply reply, String key) {
+    if (reply instanceof Reply.Rows rows && rows.keysAndValues().contains(key)) {
+      return rows.keysAndValues().get(rows.keysAndValues().indexOf(key) + 1);
+    }
+    return reply instanceof Reply.Value value ? value.text() : null;
+  }
+}

@@ -1,0 +1,139 @@
+package isofarm.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.checker.SimulatedRun.Workload;
+import isofarm.checker.verifier.ProofVerifier;
+import isofarm.config.ConsistencyModel;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.Edge;
+import isofarm.history.proof.EdgeType;
+import isofarm.history.proof.Observation;
+import isofarm.history.proof.Proof;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
+import isofarm.history.step.Transaction;
+import isofarm.history.step.Transactions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ProofMutationTest {
+  private static final ConsistencyModel MODEL = ConsistencyModel.STRICT_SERIALIZABLE;
+
+  @ParameterizedTest
+  @EnumSource(Workload.class)
+  void rejectsEveryMutation(Workload workload) {
+    int mutationCount = 0;
+    for (int seed = 0; seed < 5000; seed++) {
+      List<Step> steps = new SimulatedRun(seed, workload).steps;
+      for (Anomaly anomaly : Checker.checkSteps(steps, MODEL).anomalies()) {
+        for (Anomaly mutant : listMutants(anomaly)) {
+          assertThat(ProofVerifier.verifyProof(steps, MODEL, mutant))
+              .as("seed %d: %s", seed, mutant)
+              .isPresent();
+          mutationCount++;
+        }
+        for (Edge edge : anomaly.proof().cycle()) {
+          assertThat(ProofVerifier.verifyProof(markUnknown(steps, edge.from()), MODEL, anomaly))
+              .as("seed %d with transaction %d unknown", seed, edge.from())
+              .isPresent();
+          mutationCount++;
+        }
+      }
+    }
+    System.out.println(workload + ": " + mutationCount + " mutations rejected");
+    assertThat(mutationCount).isGreaterThan(5000);
+  }
+
+  @Test
+  void rejectsWriteSkewUnderSnapshotIsolation() {
+    List<Step> steps = Notation.parseSteps("1:r:x 2:r:y 1:w:y:1 2:w:x:2 1:c 2:c");
+    Anomaly writeSkew = Checker.checkSteps(steps, MODEL).anomalies().get(0);
+
+    assertThat(ProofVerifier.verifyProof(steps, ConsistencyModel.SNAPSHOT_ISOLATION, writeSkew))
+        .contains("snapshot-isolation allows the cycle");
+  }
+
+  @Test
+  void rejectsNilReadThatAnUncitedDeleteExplains() {
+    String history = "1:r:x 2:r:y 1:w:y:1 2:w:x:2 1:c 2:c";
+    Anomaly writeSkew = Checker.checkSteps(Notation.parseSteps(history), MODEL).anomalies().get(0);
+
+    assertThat(
+            ProofVerifier.verifyProof(
+                Notation.parseSteps(history + " 3:d:x 3:u"), MODEL, writeSkew))
+        .contains("a delete may explain the nil read of an rw edge");
+  }
+
+  private static List<Step> markUnknown(List<Step> steps, long id) {
+    Transaction transaction = Transactions.splitSteps(steps).getTransaction(id);
+    int index = transaction.stepIndexes().getInt(transaction.stepIndexes().size() - 1);
+    List<Step> result = new ArrayList<>(steps);
+    result.set(index, new Step(transaction.session(), steps.get(index).request(), Reply.CLOSED, 0));
+    return result;
+  }
+
+  private static List<Anomaly> listMutants(Anomaly source) {
+    List<Proof> proofs = new ArrayList<>();
+    for (List<Edge> cycle : mutateList(source.proof().cycle(), ProofMutationTest::mutateEdge)) {
+      proofs.add(new Proof(cycle, List.of()));
+    }
+    for (List<Observation> observations :
+        mutateList(source.proof().observations(), ProofMutationTest::mutateObservation)) {
+      proofs.add(new Proof(List.of(), observations));
+    }
+    String name = source.anomaly();
+    String adyaClass = source.adyaClass();
+    List<Anomaly> mutants = new ArrayList<>();
+    proofs.forEach(
+        proof -> mutants.add(new Anomaly(name, adyaClass, source.signature(), MODEL, proof)));
+    mutants.add(new Anomaly("other", adyaClass, source.signature(), MODEL, source.proof()));
+    mutants.add(new Anomaly(name, "other", source.signature(), MODEL, source.proof()));
+    mutants.add(new Anomaly(name, adyaClass, "other", MODEL, source.proof()));
+    return mutants;
+  }
+
+  /** Returns each list with one element dropped or replaced by one of its mutants. */
+  private static <T> List<List<T>> mutateList(List<T> source, Function<T, List<T>> mutator) {
+    List<List<T>> mutants = new ArrayList<>();
+    for (int index = 0; index < source.size(); index++) {
+      List<T> shorter = new ArrayList<>(source);
+      for (T replacement : mutator.apply(shorter.remove(index))) {
+        List<T> changed = new ArrayList<>(source);
+        changed.set(index, replacement);
+        mutants.add(changed);
+      }
+      mutants.add(shorter);
+    }
+    return mutants;
+  }
+
+  private static List<Edge> mutateEdge(Edge edge) {
+    List<Edge> mutants = new ArrayList<>();
+    mutants.add(new Edge(edge.to(), edge.from(), edge.type(), edge.key(), edge.evidence()));
+    mutants.add(new Edge(edge.from(), edge.to(), edge.type(), "other", edge.evidence()));
+    for (EdgeType type : EdgeType.values()) {
+      if (type != edge.type()) {
+        mutants.add(new Edge(edge.from(), edge.to(), type, edge.key(), edge.evidence()));
+      }
+    }
+    for (List<Observation> evidence :
+        mutateList(edge.evidence(), ProofMutationTest::mutateObservation)) {
+      mutants.add(new Edge(edge.from(), edge.to(), edge.type(), edge.key(), evidence));
+    }
+    return mutants;
+  }
+
+  private static List<Observation> mutateObservation(Observation cited) {
+    long id = cited.transaction();
+    return List.of(
+        new Observation(id, cited.operation(), cited.verb(), cited.key(), cited.value() + "0"),
+        new Observation(id, cited.operation(), cited.verb(), "other", cited.value()),
+        new Observation(id, cited.operation() + 9, cited.verb(), cited.key(), cited.value()),
+        new Observation(-1, cited.operation(), cited.verb(), cited.key(), cited.value()));
+  }
+}

@@ -1,0 +1,189 @@
+package isofarm.checker;
+
+import isofarm.history.step.Outcome;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+
+/**
+ * A small random run on a database that isolates badly: reads return a snapshot, the latest state,
+ * an older state or, rarely, uncommitted data. Statements yield, commits reply late, and unknown
+ * commits take effect late or never.
+ */
+final class SimulatedRun {
+  enum Workload {
+    LIST_APPEND,
+    LIST_APPEND_WITH_SCANS,
+    REGISTER,
+    REGISTER_WITH_DELETES_AND_SCANS;
+
+    List<Verb> listVerbs() {
+      return switch (this) {
+        case LIST_APPEND -> List.of(Verb.GET, Verb.APPEND);
+        case LIST_APPEND_WITH_SCANS -> List.of(Verb.GET, Verb.SCAN, Verb.APPEND, Verb.APPEND);
+        case REGISTER -> List.of(Verb.GET, Verb.GETFORUPDATE, Verb.PUT, Verb.PUT);
+        case REGISTER_WITH_DELETES_AND_SCANS ->
+            List.of(Verb.GET, Verb.GET, Verb.SCAN, Verb.PUT, Verb.PUT, Verb.DELETE);
+      };
+    }
+  }
+
+  /** What the simulation knows of a transaction, independently of the product's splitter. */
+  static final class SimulatedTransaction {
+    final List<Step> operations = new ArrayList<>();
+    int session;
+    int start;
+    int end;
+    int snapshot;
+    Outcome outcome = Outcome.ABORTED;
+  }
+
+  static final List<String> KEYS = List.of("a", "b", "c");
+
+  final List<Step> steps = new ArrayList<>();
+  final List<SimulatedTransaction> transactions = new ArrayList<>();
+
+  private final SplittableRandom random;
+  private final Workload workload;
+  private final int keyCount;
+  private final double stalenessRate;
+  private final List<Map<String, String>> states = new ArrayList<>(List.of(Map.of()));
+  private final List<SimulatedTransaction> lateCommits = new ArrayList<>();
+
+  SimulatedRun(long seed, Workload workload) {
+    this.workload = workload;
+    random = new SplittableRandom(seed);
+    keyCount = 1 + random.nextInt(KEYS.size());
+    stalenessRate = random.nextBoolean() ? 0 : 0.3;
+    SimulatedTransaction[] open = new SimulatedTransaction[2 + random.nextInt(3)];
+    int[] busyUntil = new int[open.length];
+    int transactionLimit = 2 + random.nextInt(4);
+    for (int tick = 0; tick < 48; tick++) {
+      int session = random.nextInt(open.length);
+      if (!lateCommits.isEmpty() && random.nextInt(4) == 0) {
+        installWrites(lateCommits.remove(0));
+      }
+      if (open[session] == null) {
+        if (transactions.size() < transactionLimit && busyUntil[session] < steps.size() + 1) {
+          open[session] = beginTransaction(session);
+        }
+      } else if (random.nextInt(4) >= open[session].operations.size()) {
+        runOperation(open[session]);
+      } else {
+        endTransaction(open[session]);
+        busyUntil[session] = open[session].end + 1;
+        open[session] = null;
+      }
+    }
+    for (SimulatedTransaction transaction : transactions) {
+      if (transaction.outcome == Outcome.COMMITTED && transaction.end >= steps.size()) {
+        transaction.outcome = Outcome.UNKNOWN;
+      }
+    }
+  }
+
+  static Map<String, String> applyWrites(Map<String, String> state, List<Step> operations) {
+    Map<String, String> result = new TreeMap<>(state);
+    for (Step operation : operations) {
+      Request request = operation.request();
+      switch (request.verb()) {
+        case PUT -> result.put(request.first(), request.second());
+        case APPEND -> result.merge(request.first(), request.second(), String::concat);
+        case DELETE -> result.remove(request.first());
+        default -> {}
+      }
+    }
+    return result;
+  }
+
+  private SimulatedTransaction beginTransaction(int session) {
+    SimulatedTransaction transaction = new SimulatedTransaction();
+    transaction.session = session;
+    transaction.start = steps.size();
+    transaction.snapshot =
+        random.nextDouble() < stalenessRate ? random.nextInt(states.size()) : states.size() - 1;
+    transactions.add(transaction);
+    addStatement(session, new Request(Verb.BEGIN, "serializable", ""), Reply.OK, 0);
+    return transaction;
+  }
+
+  private void runOperation(SimulatedTransaction transaction) {
+    List<Verb> verbs = workload.listVerbs();
+    Verb verb = verbs.get(random.nextInt(verbs.size()));
+    String key = KEYS.get(random.nextInt(keyCount));
+    String second =
+        switch (verb) {
+          case PUT -> "" + steps.size();
+          case APPEND -> steps.size() + ",";
+          case SCAN -> random.nextBoolean() ? "c" : "z";
+          default -> "";
+        };
+    Request request = new Request(verb, key, second);
+    Reply reply = verb.isRead() ? readState(chooseState(transaction), request) : Reply.OK;
+    transaction.operations.add(new Step(transaction.session, request, reply, 0));
+    addStatement(transaction.session, request, reply, 0);
+  }
+
+  private Map<String, String> chooseState(SimulatedTransaction transaction) {
+    Map<String, String> state =
+        states.get(random.nextDouble() < stalenessRate ? states.size() - 1 : transaction.snapshot);
+    if (random.nextDouble() < stalenessRate / 6) {
+      state = applyWrites(state, transactions.get(random.nextInt(transactions.size())).operations);
+    }
+    return random.nextInt(200) == 0 ? state : applyWrites(state, transaction.operations);
+  }
+
+  private static Reply readState(Map<String, String> state, Request request) {
+    if (request.verb() != Verb.SCAN) {
+      String value = state.get(request.first());
+      return value == null ? Reply.NIL : new Reply.Value(value);
+    }
+    List<String> rows = new ArrayList<>();
+    new TreeMap<>(state)
+        .subMap(request.first(), request.second())
+        .forEach((key, value) -> rows.addAll(List.of(key, value)));
+    return new Reply.Rows(rows);
+  }
+
+  private void endTransaction(SimulatedTransaction transaction) {
+    int choice = random.nextInt(12);
+    if (choice == 0) {
+      addStatement(transaction.session, Request.ROLLBACK, Reply.OK, 0);
+    } else if (choice == 1) {
+      addStatement(transaction.session, Request.COMMIT, new Reply.Failure("ABORTED conflict"), 0);
+    } else if (choice <= 3) {
+      transaction.outcome = Outcome.UNKNOWN;
+      addStatement(transaction.session, Request.COMMIT, new Reply.Failure("UNKNOWN timeout"), 0);
+      if (choice == 2) {
+        lateCommits.add(transaction);
+      }
+    } else {
+      transaction.outcome = Outcome.COMMITTED;
+      installWrites(transaction);
+      addStatement(
+          transaction.session, Request.COMMIT, Reply.OK, choice == 4 ? random.nextInt(4) : 0);
+    }
+    transaction.end = steps.size() - 1 + steps.get(steps.size() - 1).delay();
+  }
+
+  /** Rarely applies the writes to the snapshot's values, which discards concurrent appends. */
+  private void installWrites(SimulatedTransaction transaction) {
+    boolean overwrites = random.nextDouble() < stalenessRate / 3;
+    Map<String, String> base = states.get(overwrites ? transaction.snapshot : states.size() - 1);
+    states.add(applyWrites(base, transaction.operations));
+  }
+
+  private void addStatement(int session, Request request, Reply reply, int delay) {
+    boolean yields = random.nextInt(10) == 0;
+    if (yields) {
+      steps.add(new Step(session, request, new Reply.Status("YIELD point"), 0));
+    }
+    steps.add(new Step(session, yields ? Request.RESUME : request, reply, delay));
+  }
+}

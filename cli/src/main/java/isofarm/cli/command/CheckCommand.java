@@ -1,0 +1,80 @@
+package isofarm.cli.command;
+
+import isofarm.checker.CheckResult;
+import isofarm.checker.Checker;
+import isofarm.checker.verifier.ProofVerifier;
+import isofarm.cli.ExitCodes;
+import isofarm.config.ConsistencyModel;
+import isofarm.config.InconclusiveException;
+import isofarm.history.format.HistoryFiles;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.table.History;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Checks one history file. */
+@Command(description = "Check a history: isofarm's own, or Jepsen EDN or JSON, plain or gzip.")
+public final class CheckCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "FILE", description = "A history, case or finding file.")
+  private Path file = Path.of("");
+
+  @Option(
+      names = "--model",
+      required = true,
+      paramLabel = "MODEL",
+      description = "One of: ${COMPLETION-CANDIDATES}.")
+  private ConsistencyModel model = ConsistencyModel.SERIALIZABLE;
+
+  @Option(names = "--json", description = "Print the result as JSON.")
+  private boolean printsJson;
+
+  @Option(
+      names = "--out",
+      paramLabel = "DIR",
+      description = "Write each proof to DIR as text, JSON and SVG.")
+  private @Nullable Path outputDirectory;
+
+  @Option(
+      names = "--limit",
+      paramLabel = "N",
+      converter = PositiveCount.class,
+      description = "The number of proofs per signature (default: ${DEFAULT-VALUE}).")
+  private int signatureLimit = 3;
+
+  @Override
+  public Integer call() throws IOException {
+    History history = HistoryFiles.readHistory(file);
+    CheckResult result = Checker.checkHistory(history, model, signatureLimit);
+    verifyProofs(history, result);
+    result.warnings().forEach(warning -> System.err.println("warning: " + warning));
+    CheckOutput output = new CheckOutput(result, model, history.detectWorkload());
+    if (outputDirectory != null) {
+      output.writeProofs(outputDirectory);
+    }
+    System.out.println(printsJson ? output.formatJson() : output.formatText());
+    if (!result.anomalies().isEmpty()) {
+      return ExitCodes.ANOMALY;
+    }
+    return result.isCheckable() ? ExitCodes.NO_ANOMALY : ExitCodes.INCONCLUSIVE;
+  }
+
+  private void verifyProofs(History history, CheckResult result) {
+    if (result.anomalies().isEmpty()) {
+      return;
+    }
+    ProofVerifier verifier = ProofVerifier.forHistory(history);
+    for (Anomaly anomaly : result.anomalies()) {
+      Optional<String> rejection = verifier.verifyProof(model, anomaly);
+      if (rejection.isPresent()) {
+        throw new InconclusiveException(
+            "internal error: the verifier rejected " + anomaly + ": " + rejection.get());
+      }
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package isofarm.cli.command;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import isofarm.checker.CheckResult;
+import isofarm.checker.render.ProofSvg;
+import isofarm.checker.render.ProofText;
+import isofarm.config.ConsistencyModel;
+import isofarm.config.Json;
+import isofarm.history.proof.Anomaly;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+
+/** The result of {@code check} as text, as JSON and as proof files. */
+record CheckOutput(CheckResult result, ConsistencyModel model, String workload) {
+  /** The text output counts this many signatures at most. */
+  private static final int MAXIMUM_SIGNATURE_ROWS = 20;
+
+  private static String nameTransaction(long id) {
+    return "T" + id;
+  }
+
+  private static String formatProof(Anomaly anomaly) {
+    return anomaly.signature()
+        + "\n  "
+        + String.join("\n  ", ProofText.describeProof(anomaly, CheckOutput::nameTransaction))
+        + "\n";
+  }
+
+  /** Returns one proof per anomaly type, the most frequent signatures, and the verdict. */
+  String formatText() {
+    StringBuilder text = new StringBuilder();
+    Set<String> shownTypes = new HashSet<>();
+    for (Anomaly anomaly : result.anomalies()) {
+      if (shownTypes.add(anomaly.anomaly())) {
+        text.append(formatProof(anomaly)).append('\n');
+      }
+    }
+    result.signatureCounts().entrySet().stream()
+        .sorted(Map.Entry.<String, Integer>comparingByValue().reversed())
+        .limit(MAXIMUM_SIGNATURE_ROWS)
+        .forEach(
+            row ->
+                text.append(
+                    String.format(Locale.ROOT, "%,9d  %s\n", row.getValue(), row.getKey())));
+    int omittedCount = result.signatureCounts().size() - MAXIMUM_SIGNATURE_ROWS;
+    if (omittedCount > 0) {
+      text.append("           and " + omittedCount + " more signatures; --json lists them\n");
+    }
+    return text.append(
+            String.format(
+                Locale.ROOT,
+                "%s (%s: %,d transactions, %,d committed, %,d operations)",
+                formatVerdict(),
+                workload,
+                result.transactionCount(),
+                result.committedCount(),
+                result.operationCount()))
+        .toString();
+  }
+
+  private String formatVerdict() {
+    if (!result.anomalies().isEmpty()) {
+      return "Invalid under " + model + "; the weakest violated model is " + findWeakestModel();
+    }
+    return result.isCheckable()
+        ? "No anomaly under " + model
+        : "Inconclusive: no committed transaction read a key that can be checked";
+  }
+
+  /** The models are declared from weak to strong, but neither of these two implies the other. */
+  private ConsistencyModel findWeakestModel() {
+    List<ConsistencyModel> models =
+        result.anomalies().stream().map(Anomaly::weakestViolatedModel).sorted().toList();
+    boolean prefersSnapshot =
+        models.get(0) == ConsistencyModel.REPEATABLE_READ
+            && models.contains(ConsistencyModel.SNAPSHOT_ISOLATION);
+    return prefersSnapshot ? ConsistencyModel.SNAPSHOT_ISOLATION : models.get(0);
+  }
+
+  /** Streams the summary, so that a valid history does not pay for loading the object mapper. */
+  String formatJson() throws IOException {
+    StringWriter text = new StringWriter();
+    try (JsonGenerator json = new JsonFactory().createGenerator(text).useDefaultPrettyPrinter()) {
+      boolean hasAnomaly = !result.anomalies().isEmpty();
+      json.writeStartObject();
+      if (hasAnomaly || result.isCheckable()) {
+        json.writeBooleanField("valid", !hasAnomaly);
+      } else {
+        json.writeNullField("valid");
+      }
+      json.writeStringField("model", model.toString());
+      json.writeStringField(
+          "weakest_violated_model", hasAnomaly ? findWeakestModel().toString() : null);
+      json.writeStringField("workload", workload);
+      json.writeNumberField("transaction_count", result.transactionCount());
+      json.writeNumberField("committed_count", result.committedCount());
+      json.writeNumberField("operation_count", result.operationCount());
+      json.writeFieldName("warnings");
+      json.writeArray(result.warnings().toArray(String[]::new), 0, result.warnings().size());
+      json.writeObjectFieldStart("signature_counts");
+      for (Map.Entry<String, Integer> count : result.signatureCounts().entrySet()) {
+        json.writeNumberField(count.getKey(), count.getValue());
+      }
+      json.writeEndObject();
+      json.writeArrayFieldStart("anomalies");
+      for (Anomaly anomaly : result.anomalies()) {
+        Json.MAPPER.writeValue(json, anomaly);
+      }
+      json.writeEndArray();
+      json.writeEndObject();
+    }
+    return text.toString();
+  }
+
+  /** Writes {@code TYPE-N.txt}, {@code .json} and {@code .svg} for each proof. */
+  void writeProofs(Path directory) throws IOException {
+    Files.createDirectories(directory);
+    Map<String, Integer> countOfType = new HashMap<>();
+    for (Anomaly anomaly : result.anomalies()) {
+      String name = anomaly.anomaly() + "-" + countOfType.merge(anomaly.anomaly(), 1, Integer::sum);
+      Files.writeString(directory.resolve(name + ".txt"), formatProof(anomaly));
+      Files.writeString(
+          directory.resolve(name + ".json"),
+          Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(anomaly) + "\n");
+      Files.writeString(
+          directory.resolve(name + ".svg"),
+          ProofSvg.renderProof(anomaly, CheckOutput::nameTransaction) + "\n");
+    }
+  }
+}

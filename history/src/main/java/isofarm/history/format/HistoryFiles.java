@@ -1,0 +1,67 @@
+package isofarm.history.format;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import isofarm.history.jepsen.JepsenReader;
+import isofarm.history.table.History;
+import isofarm.history.table.StepTabulator;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import java.util.zip.GZIPInputStream;
+
+/** Reads a history in any supported format, which it recognizes from the content. */
+public final class HistoryFiles {
+  private static final int BUFFER_BYTES = 1 << 16;
+  private static final int PREFIX_BYTES = 4096;
+  private static final String GZIP_MAGIC = "\u001f\u008b";
+  private static final String BYTE_ORDER_MARK = "\u00ef\u00bb\u00bf";
+  private static final Pattern JSON_START = Pattern.compile("[\\s\\[]*\\{\\s*\"[^\"]*\"\\s*:");
+  private static final Pattern STEP_FIELD = Pattern.compile("\"(format|request|anomaly)\"\\s*:");
+  private static final Pattern JEPSEN_FIELD =
+      Pattern.compile("\"type\"\\s*:\\s*\":?(invoke|ok|fail|info)\"");
+
+  private HistoryFiles() {}
+
+  /** Reads a history, case or finding file, or Jepsen EDN or JSON; each plain or gzip. */
+  public static History readHistory(Path file) {
+    return InputFiles.readFile(
+        file,
+        () -> {
+          try (InputStream input = Files.newInputStream(file)) {
+            return readHistory(input);
+          }
+        });
+  }
+
+  /** Reads like {@link #readHistory(Path)}; the messages of its errors have no file name. */
+  public static History readHistory(InputStream source) throws IOException {
+    InputStream input = new BufferedInputStream(source, BUFFER_BYTES);
+    if (peekPrefix(input).startsWith(GZIP_MAGIC)) {
+      input = new BufferedInputStream(new GZIPInputStream(input, BUFFER_BYTES), BUFFER_BYTES);
+    }
+    if (peekPrefix(input).startsWith(BYTE_ORDER_MARK)) {
+      input.skipNBytes(BYTE_ORDER_MARK.length());
+    }
+    String prefix = peekPrefix(input);
+    if (FindingFormat.hasFindingMagic(prefix.getBytes(ISO_8859_1))) {
+      return StepTabulator.tabulateSteps(
+          FindingFormat.decodeFinding(input.readAllBytes()).counterexample().steps());
+    } else if (!JSON_START.matcher(prefix).lookingAt()) {
+      return JepsenReader.readEdn(input);
+    } else if (STEP_FIELD.matcher(prefix).find() && !JEPSEN_FIELD.matcher(prefix).find()) {
+      return StepTabulator.tabulateSteps(ScheduleFormat.readHistory(input));
+    }
+    return JepsenReader.readJson(input);
+  }
+
+  private static String peekPrefix(InputStream input) throws IOException {
+    input.mark(PREFIX_BYTES);
+    String prefix = new String(input.readNBytes(PREFIX_BYTES), ISO_8859_1);
+    input.reset();
+    return prefix;
+  }
+}

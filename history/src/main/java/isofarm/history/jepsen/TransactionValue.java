@@ -1,0 +1,180 @@
+package isofarm.history.jepsen;
+
+import static isofarm.history.table.History.NONE;
+
+import isofarm.history.step.Request;
+import isofarm.history.step.Verb;
+import isofarm.history.table.History;
+import isofarm.history.table.ListTrie;
+import isofarm.history.table.Symbols;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parsed {@code :value} of one operation. The other fields may come later and decide whether it
+ * is a transaction at all, so a value of another shape is a recorded defect and no error.
+ */
+final class TransactionValue {
+  /** Strings that would be confused with an integer, a keyword or a symbol. */
+  private static final Pattern AMBIGUOUS_STRING = Pattern.compile("-?[0-9.]+|:.*|true|false|nil");
+
+  private static final int WRITE = 0;
+  private static final int APPEND = 1;
+  private static final int DELETE = 2;
+  private static final int NIL_READ = 3;
+  private static final int VALUE_READ = 4;
+  private static final int LIST_READ = 5;
+  private static final int FIELD_COUNT = 3;
+
+  private final Tokenizer tokens;
+  private final History history;
+  private final Symbols symbols;
+
+  /** Per micro-operation: its kind, its key, and its token or list. */
+  private final IntArrayList fields = new IntArrayList();
+
+  private @Nullable String defect = "the operation has no :value";
+  private int depth;
+
+  TransactionValue(Tokenizer tokens, History history) {
+    this.tokens = tokens;
+    this.history = history;
+    symbols = history.getSymbols();
+  }
+
+  /** Returns why the value is not a sequence of micro-operations, or null if it is one. */
+  @Nullable String getDefect() {
+    return defect;
+  }
+
+  int getOperationCount() {
+    return fields.size() / FIELD_COUNT;
+  }
+
+  /** Consumes one form of any shape. */
+  void readValue() throws IOException {
+    fields.clear();
+    defect = readMicroOperations();
+    while (depth > 0) {
+      readToken();
+    }
+  }
+
+  private Token readToken() throws IOException {
+    Token token = tokens.readToken();
+    if (token.isStart()) {
+      depth++;
+    } else if (token == Token.END && depth-- == 0) {
+      throw JepsenReader.createError(tokens.getLineNumber(), "the key :value has no value");
+    }
+    return token;
+  }
+
+  private @Nullable String readMicroOperations() throws IOException {
+    if (readToken() != Token.SEQUENCE_START) {
+      return "expected a vector of micro-operations as :value";
+    }
+    for (Token token = readToken(); token != Token.END; token = readToken()) {
+      if (token != Token.SEQUENCE_START || !readMicroOperation() || readToken() != Token.END) {
+        return "expected each micro-operation to be [:r key value], [:w key value] or"
+            + " [:append key element]";
+      }
+    }
+    return null;
+  }
+
+  private boolean readMicroOperation() throws IOException {
+    Token token = readToken();
+    String function = token == Token.KEYWORD || token == Token.STRING ? tokens.getText() : "";
+    if (function.isEmpty() || (token = readToken()) == Token.END) {
+      return false;
+    }
+    int key = symbols.internKey(internForm(token, false));
+    if ((token = readToken()) == Token.END) {
+      return false;
+    }
+    switch (function) {
+      case "r", "read" -> readResult(key, token);
+      case "append" -> addFields(APPEND, key, internForm(token, true));
+      case "w", "write" ->
+          addFields(token == Token.NIL ? DELETE : WRITE, key, internForm(token, false));
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void readResult(int key, Token first) throws IOException {
+    if (first == Token.NIL) {
+      addFields(NIL_READ, key, NONE);
+    } else if (first == Token.SEQUENCE_START) {
+      ListTrie lists = history.getLists();
+      int list = NONE;
+      for (Token token = readToken(); token != Token.END; token = readToken()) {
+        list = lists.extendList(key, list, internForm(token, true));
+      }
+      addFields(LIST_READ, key, list);
+    } else {
+      addFields(VALUE_READ, key, internForm(first, false));
+    }
+  }
+
+  private void addFields(int kind, int key, int value) {
+    fields.add(kind);
+    fields.add(key);
+    fields.add(value);
+  }
+
+  private int internForm(Token first, boolean isElement) throws IOException {
+    if (first == Token.INTEGER && tokens.getInteger() <= Integer.MAX_VALUE) {
+      return (int) tokens.getInteger();
+    }
+    int outerDepth = first.isStart() ? depth - 1 : depth;
+    StringBuilder text = new StringBuilder(formatToken(first));
+    while (depth > outerDepth) {
+      text.append(' ').append(formatToken(readToken()));
+    }
+    String terminator = String.valueOf(Request.ELEMENT_TERMINATOR);
+    return symbols.internText(
+        isElement ? text.toString().replace(terminator, "\\x2c") + terminator : text.toString());
+  }
+
+  private String formatToken(Token token) throws IOException {
+    return switch (token) {
+      case MAP_START -> "{";
+      case SEQUENCE_START -> "[";
+      case END, END_OF_INPUT -> "]";
+      case INTEGER -> Long.toString(tokens.getInteger());
+      case NIL -> "nil";
+      case KEYWORD -> ":" + tokens.getText();
+      case STRING ->
+          AMBIGUOUS_STRING.matcher(tokens.getText()).matches()
+              ? '"' + tokens.getText() + '"'
+              : tokens.getText();
+      case OTHER -> tokens.getText();
+    };
+  }
+
+  /** Adds the writes to the history, and the reads too if {@code includesReads}. */
+  void addAccesses(boolean includesReads) {
+    for (int operation = 0; operation < getOperationCount(); operation++) {
+      int kind = fields.getInt(operation * FIELD_COUNT);
+      int key = fields.getInt(operation * FIELD_COUNT + 1);
+      int value = fields.getInt(operation * FIELD_COUNT + 2);
+      if (kind >= NIL_READ && !includesReads) {
+        continue;
+      }
+      switch (kind) {
+        case WRITE -> history.addValueAccess(operation, Verb.PUT, key, value);
+        case APPEND -> history.addValueAccess(operation, Verb.APPEND, key, value);
+        case DELETE -> history.addNilAccess(operation, Verb.DELETE, key);
+        case NIL_READ -> history.addNilAccess(operation, Verb.GET, key);
+        case VALUE_READ -> history.addValueAccess(operation, Verb.GET, key, value);
+        default -> history.addListRead(operation, Verb.GET, key, value);
+      }
+    }
+  }
+}
