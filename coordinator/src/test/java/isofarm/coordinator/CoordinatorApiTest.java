@@ -343,6 +343,7 @@ class CoordinatorApiTest {
     String cookie = login.headers().firstValue("Set-Cookie").orElseThrow().split(";", -1)[0];
     assertThat(cookie).doesNotContain(readToken(Role.READ));
     assertThat(sendWithCookie(page, cookie).body()).contains(caseId);
+    assertThat(sendWithCookie(page.replace("index.html", ""), cookie).body()).contains(caseId);
     assertThat(sendWithCookie("/dashboard/", cookie).body()).contains("nightly");
     assertThat(sendWithCookie("/v1/status", cookie).statusCode()).isEqualTo(401);
   }

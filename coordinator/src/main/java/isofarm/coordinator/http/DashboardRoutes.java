@@ -72,7 +72,8 @@ final class DashboardRoutes {
   private Content renderPage(Context context) throws IOException, InterruptedException {
     try {
       return dashboard
-          .renderPath(context.pathParamMap().getOrDefault("path", ""))
+          // The route's path parameter would drop a trailing slash.
+          .renderPath(context.path().substring(MOUNT.length()))
           .orElseThrow(() -> new ApiException(ErrorCode.NOT_FOUND, "no page " + context.path()));
     } catch (CoordinatorUnavailableException e) {
       context.status(HttpStatus.SERVICE_UNAVAILABLE);

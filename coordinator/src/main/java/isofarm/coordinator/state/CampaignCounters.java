@@ -47,7 +47,18 @@ final class CampaignCounters {
       }
       sampleIntervalSeconds *= 2;
     }
-    samples.add(
-        new ProgressSample(elapsedSeconds, statistics.transactionCount(), patternCount, caseCount));
+    samples.add(createSample(elapsedSeconds, caseCount));
+  }
+
+  /** Returns the series followed by the current counts, so that it ends at the totals. */
+  List<ProgressSample> listSamples(double elapsedSeconds, int caseCount) {
+    List<ProgressSample> series = new ArrayList<>(samples);
+    series.add(createSample(elapsedSeconds, caseCount));
+    return series;
+  }
+
+  private ProgressSample createSample(double elapsedSeconds, int caseCount) {
+    return new ProgressSample(
+        elapsedSeconds, statistics.transactionCount(), patternCount, caseCount);
   }
 }

@@ -63,7 +63,8 @@ public final class ReportView {
             .map(ReportView::summarizeFinding)
             .toList(),
         listTargetFailures(campaign.counters.crashes.entries),
-        List.copyOf(campaign.counters.samples));
+        campaign.counters.listSamples(
+            campaign.getElapsedSeconds(state.getNow()), campaign.caseIds.size()));
   }
 
   public List<FindingSummary> listFindings(String campaignId) {
