@@ -19,6 +19,7 @@
     <h1>${summary.name()}</h1>
     <span class="badge ${summary.state().toString()}">${summary.state().toString()}</span>
     <span class="links">
+      <a class="button" href="#coverage">Coverage</a>
       @for(String path : List.of(ReportPaths.JSON, ReportPaths.JUNIT, ReportPaths.MARKDOWN))
         <a class="button" href="${path}" download>${path}</a>
       @endfor
@@ -26,7 +27,7 @@
     <p>${ControlCharacters.escapeLine(CampaignTables.describeCampaign(summary))}</p>
   </header>
   @if(summary.state().hasEnded())
-    <p class="verdict ${EnumNames.formatName(campaign.verdict().outcome())}">${ControlCharacters.escapeLine(campaign.verdict().reason())}</p>
+    <p class="verdict preformatted ${EnumNames.formatName(campaign.verdict().outcome())}">${ControlCharacters.escapeLog(campaign.verdict().reason())}</p>
   @else
     <p class="verdict">
       In progress, with up to ${Durations.formatDuration(summary.duration())} of fuzzing. Reload for newer results.
@@ -37,10 +38,8 @@
   @if(!report.groups().isEmpty())
     <h2>Groups</h2>
     @template.table(table = CampaignTables.tabulateGroups(report))
+    @template.glossary()
   @endif
-  @for(CaseView view : campaign.bestCases())
-    @template.caseCard(view = view, root = "")
-  @endfor
   @if(!report.pending().isEmpty())
     <h2>Pending findings</h2>
     @template.table(table = CampaignTables.tabulatePending(report))
@@ -49,6 +48,12 @@
     <h2>Target failures</h2>
     @template.targetFailures(campaign = campaign)
   @endif
-  <h2>What was covered</h2>
+  @if(!campaign.bestCases().isEmpty())
+    <h2>Best case of each failing group</h2>
+  @endif
+  @for(CaseView view : campaign.bestCases())
+    @template.caseCard(view = view, root = "")
+  @endfor
+  <h2 id="coverage">What was covered</h2>
   @template.coverage(report = report)
 `)

@@ -19,13 +19,11 @@
       <div class="proof">
         $unsafe{schedule.cycleSvg()}
         <ol>
-          @for(int index = 0; index < schedule.explanation().edgeSentences().size(); index++)
-            <li data-edge="${index}" tabindex="0"><i class="edge-number">${index + 1}</i><span>${schedule.explanation().edgeSentences().get(index)}</span></li>
+          @for(int index = 0; index < schedule.explanation().sentences().size(); index++)
+            <li data-edge="${index}" tabindex="0"><i class="edge-number">${index + 1}</i><span>${schedule.explanation().sentences().get(index)}</span></li>
           @endfor
         </ol>
-        @for(String sentence : schedule.explanation().closingSentences())
-          <p>${sentence}</p>
-        @endfor
+        <p>${schedule.explanation().conclusion()}</p>
       </div>
     </div>
   @else

@@ -8,4 +8,5 @@
 !{List<Link> parents = isDashboard ? List.of(new Link("Cluster", "../../../index.html"), campaign) : List.of(campaign);}
 @template.layout(title = view.id(), parents = parents, body = @`
   @template.caseCard(view = view, root = "../")
+  @template.glossary()
 `)

@@ -21,13 +21,13 @@
           @if(session != event.session())
             <td></td>
           @else
-            <td><div class="event ${EnumNames.formatName(event.kind())}${event.isEvidence() ? " evidence" : ""}${event.isFailure() ? " failure" : ""}"
+            <td><div class="event ${EnumNames.formatName(event.kind())}${event.sentenceIndexes().isEmpty() ? "" : " evidence"}${event.isFailure() ? " failure" : ""}"
                 data-transaction="${event.transaction()}"
-                data-edge="${event.edgeIndexes().stream().map(String::valueOf).collect(Collectors.joining(" "))}">
+                data-edge="${event.sentenceIndexes().stream().map(String::valueOf).collect(Collectors.joining(" "))}">
               @if(event.transaction() != null)<b>${timeline.getTransactionName(event.transaction())}</b>@endif
               <code>${event.request()}</code>
               @if(!event.result().isEmpty())<samp>${event.result()}</samp>@endif
-              @for(int edgeIndex : event.edgeIndexes())<i class="edge-number">${edgeIndex + 1}</i>@endfor
+              @for(int sentenceIndex : event.sentenceIndexes())<i class="edge-number">${sentenceIndex + 1}</i>@endfor
               @if(event.sql() != null)<small>${event.sql()}</small>@endif
             </div></td>
           @endif

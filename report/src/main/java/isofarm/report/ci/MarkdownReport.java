@@ -30,7 +30,11 @@ public final class MarkdownReport {
       CampaignReport report, ReportVerdict verdict, Map<String, String> caseTexts) {
     StringBuilder text = new StringBuilder();
     text.append("# isofarm: ").append(escapeText(report.summary().name())).append("\n\n");
-    text.append("**").append(escapeText(verdict.reason().strip())).append("**\n\n");
+    String[] reasonLines = verdict.reason().strip().split("\n", 2);
+    text.append("**").append(escapeText(reasonLines[0].strip())).append("**\n\n");
+    if (reasonLines.length > 1) {
+      text.append(ControlCharacters.escapeLog(reasonLines[1]).indent(4)).append('\n');
+    }
     text.append(escapeText(CampaignTables.describeCampaign(report.summary()))).append(".\n\n");
     for (Fact fact : CampaignTables.listFacts(report)) {
       text.append("- ").append(fact.label()).append(": ").append(fact.value()).append('\n');

@@ -25,7 +25,8 @@ import java.util.TreeMap;
 /**
  * The outcome of a campaign. journal/exit-codes.md gives the reasons for the rules.
  *
- * @param reason one sentence that justifies {@code outcome}
+ * @param reason one sentence that justifies {@code outcome}; for a failed campaign, further lines
+ *     may hold the target's command and log
  */
 public record ReportVerdict(Outcome outcome, String reason) {
   private static final double COMMIT_RATE_FLOOR = 0.1;
@@ -161,13 +162,20 @@ public record ReportVerdict(Outcome outcome, String reason) {
             + " from "
             + formatCount(totals.seedCount(), "seed");
     List<GroupSummary> ignoredGroups = listFailingGroups(report);
+    String ending =
+        totals.targetFailureCount() == 0
+            ? "."
+            : ", but the target crashed or hung in "
+                + formatCount(totals.targetFailureCount(), "run")
+                + ".";
     return ignoredGroups.isEmpty()
-        ? "No anomaly" + extent + "."
+        ? "No anomaly" + extent + ending
         : "No other anomaly"
             + extent
             + " than "
             + countByStatus(ignoredGroups)
-            + ", muted or excluded by --fail-on.";
+            + ", muted or excluded by --fail-on"
+            + ending;
   }
 
   private static List<GroupSummary> listFailingGroups(CampaignReport report) {

@@ -28,6 +28,7 @@ public record CampaignView(
     return List.of(
         new Fact("Failing groups", formatCount(openCount)),
         new Fact("Pending findings", formatCount(report.pending().size())),
+        new Fact("Target failures", formatCount(totals.targetFailureCount())),
         new Fact("Transactions", formatCount(totals.statistics().transactionCount())),
         new Fact("Commit rate", Formats.formatShare(totals.statistics().computeCommitRate())),
         new Fact("Seeds", formatCount(totals.seedCount())),

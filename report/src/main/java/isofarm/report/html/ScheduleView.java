@@ -16,7 +16,7 @@ public record ScheduleView(Timeline timeline, String cycleSvg, Explanation expla
     String cycleSvg =
         counterexample.anomaly().proof().cycle().isEmpty()
             ? ""
-            : ProofSvg.renderProof(counterexample.anomaly(), timeline::getTransactionName);
-    return new ScheduleView(timeline, cycleSvg, Explanation.explainProof(counterexample, timeline));
+            : ProofSvg.renderProof(timeline.anomaly(), timeline::getTransactionName);
+    return new ScheduleView(timeline, cycleSvg, Explanation.explainProof(timeline));
   }
 }

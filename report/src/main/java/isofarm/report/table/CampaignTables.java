@@ -4,6 +4,8 @@ import static isofarm.report.table.Formats.formatCount;
 import static isofarm.report.table.Formats.formatReplays;
 import static isofarm.report.table.Formats.formatSeconds;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.partitioningBy;
 
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.CampaignSummary;
@@ -11,10 +13,13 @@ import isofarm.api.report.CampaignTotals;
 import isofarm.api.report.CaseSummary;
 import isofarm.api.report.FindingSummary;
 import isofarm.api.report.GroupSummary;
+import isofarm.api.report.ProgressSample;
 import isofarm.api.report.SeedCounts;
 import isofarm.api.report.TargetFailureSummary;
+import isofarm.history.step.Verb;
 import isofarm.scheduler.search.RunStatistics;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +28,8 @@ import java.util.stream.Stream;
 
 /** The tables and facts of one campaign's report. */
 public final class CampaignTables {
+  private static final int LOG_LINE_LIMIT = 120;
+
   private CampaignTables() {}
 
   /** Returns the tables of groups, pending findings and target failures that have rows. */
@@ -37,6 +44,7 @@ public final class CampaignTables {
         List.of(
             "Status",
             "Anomaly",
+            "Cycle",
             "Group",
             "Best case",
             "Txns",
@@ -67,9 +75,10 @@ public final class CampaignTables {
 
   private static Table tabulateFailures(CampaignReport report) {
     return new Table(
-        "Target failures",
-        List.of("Count", "First seed", "Host", "Cause"),
-        report.targetFailures().stream().map(CampaignTables::formatFailure).toList());
+            "Target failures",
+            List.of("Runs", "First seed", "Host", "Cause", "Last log line"),
+            report.targetFailures().stream().map(CampaignTables::formatFailure).toList())
+        .removeEmptyColumns();
   }
 
   public static String describeCampaign(CampaignSummary summary) {
@@ -89,18 +98,22 @@ public final class CampaignTables {
     facts.add(new Fact("Seeds", describeSeeds(summary.seeds(), totals)));
     facts.add(new Fact("Transactions", describeTransactions(statistics)));
     facts.add(new Fact("Statements", describeStatements(statistics)));
-    if (!report.progress().isEmpty()) {
-      int patternCount = report.progress().get(report.progress().size() - 1).patternCount();
-      facts.add(
-          new Fact("Coverage", formatCount(patternCount, "conflict, wait and abort pattern")));
+    if (statistics.statementCount() > 0) {
+      facts.add(new Fact("Commands", describeVerbs(statistics)));
+    }
+    if (totals.seedCount() > 0 && !report.progress().isEmpty()) {
+      facts.add(new Fact("Coverage", describeCoverage(report.progress())));
     }
     if (totals.sightingCount() > 0) {
       facts.add(
           new Fact(
               "Sightings",
               formatCount(totals.sightingCount())
-                  + formatPart(totals.skippedSightingCount(), "beyond the triage budget")
-                  + formatPart(summary.findingCount(), "saved as findings")));
+                  + " in the histories"
+                  + formatPart(summary.findingCount(), "saved for shrinking")
+                  + formatPart(
+                      totals.skippedSightingCount(),
+                      "only counted (over the triage time budget)")));
     }
     if (summary.unfinishedTaskCount() > 0) {
       facts.add(
@@ -135,24 +148,53 @@ public final class CampaignTables {
   }
 
   private static String describeTransactions(RunStatistics statistics) {
+    long openCount =
+        statistics.transactionCount()
+            - statistics.committedCount()
+            - statistics.abortedCount()
+            - statistics.rolledBackCount()
+            - statistics.unknownCount();
     return formatCount(statistics.transactionCount())
-        + formatPart(statistics.committedCount(), "committed")
+        + " begun, "
+        + formatCount(statistics.committedCount())
+        + " committed (commit rate "
+        + Formats.formatShare(statistics.computeCommitRate())
+        + ")"
         + formatPart(statistics.abortedCount(), "aborted")
         + formatPart(statistics.rolledBackCount(), "rolled back on purpose")
-        + formatPart(statistics.unknownCount(), "unknown");
+        + formatPart(statistics.unknownCount(), "unknown")
+        + formatPart(openCount, "left open");
   }
 
   private static String describeStatements(RunStatistics statistics) {
-    String verbs =
-        statistics.verbCounts().entrySet().stream()
-            .filter(entry -> entry.getValue() > 0)
-            .map(Map.Entry::getKey)
-            .sorted()
-            .map(Enum::name)
-            .collect(joining(" "));
     return formatCount(statistics.statementCount())
-        + formatPart(statistics.blockedCount(), "blocked")
-        + (verbs.isEmpty() ? "" : " (" + verbs + ")");
+        + " sent"
+        + formatPart(statistics.blockedCount(), "blocked");
+  }
+
+  private static String describeVerbs(RunStatistics statistics) {
+    Map<Boolean, String> namesByUse =
+        Arrays.stream(Verb.values())
+            .collect(
+                partitioningBy(
+                    verb -> statistics.verbCounts().getOrDefault(verb, 0L) > 0,
+                    mapping(Verb::name, joining(" "))));
+    String unusedNames = namesByUse.getOrDefault(false, "");
+    return namesByUse.get(true) + (unusedNames.isEmpty() ? "" : "; not exercised: " + unusedNames);
+  }
+
+  /** The time of the last new pattern tells whether a longer campaign would have covered more. */
+  private static String describeCoverage(List<ProgressSample> samples) {
+    int patternCount = samples.get(samples.size() - 1).patternCount();
+    ProgressSample first =
+        samples.stream()
+            .filter(sample -> sample.patternCount() == patternCount)
+            .findFirst()
+            .orElseThrow();
+    return formatCount(patternCount, "conflict, wait and abort pattern")
+        + (patternCount == 0
+            ? ""
+            : ", the last new one after " + formatSeconds(first.elapsedSeconds()));
   }
 
   private static String formatPart(long count, String description) {
@@ -167,6 +209,7 @@ public final class CampaignTables {
     return List.of(
         Cell.ofBadge(group.muted() ? "muted" : group.status()),
         Cell.ofText(group.anomaly()),
+        formatBest.apply(each -> Cell.ofText(formatCycle(each.signature()))),
         Cell.ofText(group.id()),
         formatBest.apply(each -> Cell.ofLink(each.id(), ReportPaths.getCasePage(each.id()))),
         formatBest.apply(each -> Cell.ofCount(each.size().transactionCount())),
@@ -177,6 +220,12 @@ public final class CampaignTables {
         Cell.ofCount(group.sightingCount()),
         Cell.ofText(row.describeRetest()),
         Cell.ofText(group.note()));
+  }
+
+  /** Returns the edge types of a signature such as {@code write-skew:rw,rw}; empty for no cycle. */
+  private static String formatCycle(String signature) {
+    int colonIndex = signature.indexOf(':');
+    return colonIndex < 0 ? "" : signature.substring(colonIndex + 1).replace(',', ' ');
   }
 
   private static List<Cell> formatFinding(FindingSummary finding) {
@@ -201,10 +250,13 @@ public final class CampaignTables {
   }
 
   private static List<Cell> formatFailure(TargetFailureSummary failure) {
+    String log = failure.log().strip();
+    String lastLine = log.substring(log.lastIndexOf('\n') + 1).strip();
     return List.of(
         Cell.ofCount(failure.count()),
         Cell.ofNumber(Long.toString(failure.seed())),
         Cell.ofText(failure.host()),
-        Cell.ofText(failure.cause()));
+        Cell.ofFirstLine(failure.cause()),
+        Cell.ofText(lastLine.substring(0, Math.min(lastLine.length(), LOG_LINE_LIMIT))));
   }
 }

@@ -22,7 +22,9 @@ public final class CaseFacts {
   private CaseFacts() {}
 
   public static String describeAnomaly(Anomaly anomaly) {
-    return anomaly.anomaly() + " (" + anomaly.adyaClass() + ")";
+    return anomaly.adyaClass().equals(anomaly.anomaly())
+        ? anomaly.anomaly()
+        : anomaly.anomaly() + " (" + anomaly.adyaClass() + ")";
   }
 
   /** Returns the label, the replay counts and the size. */
@@ -62,9 +64,9 @@ public final class CaseFacts {
       String text =
           String.format(
               Locale.ROOT,
-              "a removal that reproduces in %s of replays is missed with probability at most %.0e",
+              "no single removal reproduced; one that fails in %s of replays would go unnoticed at most once in %,.0f times",
               Formats.formatShare(minimality.reproductionFloor()),
-              minimality.errorProbability());
+              1 / minimality.errorProbability());
       facts.add(new Fact("Minimality", text));
     }
     if (summary.confirmedSize() != null) {

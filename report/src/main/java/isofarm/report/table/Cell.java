@@ -20,6 +20,11 @@ public record Cell(String text, Style style, @Nullable String link) {
     return new Cell(text, Style.TEXT, null);
   }
 
+  /** Returns the first line of {@code message}; the later ones hold a command line or a log. */
+  static Cell ofFirstLine(String message) {
+    return ofText(message.lines().findFirst().orElse(""));
+  }
+
   static Cell ofCount(long count) {
     return ofNumber(Formats.formatCount(count));
   }

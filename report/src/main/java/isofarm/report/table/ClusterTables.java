@@ -73,7 +73,7 @@ public final class ClusterTables {
             "Transactions",
             "Findings",
             "Cases",
-            "Failure");
+            "Problem");
     return new Table(
             "Campaigns", headers, campaigns.stream().map(ClusterTables::formatCampaign).toList())
         .removeEmptyColumns();
@@ -137,7 +137,7 @@ public final class ClusterTables {
         Cell.ofCount(worker.spooledFindingCount()),
         Cell.ofNumber(formatBytes(worker.diskBytes())),
         Cell.ofNumber(formatSeconds(worker.silentSeconds())),
-        Cell.ofText(requireNonNullElse(worker.setupFailure(), "")));
+        Cell.ofText(requireNonNullElse(worker.setupFailure(), "").replaceAll("\\s*\n\\s*", "; ")));
   }
 
   private static List<Cell> formatCampaign(CampaignSummary campaign) {
@@ -153,11 +153,19 @@ public final class ClusterTables {
             formatSeconds(campaign.totals().fuzzSeconds())
                 + " of "
                 + Durations.formatDuration(campaign.duration())),
-        Cell.ofCount(campaign.fuzzingSlotCount()),
+        campaign.state().hasEnded() ? Cell.ofText("") : Cell.ofCount(campaign.fuzzingSlotCount()),
         Cell.ofCount(campaign.totals().seedCount()),
         Cell.ofCount(campaign.totals().statistics().transactionCount()),
         Cell.ofCount(campaign.findingCount()),
         Cell.ofCount(campaign.caseCount()),
-        Cell.ofText(campaign.failure() == null ? "" : campaign.failure().cause()));
+        Cell.ofFirstLine(describeProblem(campaign)));
+  }
+
+  private static String describeProblem(CampaignSummary campaign) {
+    if (campaign.failure() != null) {
+      return campaign.failure().cause();
+    }
+    long failureCount = campaign.totals().targetFailureCount();
+    return failureCount == 0 ? "" : formatCount(failureCount, "target failure");
   }
 }

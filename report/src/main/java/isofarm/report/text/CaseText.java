@@ -36,20 +36,13 @@ public final class CaseText {
     Timeline timeline = Timeline.layOutSchedule(counterexample);
     StringBuilder text = new StringBuilder(TimelineText.renderTimeline(timeline));
     appendStatements(text, timeline);
-    Explanation explanation = Explanation.explainProof(counterexample, timeline);
-    List<String> edgeSentences = explanation.edgeSentences();
+    Explanation explanation = Explanation.explainProof(timeline);
+    List<String> sentences = explanation.sentences();
     text.append('\n');
-    for (int index = 0; index < edgeSentences.size(); index++) {
-      text.append("  [")
-          .append(index + 1)
-          .append("] ")
-          .append(edgeSentences.get(index))
-          .append('\n');
+    for (int index = 0; index < sentences.size(); index++) {
+      text.append("  [").append(index + 1).append("] ").append(sentences.get(index)).append('\n');
     }
-    explanation
-        .closingSentences()
-        .forEach(sentence -> text.append("  ").append(sentence).append('\n'));
-    return text.toString();
+    return text.append("  ").append(explanation.conclusion()).append('\n').toString();
   }
 
   private static void appendStatements(StringBuilder text, Timeline timeline) {

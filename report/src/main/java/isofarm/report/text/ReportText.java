@@ -8,6 +8,7 @@ import isofarm.api.report.CaseSummary;
 import isofarm.api.report.ReportSource;
 import isofarm.report.ci.ReportVerdict;
 import isofarm.report.table.CampaignTables;
+import isofarm.report.table.ControlCharacters;
 import isofarm.report.table.Fact;
 import isofarm.report.table.GroupRow;
 import isofarm.report.table.ReplayCommand;
@@ -50,6 +51,9 @@ public final class ReportText {
     }
     CampaignTables.listTables(report)
         .forEach(table -> text.append('\n').append(TableText.renderTable(table)));
-    return text.append('\n').append(escapeLine(verdict.reason())).append('\n').toString();
+    return text.append('\n')
+        .append(ControlCharacters.escapeLog(verdict.reason()))
+        .append('\n')
+        .toString();
   }
 }

@@ -1,24 +1,21 @@
 package isofarm.report.timeline;
 
 import isofarm.checker.render.ProofText;
-import isofarm.history.finding.Counterexample;
 import isofarm.report.table.ControlCharacters;
 import java.util.List;
 
 /**
  * A proof in sentences that use a timeline's transaction names.
  *
- * @param edgeSentences one for each edge of the cycle, in order
- * @param closingSentences the conclusion, and the evidence of a violation with no cycle
+ * @param sentences one for each edge of the cycle, or for each observation of a violation with no
+ *     cycle; {@link Timeline.Event#sentenceIndexes} refers to them
  */
-public record Explanation(List<String> edgeSentences, List<String> closingSentences) {
-  public static Explanation explainProof(Counterexample counterexample, Timeline timeline) {
-    List<String> sentences =
-        ProofText.describeProof(counterexample.anomaly(), timeline::getTransactionName).stream()
+public record Explanation(List<String> sentences, String conclusion) {
+  public static Explanation explainProof(Timeline timeline) {
+    List<String> lines =
+        ProofText.describeProof(timeline.anomaly(), timeline::getTransactionName).stream()
             .map(ControlCharacters::escapeLine)
             .toList();
-    int edgeCount = counterexample.anomaly().proof().cycle().size();
-    return new Explanation(
-        sentences.subList(0, edgeCount), sentences.subList(edgeCount, sentences.size()));
+    return new Explanation(lines.subList(0, lines.size() - 1), lines.get(lines.size() - 1));
   }
 }

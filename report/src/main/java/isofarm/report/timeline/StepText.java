@@ -58,7 +58,10 @@ final class StepText {
     if (value.length() > VALUE_LIMIT) {
       text += "(" + value.length() + "B)";
     }
-    return value.isEmpty() || value.equals("nil") || text.contains(" ") ? "\"" + text + "\"" : text;
+    // Unquoted, the comma that ends a list would read as punctuation.
+    boolean isAmbiguous =
+        value.isEmpty() || value.equals("nil") || text.contains(" ") || text.endsWith(",");
+    return isAmbiguous ? "\"" + text + "\"" : text;
   }
 
   /** Keeps both ends, because a list grows at its end and generated keys share long prefixes. */

@@ -3,6 +3,7 @@ package isofarm.report.timeline;
 import static java.util.stream.Collectors.joining;
 
 import isofarm.history.finding.Counterexample;
+import isofarm.history.proof.Anomaly;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +13,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sessions the sessions that have an event, ascending
  * @param transactionNames {@code T1}, {@code T2} and so on in BEGIN order, by transaction id
+ * @param anomaly the counterexample's, with its cycle starting at the earliest transaction
  */
-public record Timeline(List<Integer> sessions, List<Row> rows, Map<Long, String> transactionNames) {
+public record Timeline(
+    List<Integer> sessions, List<Row> rows, Map<Long, String> transactionNames, Anomaly anomaly) {
   /** One line of the table. */
   public sealed interface Row {}
 
@@ -23,7 +26,7 @@ public record Timeline(List<Integer> sessions, List<Row> rows, Map<Long, String>
    * @param stepNumber one-based
    * @param transaction the id that proofs use; null for a step outside any transaction
    * @param result empty for a plain {@code +OK}
-   * @param edgeIndexes the edges of the cycle that cite this step
+   * @param sentenceIndexes the sentences of the {@link Explanation} that cite this step
    */
   public record Event(
       Kind kind,
@@ -34,8 +37,7 @@ public record Timeline(List<Integer> sessions, List<Row> rows, Map<Long, String>
       String result,
       boolean isFailure,
       @Nullable String sql,
-      boolean isEvidence,
-      List<Integer> edgeIndexes)
+      List<Integer> sentenceIndexes)
       implements Row {}
 
   /** Consecutive steps of transactions that the proof does not cite. */
@@ -64,16 +66,18 @@ public record Timeline(List<Integer> sessions, List<Row> rows, Map<Long, String>
     return transactionNames.getOrDefault(transaction, "T?");
   }
 
-  /** Returns the transaction, the request, the result and the one-based numbers of the edges. */
+  /**
+   * Returns the transaction, the request, the result and the one-based numbers of the sentences.
+   */
   public String describeEvent(Event event) {
-    String edgeNumbers =
-        event.edgeIndexes().stream()
+    String sentenceNumbers =
+        event.sentenceIndexes().stream()
             .map(index -> Integer.toString(index + 1))
             .collect(joining(","));
     return (event.transaction() == null ? "" : getTransactionName(event.transaction()) + " ")
         + event.request()
         + (event.result().isEmpty() ? "" : " " + event.result())
-        + (edgeNumbers.isEmpty() ? "" : " [" + edgeNumbers + "]");
+        + (sentenceNumbers.isEmpty() ? "" : " [" + sentenceNumbers + "]");
   }
 
   public List<Event> listEvents() {

@@ -1,8 +1,13 @@
 package isofarm.report.timeline;
 
 import static isofarm.report.table.Formats.formatCount;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
 
 import isofarm.history.finding.Counterexample;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.Edge;
 import isofarm.history.proof.Observation;
 import isofarm.history.proof.Proof;
 import isofarm.history.step.Reply;
@@ -13,6 +18,8 @@ import isofarm.history.step.Verb;
 import isofarm.report.timeline.Timeline.Event;
 import isofarm.report.timeline.Timeline.Kind;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,7 +27,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Lays out one schedule. */
@@ -31,10 +40,11 @@ final class TimelineBuilder {
 
   private final List<Step> steps;
   private final Transactions transactions;
+  private final Anomaly anomaly;
   private final Set<Long> citedTransactions;
   private final boolean foldsTransactions;
   private final boolean foldsMaintenance;
-  private final Map<Integer, SortedSet<Integer>> edgesByCitedStep = new HashMap<>();
+  private final Map<Integer, SortedSet<Integer>> sentencesByCitedStep = new HashMap<>();
   private final Map<Integer, List<Integer>> wokenStepsByStep = new HashMap<>();
   private final Map<Long, String> transactionNames = new HashMap<>();
   private final SortedSet<Integer> sessions = new TreeSet<>();
@@ -44,7 +54,8 @@ final class TimelineBuilder {
   TimelineBuilder(Counterexample counterexample, boolean mayFold) {
     steps = counterexample.steps();
     transactions = Transactions.splitSteps(steps);
-    Proof proof = counterexample.anomaly().proof();
+    anomaly = rotateCycle(counterexample.anomaly());
+    Proof proof = anomaly.proof();
     citedTransactions = new HashSet<>(proof.listTransactions());
     foldsTransactions =
         mayFold
@@ -54,12 +65,30 @@ final class TimelineBuilder {
         foldsTransactions
             && steps.stream().filter(step -> step.request().verb() == Verb.MAINTAIN).count()
                 > UNFOLDED_MAINTENANCE_LIMIT;
-    proof.observations().forEach(this::citeObservation);
-    for (int edgeIndex = 0; edgeIndex < proof.cycle().size(); edgeIndex++) {
-      for (Observation observation : proof.cycle().get(edgeIndex).evidence()) {
-        citeObservation(observation).add(edgeIndex);
+    List<List<Observation>> evidenceBySentence =
+        Stream.concat(
+                proof.cycle().stream().map(Edge::evidence),
+                proof.observations().stream().map(List::of))
+            .toList();
+    for (int index = 0; index < evidenceBySentence.size(); index++) {
+      for (Observation observation : evidenceBySentence.get(index)) {
+        citeObservation(observation).add(index);
       }
     }
+  }
+
+  /** Starts the cycle at the transaction that began first, where the timeline starts too. */
+  private static Anomaly rotateCycle(Anomaly anomaly) {
+    List<Edge> cycle = new ArrayList<>(anomaly.proof().cycle());
+    cycle.stream()
+        .min(Comparator.comparingLong(Edge::from))
+        .ifPresent(first -> Collections.rotate(cycle, -cycle.indexOf(first)));
+    return new Anomaly(
+        anomaly.anomaly(),
+        anomaly.adyaClass(),
+        anomaly.signature(),
+        anomaly.weakestViolatedModel(),
+        new Proof(cycle, anomaly.proof().observations()));
   }
 
   Timeline buildTimeline() {
@@ -70,12 +99,12 @@ final class TimelineBuilder {
       }
     }
     closeFold();
-    return new Timeline(List.copyOf(sessions), rows, transactionNames);
+    return new Timeline(List.copyOf(sessions), rows, transactionNames, anomaly);
   }
 
   private SortedSet<Integer> citeObservation(Observation observation) {
     int stepIndex = transactions.getStatement(observation).stepIndex();
-    return edgesByCitedStep.computeIfAbsent(stepIndex, unused -> new TreeSet<>());
+    return sentencesByCitedStep.computeIfAbsent(stepIndex, unused -> new TreeSet<>());
   }
 
   private @Nullable Long findTransaction(int stepIndex) {
@@ -127,7 +156,7 @@ final class TimelineBuilder {
   private void addEvent(Kind kind, int stepIndex, String result) {
     closeFold();
     Step step = steps.get(stepIndex);
-    SortedSet<Integer> edgeIndexes = edgesByCitedStep.get(stepIndex);
+    SortedSet<Integer> sentenceIndexes = sentencesByCitedStep.get(stepIndex);
     boolean isWakeUp = kind == Kind.WOKEN;
     sessions.add(step.session());
     rows.add(
@@ -140,8 +169,7 @@ final class TimelineBuilder {
             result,
             kind != Kind.BLOCKED && step.reply() instanceof Reply.Failure,
             isWakeUp || step.sql() == null ? null : StepText.formatSql(step.sql()),
-            edgeIndexes != null && !isWakeUp,
-            edgeIndexes == null || isWakeUp ? List.of() : List.copyOf(edgeIndexes)));
+            sentenceIndexes == null || isWakeUp ? List.of() : List.copyOf(sentenceIndexes)));
   }
 
   private void closeFold() {
@@ -155,7 +183,22 @@ final class TimelineBuilder {
             formatCount(foldedSteps.size(), "step")
                 + (transactionCount == 0
                     ? " outside transactions"
-                    : " of " + formatCount(transactionCount, "other transaction"))));
+                    : " of " + formatCount(transactionCount, "other transaction"))
+                + describeFoldedVerbs()));
     foldedSteps.clear();
+  }
+
+  /** Returns the counts by verb, which often show what state the folded steps build up. */
+  private String describeFoldedVerbs() {
+    Map<Verb, Long> countsByVerb =
+        foldedSteps.stream()
+            .map(stepIndex -> steps.get(stepIndex).request().verb())
+            .filter(verb -> verb != Verb.BEGIN)
+            .collect(groupingBy(verb -> verb, TreeMap::new, counting()));
+    return countsByVerb.isEmpty()
+        ? ""
+        : countsByVerb.entrySet().stream()
+            .map(entry -> formatCount(entry.getValue()) + " " + entry.getKey())
+            .collect(joining(", ", " (", ")"));
   }
 }

@@ -102,7 +102,7 @@ class ReportVerdictTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"50,0,No anomaly", "51,3,51 of 100 runs"})
+  @CsvSource({"50,0,but the target crashed or hung in 50 runs", "51,3,51 of 100 runs"})
   void targetFailuresHaveThreshold(long failureCount, int expectedExitCode, String expectedReason) {
     source.targetFailureCount = failureCount;
     assertVerdict(FailOn.ANY, expectedExitCode, expectedReason);

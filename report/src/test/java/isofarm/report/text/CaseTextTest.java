@@ -42,8 +42,55 @@ class CaseTextTest {
         renderSchedule(Cases.WRITE_SKEW.replace("1 PUT", filler + "3 MAINTAIN gc\n1 PUT"));
 
     assertThat(text)
-        .contains("... | 765 steps of 255 other transactions", "MAINTAIN gc", " 771 | T1 PUT y 1")
+        .contains(
+            "... | 765 steps of 255 other transactions (255 PUT, 255 COMMIT)",
+            "MAINTAIN gc",
+            " 771 | T1 PUT y 1")
         .doesNotContain("PUT z");
+  }
+
+  @Test
+  void cycleStartsAtEarliestTransactionAndListsAreQuoted() {
+    String text =
+        renderSchedule(
+            """
+            1 BEGIN serializable
+            1 GET x -> nil
+            2 BEGIN serializable
+            2 APPEND x 1,
+            2 APPEND y 2,
+            2 COMMIT
+            1 GET y -> 2,
+            1 COMMIT
+            """);
+    assertThat(text)
+        .containsSubsequence(
+            "T1 GET x -> nil [1]",
+            "T1 GET y -> \"2,\" [2]",
+            "[1] T1 precedes T2",
+            "[2] T2 precedes T1",
+            "So T1 precedes itself");
+  }
+
+  @Test
+  void violationWithoutCycleMarksItsSteps() {
+    String text =
+        renderSchedule(
+            """
+            1 BEGIN serializable
+            1 PUT x 1
+            2 BEGIN serializable
+            2 GET x -> 1
+            1 ROLLBACK
+            2 COMMIT
+            """);
+    assertThat(text)
+        .containsSubsequence(
+            "T1 PUT x 1 [1]",
+            "T2 GET x -> 1 [2]",
+            "[1] T1 wrote x",
+            "[2] T2 read x",
+            "aborted-read");
   }
 
   @Test

@@ -48,7 +48,9 @@ class SummaryTextTest {
   @Test
   void summaryListsSeedsPendingFindingsAndTargetFailures() {
     source.addPending(Cases.createCase("a", Cases.WRITE_SKEW));
-    source.targetFailures.add(new TargetFailureSummary(0, "exit\u001b 139", 4, 7, "node1", ""));
+    source.targetFailures.add(
+        new TargetFailureSummary(
+            0, "exit\u001b 139", 4, 7, "node1", "started\nassertion failed\n"));
 
     assertThat(renderSummary())
         .containsSubsequence(
@@ -56,7 +58,8 @@ class SummaryTextTest {
             "Pending findings",
             "shrinking",
             "Target failures",
-            "exit\\x1b 139");
+            "exit\\x1b 139",
+            "assertion failed");
   }
 
   @Test
