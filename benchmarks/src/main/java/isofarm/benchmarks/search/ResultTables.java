@@ -1,7 +1,10 @@
 package isofarm.benchmarks.search;
 
+import isofarm.scheduler.search.RunStatistics;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
@@ -11,14 +14,32 @@ import java.util.stream.Collectors;
  * Prints trial results as Markdown tables with a row for each bug and a column for each variant.
  */
 final class ResultTables {
+  /** Above this many bugs, only the summary rows are printed. */
+  private static final int MAXIMUM_ROW_COUNT = 60;
+
   private final List<Subject> subjects;
   private final List<Variant> variants;
-  private final List<TrialResult> results;
+
+  /** By bug and variant name. */
+  private final Map<List<String>, List<TrialResult>> results;
 
   ResultTables(List<Subject> subjects, List<Variant> variants, List<TrialResult> results) {
-    this.subjects = subjects;
+    // A bug that every campaign misses may be inexpressible, and would only dilute the ratios.
+    Set<String> foundBugs =
+        results.stream()
+            .filter(result -> !result.isMiss())
+            .map(TrialResult::bug)
+            .collect(Collectors.toSet());
+    this.subjects =
+        subjects.stream()
+            .filter(
+                subject ->
+                    subjects.size() <= MAXIMUM_ROW_COUNT || foundBugs.contains(subject.name()))
+            .toList();
     this.variants = variants;
-    this.results = results;
+    this.results =
+        results.stream()
+            .collect(Collectors.groupingBy(result -> List.of(result.bug(), result.variant())));
   }
 
   /** Prints the median, the worst value and the misses; a bug that is deep has an asterisk. */
@@ -26,13 +47,49 @@ final class ResultTables {
     System.out.printf("%n%s: median / worst (misses)%n%n", title);
     printRow("bug", Variant::name);
     printRow("---", variant -> "---:");
-    for (Subject subject : subjects) {
+    for (Subject subject : subjects.size() > MAXIMUM_ROW_COUNT ? List.<Subject>of() : subjects) {
       printRow(
           subject.name() + (subject.isDeep() ? " *" : ""),
           variant -> formatCell(selectTrials(subject, variant), format, metric));
     }
     printMeans("geometric mean, deep (*)", Subject::isDeep, format, metric);
     printMeans("geometric mean, all", subject -> true, format, metric);
+    printRow(
+        "bugs mostly missed, of " + subjects.size(),
+        variant -> countSubjects(subject -> isMostlyMissed(selectTrials(subject, variant))));
+    printRow(
+        "bugs on which the first column is over 3x worse",
+        variant ->
+            countSubjects(
+                subject ->
+                    computeMedian(selectTrials(subject, variants.get(0)), metric)
+                        > 3 * computeMedian(selectTrials(subject, variant), metric)));
+  }
+
+  void printTotals() {
+    System.out.println();
+    for (Variant variant : variants) {
+      RunStatistics total =
+          results.values().stream()
+              .flatMap(List::stream)
+              .filter(result -> result.variant().equals(variant.name()))
+              .map(TrialResult::statistics)
+              .reduce(RunStatistics.ZERO, RunStatistics::addCounts);
+      System.out.printf(
+          "%s: %,d statements, %,d transactions, commit rate %.2f%n",
+          variant.name(),
+          total.statementCount(),
+          total.transactionCount(),
+          total.computeCommitRate());
+    }
+  }
+
+  private String countSubjects(Predicate<Subject> filter) {
+    return Long.toString(subjects.stream().filter(filter).count());
+  }
+
+  private static boolean isMostlyMissed(List<TrialResult> trials) {
+    return 2 * trials.stream().filter(TrialResult::isMiss).count() >= trials.size();
   }
 
   private void printMeans(
@@ -66,7 +123,7 @@ final class ResultTables {
       List<TrialResult> trials, String format, ToDoubleFunction<TrialResult> metric) {
     long missCount = trials.stream().filter(TrialResult::isMiss).count();
     double worst = trials.stream().mapToDouble(metric).max().orElseThrow();
-    return (2 * missCount >= trials.size() ? ">" : "")
+    return (isMostlyMissed(trials) ? ">" : "")
         + String.format(format, computeMedian(trials, metric))
         + (trials.size() == 1
             ? ""
@@ -82,10 +139,7 @@ final class ResultTables {
   }
 
   private List<TrialResult> selectTrials(Subject subject, Variant variant) {
-    return results.stream()
-        .filter(result -> result.bug().equals(subject.name()))
-        .filter(result -> result.variant().equals(variant.name()))
-        .toList();
+    return results.getOrDefault(List.of(subject.name(), variant.name()), List.of());
   }
 
   private void printRow(String label, Function<Variant, String> formatCell) {

@@ -1,5 +1,6 @@
 package isofarm.benchmarks.search;
 
+import isofarm.benchmarks.search.mutant.Trigger;
 import isofarm.config.Campaign;
 import isofarm.config.CampaignFile;
 import isofarm.config.InvalidInputException;
@@ -26,7 +27,10 @@ public final class SearchBenchmark implements Callable<Integer> {
       description = "STRATEGY[/no-steering][/race][/PARAMETER=W:W:...]; ratios are to the first.")
   private List<String> variantNames = List.of("portfolio", "jepsen", "free", "uniform", "pct");
 
-  @Option(names = "--set", description = "The stand-in's bug set: development or reserved.")
+  @Option(
+      names = "--set",
+      description =
+          "development or reserved: bugs of the stand-in. mutants: in-process bugs. correct: the mutants' engines with no bug.")
   private String bugSet = "development";
 
   @Option(names = "--bugs", description = "A regular expression that selects bugs by name.")
@@ -53,6 +57,18 @@ public final class SearchBenchmark implements Callable<Integer> {
   @Option(names = "--shrink", description = "Also time the first finding's confirmed case.")
   private boolean shrinks;
 
+  @Option(
+      names = "--disable",
+      split = ",",
+      description = "Optional features that runs must not use.")
+  private List<String> disabledFeatures = new ArrayList<>();
+
+  @Option(
+      names = "--tsv",
+      description =
+          "Write bug, variant, seed, miss, statements, seconds, transactions and commit rate of each campaign.")
+  private @Nullable Path tsvFile;
+
   @Option(names = "--cores", description = "Campaigns that run at once.")
   private int coreCount = 8;
 
@@ -60,7 +76,7 @@ public final class SearchBenchmark implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     List<Subject> subjects = listSubjects();
     List<Variant> variants = variantNames.stream().map(Variant::parseVariant).toList();
-    Trial.Goal goal = new Trial.Goal(sightingCount, statementLimit, shrinks);
+    Trial.Goal goal = new Trial.Goal(sightingCount, statementLimit, shrinks, disabledFeatures);
     Path workDirectory = Files.createTempDirectory("search-benchmark");
     List<Callable<TrialResult>> jobs = new ArrayList<>();
     // Variants alternate, so that a change in the machine's load affects them equally.
@@ -72,25 +88,43 @@ public final class SearchBenchmark implements Callable<Integer> {
         }
       }
     }
-    ResultTables tables = new ResultTables(subjects, variants, PinnedPool.runJobs(jobs, coreCount));
+    List<TrialResult> results = PinnedPool.runJobs(jobs, coreCount);
     Files.delete(workDirectory);
-    tables.printTable("Statements to a proof", "%,.0f", TrialResult::statementCount);
-    tables.printTable("Seconds to a proof", "%.2f", TrialResult::proofSeconds);
-    if (shrinks) {
-      tables.printTable("Seconds to a published case", "%.1f", TrialResult::caseSeconds);
+    if (tsvFile != null) {
+      Files.write(tsvFile, results.stream().map(TrialResult::formatTsvLine).toList());
     }
+    ResultTables tables = new ResultTables(subjects, variants, results);
+    tables.printTable("Statements to a proof", "%,.0f", TrialResult::statementCount);
+    if (subjects.get(0).factory() == null) {
+      tables.printTable("Seconds to a proof", "%.2f", TrialResult::proofSeconds);
+    }
+    if (shrinks) {
+      ResultTables cases =
+          new ResultTables(
+              subjects, variants, results.stream().map(TrialResult::toCaseResult).toList());
+      cases.printTable("Statements to a case", "%,.0f", TrialResult::statementCount);
+      cases.printTable("Seconds to a case", "%.1f", TrialResult::proofSeconds);
+    }
+    tables.printTotals();
     return 0;
   }
 
   private List<Subject> listSubjects() throws IOException {
     if (campaignFile != null) {
       Campaign campaign = CampaignFile.readCampaign(campaignFile);
-      return List.of(new Subject(campaign.name(), bugSet, true, campaign));
+      return List.of(new Subject(campaign.name(), bugSet, true, campaign, null));
     }
+    List<Subject> candidates =
+        switch (bugSet) {
+          case "mutants" -> Subject.listMutants(Trigger.listTriggers());
+          case "correct" -> Subject.listMutants(List.of(Trigger.NEVER));
+          default ->
+              Subject.listStandinBugs(standinArguments).stream()
+                  .filter(subject -> subject.set().equals(bugSet))
+                  .toList();
+        };
     List<Subject> subjects =
-        Subject.listStandinBugs(standinArguments).stream()
-            .filter(subject -> subject.set().equals(bugSet) && subject.name().matches(bugPattern))
-            .toList();
+        candidates.stream().filter(subject -> subject.name().matches(bugPattern)).toList();
     if (subjects.isEmpty()) {
       throw new InvalidInputException("no bug of set " + bugSet + " matches " + bugPattern);
     }

@@ -2,22 +2,73 @@ package isofarm.benchmarks.search;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import isofarm.benchmarks.search.mutant.Fault;
+import isofarm.benchmarks.search.mutant.MutantInstance;
+import isofarm.benchmarks.search.mutant.Trigger;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
+import isofarm.config.EnumNames;
 import isofarm.config.IsolationLevel;
+import isofarm.config.SearchSettings;
+import isofarm.config.SessionRange;
 import isofarm.config.TargetSpec;
 import isofarm.standin.StandinCommand;
+import isofarm.target.InstanceFactory;
+import isofarm.target.Target;
+import isofarm.target.Targets;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A target with one bug.
  *
- * @param set {@code development} or {@code reserved}
+ * @param set {@code development}, {@code reserved} or {@code mutants}
  * @param isDeep whether the bug needs more than 2 transactions or 4 operations
+ * @param factory starts in-process instances; null to start the campaign's target
  */
-record Subject(String name, String set, boolean isDeep, Campaign campaign) {
+record Subject(
+    String name, String set, boolean isDeep, Campaign campaign, @Nullable InstanceFactory factory) {
+  /** An in-process run is too fast for the time-based choice of run lengths. */
+  private static final int MUTANT_OPERATION_COUNT = 20_000;
+
+  /** Returns every fault under every one of {@code triggers}. */
+  static List<Subject> listMutants(List<Trigger> triggers) {
+    List<Subject> subjects = new ArrayList<>();
+    for (Fault fault : Fault.values()) {
+      String level = fault.isSerializable() ? "serializable" : "snapshot-isolation";
+      Campaign campaign =
+          Campaign.forTarget(
+                  "mutant",
+                  TargetSpec.forCommand(List.of("unused")),
+                  IsolationLevel.parseName(level),
+                  ConsistencyModel.parseName(level))
+              .withSearch(
+                  new SearchSettings(
+                      SessionRange.DEFAULT,
+                      "portfolio",
+                      0,
+                      MUTANT_OPERATION_COUNT,
+                      List.of(),
+                      List.of()));
+      for (Trigger trigger : triggers) {
+        String name = EnumNames.formatName(fault) + "/" + trigger.getName();
+        subjects.add(
+            new Subject(
+                name, "mutants", false, campaign, () -> new MutantInstance(fault, trigger)));
+      }
+    }
+    return subjects;
+  }
+
+  Target openTarget(Path workDirectory) {
+    return factory == null
+        ? Targets.openTarget(campaign.target(), workDirectory)
+        : new Target(campaign.target(), factory, () -> {});
+  }
+
   /** Returns every bug of the stand-in, started with {@code extraArguments}. */
   static List<Subject> listStandinBugs(List<String> extraArguments) throws IOException {
     Process listing = new ProcessBuilder(StandinCommand.build("--list-bugs")).start();
@@ -45,6 +96,7 @@ record Subject(String name, String set, boolean isDeep, Campaign campaign) {
             fields.get(1),
             IsolationLevel.parseName(fields.get(2)),
             ConsistencyModel.parseName(fields.get(3)),
-            arguments));
+            arguments),
+        null);
   }
 }

@@ -1,6 +1,11 @@
 package isofarm.benchmarks.search;
 
+import isofarm.cli.replay.LocalTarget;
 import isofarm.config.Campaign;
+import isofarm.config.Json;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Finding;
+import isofarm.history.finding.RunOrigin;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transactions;
@@ -10,21 +15,25 @@ import isofarm.scheduler.search.RunResult;
 import isofarm.scheduler.search.RunStatistics;
 import isofarm.scheduler.search.SearchGuide;
 import isofarm.scheduler.search.SeedRunner;
+import isofarm.shrinker.ShrinkListener;
+import isofarm.shrinker.ShrinkResult;
+import isofarm.shrinker.Shrinker;
 import isofarm.target.Instance;
 import isofarm.target.Target;
-import isofarm.target.Targets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** A campaign on one core that ends at a number of sightings or at a limit on statements. */
 final class Trial implements RunListener {
   /** Proofs that end within this many steps of each other count as one sighting. */
   private static final int SIGHTING_SEPARATION = 40;
 
-  /** When a trial ends, and whether it then shrinks its first finding. */
-  record Goal(int sightingCount, long statementLimit, boolean shrinks) {}
+  /** When a trial ends, whether it then shrinks its first finding, and what it must not use. */
+  record Goal(
+      int sightingCount, long statementLimit, boolean shrinks, List<String> disabledFeatures) {}
 
   private final Subject subject;
   private final Variant variant;
@@ -36,6 +45,8 @@ final class Trial implements RunListener {
   private final TreeSet<Long> sightings = new TreeSet<>();
 
   private RunStatistics finishedRuns = RunStatistics.ZERO;
+  private @Nullable Counterexample firstCounterexample;
+  private double proofSeconds;
 
   Trial(Subject subject, Variant variant, long campaignSeed, Goal goal) {
     this.subject = subject;
@@ -45,10 +56,11 @@ final class Trial implements RunListener {
   }
 
   TrialResult runTrial(Path workDirectory) throws InterruptedException {
-    Campaign campaign = variant.configureCampaign(subject.campaign());
+    Campaign campaign = variant.configureCampaign(subject.campaign(), goal.disabledFeatures());
     SearchGuide guide = new SearchGuide(campaign);
-    SplittableRandom seeds = new SplittableRandom(campaignSeed);
-    try (Target target = Targets.openTarget(campaign.target(), workDirectory)) {
+    // Different bugs get different runs, so that their errors are independent.
+    SplittableRandom seeds = new SplittableRandom(campaignSeed << 32 ^ subject.name().hashCode());
+    try (Target target = subject.openTarget(workDirectory)) {
       while (acceptProgress(RunStatistics.ZERO)) {
         long seed = seeds.nextLong();
         RunParameters parameters = variant.configureRun(guide.chooseParameters(seed));
@@ -59,21 +71,62 @@ final class Trial implements RunListener {
           finishedRuns = finishedRuns.addCounts(result.statistics());
         }
       }
-      return summarizeTrial();
     }
+    if (sightings.size() < goal.sightingCount()) {
+      proofSeconds = measureSeconds();
+    }
+    return summarizeTrial(goal.shrinks() ? shrinkFirstFinding(campaign, workDirectory) : null);
+  }
+
+  /** Returns the cost of publishing the first finding, or null if it gave no 1-minimal case. */
+  private TrialResult.@Nullable CaseCost shrinkFirstFinding(Campaign campaign, Path workDirectory)
+      throws InterruptedException {
+    if (firstCounterexample == null) {
+      return null;
+    }
+    RunOrigin origin =
+        new RunOrigin(
+            campaignSeed,
+            Json.MAPPER.createObjectNode(),
+            subject.name(),
+            campaign.target(),
+            campaign.isolation(),
+            campaign.model());
+    try (LocalTarget target = new LocalTarget(subject.openTarget(workDirectory), 1, 0)) {
+      ShrinkResult result =
+          Shrinker.shrinkFinding(
+              new Finding(origin, firstCounterexample),
+              null,
+              target.getReplayer(),
+              ShrinkListener.NONE);
+      return result instanceof ShrinkResult.Shrunk shrunk && shrunk.minimality() != null
+          ? new TrialResult.CaseCost(
+              finishedRuns.statementCount() + result.cost().statementCount(), measureSeconds())
+          : null;
+    }
+  }
+
+  private double measureSeconds() {
+    return (System.nanoTime() - startNanos) / 1e9;
   }
 
   @Override
   public void acceptAnomalies(List<Step> steps, List<Anomaly> anomalies) {
     Transactions transactions = Transactions.splitSteps(steps);
     for (Anomaly anomaly : anomalies) {
-      long position =
-          finishedRuns.statementCount() + transactions.findLastProofStep(anomaly.proof()) + 1;
+      int stepCount = transactions.findLastProofStep(anomaly.proof()) + 1;
+      long position = finishedRuns.statementCount() + stepCount;
       var nearby = sightings.subSet(position - SIGHTING_SEPARATION, position + SIGHTING_SEPARATION);
       if (position <= goal.statementLimit() && nearby.headSet(position).isEmpty()) {
         nearby.clear();
         sightings.add(position);
+        if (sightings.first() == position) {
+          firstCounterexample = new Counterexample(steps.subList(0, stepCount), anomaly);
+        }
       }
+    }
+    if (proofSeconds == 0 && sightings.size() >= goal.sightingCount()) {
+      proofSeconds = measureSeconds();
     }
   }
 
@@ -83,7 +136,7 @@ final class Trial implements RunListener {
         && finishedRuns.statementCount() + currentRun.statementCount() < goal.statementLimit();
   }
 
-  private TrialResult summarizeTrial() {
+  private TrialResult summarizeTrial(TrialResult.@Nullable CaseCost caseCost) {
     long statementCount =
         sightings.stream()
             .skip(goal.sightingCount() - 1L)
@@ -95,8 +148,8 @@ final class Trial implements RunListener {
         campaignSeed,
         sightings.isEmpty(),
         (double) statementCount / Math.max(1, Math.min(sightings.size(), goal.sightingCount())),
-        (System.nanoTime() - startNanos) / 1e9,
-        Double.NaN,
+        proofSeconds,
+        caseCost,
         finishedRuns);
   }
 }

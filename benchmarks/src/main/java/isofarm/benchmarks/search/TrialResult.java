@@ -1,13 +1,15 @@
 package isofarm.benchmarks.search;
 
 import isofarm.scheduler.search.RunStatistics;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One campaign on one bug. A miss has the cost of the whole campaign, which is a lower bound.
  *
  * @param statementCount the statements up to the end of the proof, divided by the sighting count
  * @param proofSeconds the time until the checker reported it, including instance starts
- * @param caseSeconds the time until its case was confirmed; NaN if it was not shrunk or confirmed
+ * @param caseCost null if the finding was not shrunk or gave no 1-minimal case
  */
 record TrialResult(
     String bug,
@@ -16,5 +18,38 @@ record TrialResult(
     boolean isMiss,
     double statementCount,
     double proofSeconds,
-    double caseSeconds,
-    RunStatistics statistics) {}
+    @Nullable CaseCost caseCost,
+    RunStatistics statistics) {
+  /** The cost of fuzzing, shrinking and confirming together. */
+  record CaseCost(long statementCount, double seconds) {}
+
+  /** Returns this trial with the cost of its case in place of that of its proof. */
+  TrialResult toCaseResult() {
+    return caseCost == null
+        ? new TrialResult(
+            bug, variant, campaignSeed, true, statementCount, proofSeconds, null, statistics)
+        : new TrialResult(
+            bug,
+            variant,
+            campaignSeed,
+            false,
+            (double) caseCost.statementCount(),
+            caseCost.seconds(),
+            caseCost,
+            statistics);
+  }
+
+  String formatTsvLine() {
+    return String.format(
+        Locale.ROOT,
+        "%s\t%s\t%d\t%b\t%.0f\t%.2f\t%d\t%.3f",
+        bug,
+        variant,
+        campaignSeed,
+        isMiss,
+        statementCount,
+        proofSeconds,
+        statistics.transactionCount(),
+        statistics.computeCommitRate());
+  }
+}

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * A search configuration, written as a strategy with optional modifiers: {@code
@@ -40,7 +41,7 @@ record Variant(
         text, words.get(0), !words.contains("no-steering"), words.contains("race"), weights);
   }
 
-  Campaign configureCampaign(Campaign campaign) {
+  Campaign configureCampaign(Campaign campaign, List<String> disabledFeatures) {
     SearchSettings search = campaign.search();
     return campaign.withSearch(
         new SearchSettings(
@@ -48,7 +49,7 @@ record Variant(
             strategy,
             isRaced ? 1 : 0,
             search.operations(),
-            search.disabledFeatures(),
+            Stream.concat(search.disabledFeatures().stream(), disabledFeatures.stream()).toList(),
             search.clientCommand()));
   }
 

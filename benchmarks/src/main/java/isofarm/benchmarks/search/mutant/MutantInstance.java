@@ -1,0 +1,135 @@
+package isofarm.benchmarks.search.mutant;
+
+import isofarm.benchmarks.search.mutant.Transaction.Outcome;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Verb;
+import isofarm.target.Feature;
+import isofarm.target.Instance;
+import isofarm.target.ReplyConsumer;
+import isofarm.target.TargetInfo;
+import isofarm.target.WaitGraph;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One mutant. It executes each request as it is sent, and has no pause points. */
+public final class MutantInstance implements Instance {
+  private static final TargetInfo INFO =
+      new TargetInfo(
+          "mutant",
+          EnumSet.complementOf(EnumSet.of(Feature.YIELD, Feature.RESET)),
+          List.of("gc"),
+          1);
+
+  private final Store store = new Store();
+  private final Engine engine;
+  private final Map<Integer, Transaction> latestTransactions = new HashMap<>();
+  private final List<Transaction> waiters = new ArrayList<>();
+  private final Map<Integer, Reply> replies = new LinkedHashMap<>();
+
+  public MutantInstance(Fault fault, Trigger trigger) {
+    engine = new Engine(store, fault, trigger);
+  }
+
+  @Override
+  public void sendRequest(int session, Request request) {
+    Transaction latest = latestTransactions.get(session);
+    if (request.verb() == Verb.BEGIN) {
+      Transaction transaction = new Transaction(session, store.getTimestamp(), latest);
+      latestTransactions.put(session, transaction);
+      store.open.add(transaction);
+      replies.put(session, Reply.OK);
+    } else if (request.verb() == Verb.MAINTAIN) {
+      store.maintenanceTimestamp = store.getTimestamp();
+      replies.put(session, Reply.OK);
+    } else if (latest == null || latest.outcome != Outcome.OPEN) {
+      throw new IllegalStateException(request + " outside a transaction on session " + session);
+    } else if (!tryRequest(latest, request)) {
+      waiters.add(latest);
+    } else if (latest.outcome != Outcome.OPEN) {
+      retryWaiters();
+    }
+  }
+
+  private boolean tryRequest(Transaction transaction, Request request) {
+    transaction.blockedRequest = null;
+    Reply reply = engine.executeRequest(transaction, request);
+    if (reply == null) {
+      transaction.blockedRequest = request;
+    } else {
+      replies.put(transaction.session, reply);
+    }
+    return reply != null;
+  }
+
+  private void retryWaiters() {
+    for (int index = 0; index < waiters.size(); index++) {
+      Transaction waiter = waiters.get(index);
+      if (tryRequest(waiter, Objects.requireNonNull(waiter.blockedRequest))) {
+        waiters.remove(index);
+        index = -1;
+      }
+    }
+  }
+
+  @Override
+  public boolean pollReplies(long timeoutNanos, ReplyConsumer consumer) {
+    boolean hasReply = !replies.isEmpty();
+    replies.forEach(consumer::acceptReply);
+    replies.clear();
+    return hasReply;
+  }
+
+  @Override
+  public WaitGraph probeWaits() {
+    return new WaitGraph(
+        waiters.stream()
+            .flatMapToInt(waiter -> IntStream.of(waiter.session, WaitGraph.UNKNOWN_SESSION))
+            .toArray());
+  }
+
+  @Override
+  public void closeSession(int session) {
+    throw new IllegalStateException("session " + session + " is blocked with no lock holder");
+  }
+
+  @Override
+  public TargetInfo getInfo() {
+    return INFO;
+  }
+
+  @Override
+  public Duration getStatementTimeout() {
+    return Duration.ofMinutes(1);
+  }
+
+  @Override
+  public void checkHealth() {}
+
+  @Override
+  public boolean resetData() {
+    return false;
+  }
+
+  @Override
+  public String readLog() {
+    return "";
+  }
+
+  @Override
+  public @Nullable Path getDataDirectory() {
+    return null;
+  }
+
+  @Override
+  public void close() {}
+}
