@@ -11,6 +11,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>isofarm</groupId>
+      <artifactId>isofarm-config</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.apache.ratis</groupId>
       <artifactId>ratis-server</artifactId>
     </dependency>

@@ -89,7 +89,10 @@ public final class CoordinatorClient implements ReportSource {
   }
 
   public LeaseReply leaseTask(LeaseRequest request) throws InterruptedException {
-    return send(Call.postJson("/v1/leases", request, request.maxWait()), LeaseReply.class);
+    // The leader never holds a request that carries a result, so a late reply means a silent
+    // leader.
+    Duration maxWait = request.previous() == null ? request.maxWait() : Duration.ZERO;
+    return send(Call.postJson("/v1/leases", request, maxWait), LeaseReply.class);
   }
 
   public ResultStatus reportResult(TaskReport report) throws InterruptedException {

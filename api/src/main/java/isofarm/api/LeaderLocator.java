@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,11 @@ import org.jspecify.annotations.Nullable;
 final class LeaderLocator {
   static final Duration PROBE_INTERVAL = Duration.ofMillis(400);
 
+  /** Below the idle timeouts of the server, 90 s, and of the client of JDK 21 and later, 30 s. */
+  private static final Duration MAX_STANDBY_INTERVAL = Duration.ofSeconds(25);
+
+  private static final Duration MIN_STANDBY_INTERVAL = Duration.ofSeconds(5);
+
   private final List<URI> endpoints;
   private final Function<URI, CompletableFuture<ReplicaSummary>> prober;
   private final LongSupplier nanoClock;
@@ -33,6 +39,7 @@ final class LeaderLocator {
   private @Nullable URI confirmedLeader;
   private long confirmedNanos;
   private long lastProbeNanos;
+  private long standbyDueNanos;
   private int probeIndex;
 
   LeaderLocator(
@@ -43,6 +50,7 @@ final class LeaderLocator {
     this.prober = prober;
     this.nanoClock = nanoClock;
     preferred = endpoints.get(0);
+    scheduleStandbyProbes();
     lastProbeNanos = nanoClock.getAsLong();
   }
 
@@ -60,6 +68,17 @@ final class LeaderLocator {
     preferred = endpoint;
     confirmedLeader = endpoint;
     confirmedNanos = nanoClock.getAsLong();
+  }
+
+  /**
+   * Probes the followers now and then, which keeps a connection to each of them open. Otherwise a
+   * new leader spends its first second on the TLS handshakes of every worker.
+   */
+  synchronized void maintainStandbyConnections(URI leader) {
+    if (nanoClock.getAsLong() - standbyDueNanos >= 0) {
+      scheduleStandbyProbes();
+      listEndpoints().forEach(endpoint -> startProbe(endpoint, leader));
+    }
   }
 
   /** Moves on to {@code leaderHint}, or without one to the next endpoint. */
@@ -94,24 +113,31 @@ final class LeaderLocator {
     }
   }
 
-  private boolean startProbe(URI endpoint, URI silentEndpoint) {
-    if (endpoint.equals(silentEndpoint) || !probedEndpoints.add(endpoint)) {
+  private void scheduleStandbyProbes() {
+    standbyDueNanos =
+        nanoClock.getAsLong()
+            + ThreadLocalRandom.current()
+                .nextLong(MIN_STANDBY_INTERVAL.toNanos(), MAX_STANDBY_INTERVAL.toNanos());
+  }
+
+  private boolean startProbe(URI endpoint, URI assumedLeader) {
+    if (endpoint.equals(assumedLeader) || !probedEndpoints.add(endpoint)) {
       return false;
     }
     CompletableFuture<?> unused =
         prober
             .apply(endpoint)
-            .whenComplete((replica, failure) -> finishProbe(endpoint, silentEndpoint, replica));
+            .whenComplete((replica, failure) -> finishProbe(endpoint, assumedLeader, replica));
     return true;
   }
 
   private synchronized void finishProbe(
-      URI endpoint, URI silentEndpoint, @Nullable ReplicaSummary replica) {
+      URI endpoint, URI assumedLeader, @Nullable ReplicaSummary replica) {
     if (replica != null && replica.state() == ReplicaSummary.State.LEADER) {
       recordLeader(endpoint);
     } else if (replica != null && replica.leader() != null) {
       addEndpoint(replica.leader());
-      startProbe(replica.leader(), silentEndpoint);
+      startProbe(replica.leader(), assumedLeader);
     }
     probedEndpoints.remove(endpoint);
   }

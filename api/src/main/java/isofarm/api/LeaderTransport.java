@@ -78,6 +78,7 @@ final class LeaderTransport {
         HttpResponse<byte[]> response = awaitResponse(endpoint, call, reader.getBodyHandler());
         if (response.statusCode() == 200) {
           locator.recordLeader(endpoint);
+          locator.maintainStandbyConnections(endpoint);
           return reader.readBody(response.body());
         }
         error = Json.MAPPER.readValue(response.body(), ApiError.class);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import isofarm.api.status.ReplicaSummary;
 import isofarm.api.status.ReplicaSummary.State;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -52,6 +53,18 @@ class LeaderLocatorTest {
     answerProbe(THIRD, State.LEADER, THIRD);
     assertThat(locator.isSuperseded(FIRST, 0)).isTrue();
     assertThat(locator.getPreferredEndpoint()).isEqualTo(THIRD);
+  }
+
+  @Test
+  void followersAreProbedOnlyAfterTheStandbyInterval() {
+    locator.maintainStandbyConnections(SECOND);
+    assertThat(probedEndpoints).isEmpty();
+
+    nanos += Duration.ofSeconds(25).toNanos();
+    locator.maintainStandbyConnections(SECOND);
+    answerProbe(FIRST, State.FOLLOWER, SECOND);
+    locator.maintainStandbyConnections(SECOND);
+    assertThat(probedEndpoints).containsExactly(FIRST, THIRD);
   }
 
   private void probeAfterInterval() {

@@ -8,25 +8,25 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 
-/** File replacement that survives a crash or a power loss. */
+/** File operations that survive a crash or a power loss once they return. */
 public final class DurableFiles {
   private DurableFiles() {}
 
   /** Replaces {@code file} atomically, and returns once the file and its directory are synced. */
   public static void writeAtomically(Path file, byte[] content) throws IOException {
-    Path directory = requireNonNull(file.toAbsolutePath().getParent());
-    Files.createDirectories(directory);
+    Path directory = createDirectories(getParent(file));
     Path temporary = directory.resolve("." + file.getFileName() + "." + UUID.randomUUID() + ".tmp");
     try {
       Files.write(temporary, content);
       syncPath(temporary);
-      Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+      renameFile(temporary, file);
     } finally {
       Files.deleteIfExists(temporary);
     }
-    syncPath(directory);
   }
 
   /** Flushes a file or a directory to its device. */
@@ -34,5 +34,49 @@ public final class DurableFiles {
     try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
       channel.force(true);
     }
+  }
+
+  /** Fsyncs {@code directory} and everything below it. */
+  public static void syncTree(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.toList()) {
+        syncPath(path);
+      }
+    }
+  }
+
+  /** Creates {@code directory} and its missing parents. */
+  public static Path createDirectories(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      Path parent = createDirectories(getParent(directory));
+      Files.createDirectories(directory);
+      syncPath(parent);
+    }
+    return directory;
+  }
+
+  /** Renames the already fsynced {@code source}, replacing {@code target}. */
+  public static void renameFile(Path source, Path target) throws IOException {
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    syncPath(getParent(target));
+  }
+
+  /** Creates the empty {@code file} unless it exists. */
+  public static void createMarker(Path file) throws IOException {
+    if (!Files.exists(file)) {
+      Files.createFile(file);
+      syncPath(getParent(file));
+    }
+  }
+
+  /** Returns the entries of {@code directory}, sorted by name. */
+  public static List<Path> listDirectory(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths.sorted().toList();
+    }
+  }
+
+  private static Path getParent(Path path) {
+    return requireNonNull(path.toAbsolutePath().getParent());
   }
 }

@@ -45,7 +45,7 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
       description = "The mean time that a worker spends on a seed (default: 1s).")
   private Duration runTime = Duration.ofSeconds(1);
 
-  @Option(names = "--duration", description = "steady: the measured time (default: 30s).")
+  @Option(names = "--duration", description = "steady and flood: the measured time (default: 30s).")
   private Duration duration = Duration.ofSeconds(30);
 
   @Option(
@@ -58,6 +58,16 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
       names = "--results",
       description = "night: the number of seed results (default: ${DEFAULT-VALUE}).")
   private long resultCount = 10_000_000;
+
+  @Option(
+      names = "--seed",
+      description = "flood: the seed of the rare finding's run (default: ${DEFAULT-VALUE}).")
+  private long seed = 1;
+
+  @Option(
+      names = "--shapes",
+      description = "flood: the shapes of the common bug (default: ${DEFAULT-VALUE}).")
+  private int shapeCount = 24;
 
   @Option(names = "--tls", description = "Use HTTPS, except in night.")
   private boolean usesTls;
@@ -96,7 +106,7 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
 
   private long runFleet(CoordinatorProcesses cluster, String campaignId)
       throws IOException, InterruptedException, ExecutionException {
-    FloodScenario flood = scenario == Scenario.FLOOD ? new FloodScenario() : null;
+    FloodScenario flood = scenario == Scenario.FLOOD ? new FloodScenario(shapeCount, seed) : null;
     WorkerFleet.RunAction action =
         (client, task) -> {
           Thread.sleep(ThreadLocalRandom.current().nextLong(2 * runTime.toMillis() + 1));
@@ -111,13 +121,14 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
               + fleet.callCount.sum()
               + " calls; replies by status "
               + cluster.countReplies());
-      if (flood != null) {
-        flood.measureRareFindings(
-            cluster.directory.openClient(Role.WORKER), campaignId, repeatCount);
-      } else if (scenario == Scenario.FAILOVER) {
+      if (scenario == Scenario.FAILOVER) {
         measureFailovers(cluster, fleet);
       } else {
         measureSteadyLoad(cluster, fleet);
+      }
+      if (flood != null) {
+        flood.measureRareFindings(
+            cluster.directory.openClient(Role.WORKER), campaignId, repeatCount);
       }
       fleet.stopWorkers();
       System.out.println(
@@ -125,6 +136,9 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
               + fleet.callCount.sum()
               + " calls; replies by status "
               + cluster.countReplies());
+      if (flood != null) {
+        System.out.printf("restart of all replicas: %.1f s%n", cluster.measureRestartSeconds());
+      }
       return fleet.recordedCount.sum();
     }
   }
@@ -150,7 +164,7 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
       throws IOException, InterruptedException, ExecutionException {
     for (int repeat = 0; repeat < repeatCount; repeat++) {
       for (String signal : List.of("KILL", "STOP")) {
-        Thread.sleep(WARM_UP.toMillis() / 3);
+        Thread.sleep(WARM_UP.toMillis());
         String leaderId = cluster.findLeader().id();
         cluster.sendSignal(leaderId, signal);
         System.out.println(

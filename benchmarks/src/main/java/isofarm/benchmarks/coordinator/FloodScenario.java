@@ -15,20 +15,25 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** Every run sights a common bug, while a rare bug with a long history appears repeatedly. */
 final class FloodScenario {
-  private static final int COMMON_SHAPE_COUNT = 24;
+
   private static final int COMMON_OPERATION_COUNT = 2_000;
   private static final int RARE_OPERATION_COUNT = 500_000;
 
   private final Counterexample commonHistory = SyntheticData.createHistory(COMMON_OPERATION_COUNT);
-  private final Counterexample rareHistory = SyntheticData.createHistory(RARE_OPERATION_COUNT);
+  private final Counterexample rareHistory;
+  private final int shapeCount;
   private final LongAdder sightingCount = new LongAdder();
   private final LongAdder uploadCount = new LongAdder();
   private final LongAdder uploadedBytes = new LongAdder();
 
+  FloodScenario(int shapeCount, long seed) throws InterruptedException {
+    this.shapeCount = shapeCount;
+    rareHistory = SyntheticData.recordHistory(RARE_OPERATION_COUNT, seed);
+  }
+
   /** Settles one sighting whose shape follows a skewed distribution. */
   void reportCommonSighting(CoordinatorClient client, Task.Fuzz task) throws InterruptedException {
-    int variant =
-        (int) (COMMON_SHAPE_COUNT * Math.pow(ThreadLocalRandom.current().nextDouble(), 4));
+    int variant = (int) (shapeCount * Math.pow(ThreadLocalRandom.current().nextDouble(), 4));
     Shape shape = new Shape("common|" + variant, true);
     sightingCount.increment();
     if (settleOffer(client, task.campaignId(), shape) == Decision.UPLOAD) {
@@ -59,7 +64,7 @@ final class FloodScenario {
         byteCount, latencies.formatQuantiles());
     System.out.printf(
         "common bug: %d sightings of %d shapes, %d uploads, %d bytes%n",
-        sightingCount.sum(), COMMON_SHAPE_COUNT, uploadCount.sum(), uploadedBytes.sum());
+        sightingCount.sum(), shapeCount, uploadCount.sum(), uploadedBytes.sum());
   }
 
   private static Decision settleOffer(CoordinatorClient client, String campaignId, Shape shape)

@@ -18,8 +18,19 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.scheduler.search.RunFeedback;
+import isofarm.scheduler.search.RunListener;
+import isofarm.scheduler.search.RunParameters;
+import isofarm.scheduler.search.RunResult;
 import isofarm.scheduler.search.RunStatistics;
+import isofarm.scheduler.search.SearchGuide;
+import isofarm.scheduler.search.SeedRunner;
 import isofarm.scheduler.search.feedback.LevelShares;
+import isofarm.standin.StandinCommand;
+import isofarm.target.Instance;
+import isofarm.target.InstancePool;
+import isofarm.target.Target;
+import isofarm.target.Targets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -81,9 +92,31 @@ final class SyntheticData {
       }
       steps.add(new Step(session, Request.COMMIT, Reply.OK, 0));
     }
-    appendLostUpdate(steps);
-    return new Counterexample(
-        steps, Checker.checkSteps(steps, CAMPAIGN.model()).anomalies().get(0));
+    return appendLostUpdate(steps);
+  }
+
+  /** Returns a real run on a correct stand-in, followed by a lost update. */
+  static Counterexample recordHistory(int operationCount, long seed) throws InterruptedException {
+    Campaign campaign =
+        CAMPAIGN.withTarget(
+            TargetSpec.forCommand(StandinCommand.build("--engine", "serializable")));
+    RunParameters parameters =
+        new SearchGuide(campaign)
+            .chooseParameters(seed)
+            .withLength(operationCount, campaign.duration());
+    try (Target target =
+            Targets.openTarget(campaign.target(), Path.of(System.getProperty("java.io.tmpdir")));
+        InstancePool pool = new InstancePool(target, 0)) {
+      Instance instance = pool.acquireFreshInstance();
+      try {
+        RunResult run =
+            SeedRunner.runSeed(
+                instance, target.getStartTime(), campaign, seed, parameters, RunListener.NONE);
+        return appendLostUpdate(new ArrayList<>(run.steps()));
+      } finally {
+        pool.discardInstance(instance);
+      }
+    }
   }
 
   static FindingUpload createUpload(Shape shape, long seed, Counterexample history) {
@@ -98,7 +131,7 @@ final class SyntheticData {
     return new FindingUpload(shape, FindingFormat.encodeFinding(new Finding(origin, history)));
   }
 
-  private static void appendLostUpdate(List<Step> steps) {
+  private static Counterexample appendLostUpdate(List<Step> steps) {
     for (int session = 1; session <= 2; session++) {
       steps.add(new Step(session, BEGIN, Reply.OK, 0));
       steps.add(new Step(session, new Request(Verb.GET, "x", ""), Reply.NIL, 0));
@@ -107,5 +140,7 @@ final class SyntheticData {
       steps.add(new Step(session, new Request(Verb.PUT, "x", "v" + session), Reply.OK, 0));
       steps.add(new Step(session, Request.COMMIT, Reply.OK, 0));
     }
+    return new Counterexample(
+        steps, Checker.checkSteps(steps, CAMPAIGN.model()).anomalies().get(0));
   }
 }

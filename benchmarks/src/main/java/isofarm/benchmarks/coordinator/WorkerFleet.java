@@ -31,8 +31,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One-slot workers, each with its own client, that sleep instead of running their seeds. */
 final class WorkerFleet implements AutoCloseable {
-  /** The long poll of a real slot. It delays the detection of a silent leader. */
+  /** The long poll of a real slot. */
   private static final Duration LEASE_WAIT = Duration.ofSeconds(5);
+
+  private static final Duration SHRINK_TIME = Duration.ofSeconds(3);
 
   final Latencies leaseLatencies = new Latencies();
   final LongAdder recordedCount = new LongAdder();
@@ -153,6 +155,7 @@ final class WorkerFleet implements AutoCloseable {
         action.runSeed(client, fuzz);
         result = SyntheticData.SEED_RESULT;
       } else if (task instanceof Task.Shrink) {
+        Thread.sleep(SHRINK_TIME.toMillis());
         ShrunkCase shrunk =
             new ShrunkCase(
                 SyntheticData.createHistory(0),

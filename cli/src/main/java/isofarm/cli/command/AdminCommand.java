@@ -13,7 +13,6 @@ import isofarm.coordinator.setup.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
@@ -36,8 +35,7 @@ public final class AdminCommand {
       cluster.openClient(Role.ADMIN).downloadBackup(temporary);
       int blobCount = countEntries(temporary) - 1;
       DurableFiles.syncPath(temporary);
-      Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
-      DurableFiles.syncPath(directory);
+      DurableFiles.renameFile(temporary, file);
       System.out.println("Wrote " + file + ": the state and " + blobCount + " blobs.");
       return ExitCodes.NO_ANOMALY;
     } finally {

@@ -18,12 +18,10 @@ import isofarm.history.finding.Finding;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.finding.RunOrigin;
-import isofarm.history.format.FindingFormat;
 import isofarm.replication.BlobHash;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,15 +29,17 @@ import org.slf4j.LoggerFactory;
 public final class FindingIntake {
   private static final Logger LOG = LoggerFactory.getLogger(FindingIntake.class);
 
-  /** A decoded history takes about a hundred times the memory of its upload. */
-  private static final int MAX_CONCURRENT_DECODES = 4;
-
   private final ReplicatedState state;
   private final ScheduleStore schedules;
   private final OfferAdmission offers;
-  private final Semaphore decodePermits = new Semaphore(MAX_CONCURRENT_DECODES, true);
+  private final DecodeBudget decodeBudget;
 
-  FindingIntake(ReplicatedState state, ScheduleStore schedules, OfferAdmission offers) {
+  FindingIntake(
+      ReplicatedState state,
+      ScheduleStore schedules,
+      OfferAdmission offers,
+      DecodeBudget decodeBudget) {
+    this.decodeBudget = decodeBudget;
     this.state = state;
     this.schedules = schedules;
     this.offers = offers;
@@ -58,7 +58,9 @@ public final class FindingIntake {
     OfferAdmission.validateShape(upload.shape());
     CampaignDefinition campaign = state.readLocal(view -> view.getDefinition(campaignId));
     try {
-      Command.AddFinding command = verifyUpload(campaign, upload);
+      Command.AddFinding command =
+          decodeBudget.readFinding(
+              upload.finding(), finding -> verifyUpload(campaign, upload, finding));
       String hash = schedules.stageBytes(upload.finding());
       Identifier id = state.submitCommand(command, List.of(hash), Identifier.class).join();
       LOG.info(
@@ -99,33 +101,27 @@ public final class FindingIntake {
     verifyProof(counterexample, finding.origin().model());
   }
 
-  private Command.AddFinding verifyUpload(CampaignDefinition campaign, FindingUpload upload)
-      throws IOException {
-    decodePermits.acquireUninterruptibly();
-    try {
-      Finding finding = FindingFormat.decodeFinding(upload.finding());
-      RunOrigin origin = finding.origin();
-      Inputs.require(
-          origin.model() == campaign.campaign().model()
-              && origin.isolation() == campaign.campaign().isolation(),
-          "the finding's model or isolation differs from that of campaign " + campaign.id());
-      Counterexample counterexample = finding.counterexample();
-      verifyProof(counterexample, origin.model());
-      return new Command.AddFinding(
-          campaign.id(),
-          upload.shape(),
-          new ScheduleRef(
-              BlobHash.computeHash(upload.finding()).hex(),
-              ScheduleSize.measureSchedule(counterexample)),
-          upload.finding().length,
-          origin,
-          counterexample.anomaly().anomaly(),
-          counterexample.anomaly().signature(),
-          counterexample.anomaly().isConfirmable(),
-          upload.sightedAt());
-    } finally {
-      decodePermits.release();
-    }
+  private static Command.AddFinding verifyUpload(
+      CampaignDefinition campaign, FindingUpload upload, Finding finding) {
+    RunOrigin origin = finding.origin();
+    Inputs.require(
+        origin.model() == campaign.campaign().model()
+            && origin.isolation() == campaign.campaign().isolation(),
+        "the finding's model or isolation differs from that of campaign " + campaign.id());
+    Counterexample counterexample = finding.counterexample();
+    verifyProof(counterexample, origin.model());
+    return new Command.AddFinding(
+        campaign.id(),
+        upload.shape(),
+        new ScheduleRef(
+            BlobHash.computeHash(upload.finding()).hex(),
+            ScheduleSize.measureSchedule(counterexample)),
+        upload.finding().length,
+        origin,
+        counterexample.anomaly().anomaly(),
+        counterexample.anomaly().signature(),
+        counterexample.anomaly().isConfirmable(),
+        upload.sightedAt());
   }
 
   private static void verifyProof(Counterexample counterexample, ConsistencyModel model) {

@@ -9,8 +9,8 @@ import isofarm.coordinator.command.ScheduleRef;
 import isofarm.coordinator.state.StateView;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Finding;
 import isofarm.history.finding.Minimality;
-import isofarm.history.format.FindingFormat;
 import isofarm.replication.BlobHash;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -28,6 +28,7 @@ public final class ScheduleStore {
   private static final int FORMAT = 1;
 
   private final ReplicatedState state;
+  private final DecodeBudget decodeBudget;
 
   /** The content of a blob, as gzipped JSON. */
   private record StoredSchedule(
@@ -43,8 +44,9 @@ public final class ScheduleStore {
     }
   }
 
-  ScheduleStore(ReplicatedState state) {
+  ScheduleStore(ReplicatedState state, DecodeBudget decodeBudget) {
     this.state = state;
+    this.decodeBudget = decodeBudget;
   }
 
   /** Returns the local file of a blob, after repairing it from a peer if necessary. */
@@ -60,7 +62,8 @@ public final class ScheduleStore {
   public Counterexample readBestSchedule(String findingId) throws IOException {
     ScheduleRef checkpoint = getFinding(findingId).checkpoint();
     return checkpoint == null
-        ? FindingFormat.decodeFinding(Files.readAllBytes(fetchHistory(findingId))).counterexample()
+        ? decodeBudget.readFinding(
+            Files.readAllBytes(fetchHistory(findingId)), Finding::counterexample)
         : readSchedule(checkpoint).counterexample();
   }
 

@@ -25,9 +25,10 @@ public record Services(
    */
   public static Services createServices(
       ReplicatedState state, ClusterConfig config, CoordinatorClient peerClient) {
-    ScheduleStore schedules = new ScheduleStore(state);
+    DecodeBudget decodeBudget = new DecodeBudget(Runtime.getRuntime().maxMemory() / 2);
+    ScheduleStore schedules = new ScheduleStore(state, decodeBudget);
     OfferAdmission offers = new OfferAdmission(System::nanoTime);
-    FindingIntake findings = new FindingIntake(state, schedules, offers);
+    FindingIntake findings = new FindingIntake(state, schedules, offers, decodeBudget);
     TrialQueue trials =
         new TrialQueue(System::nanoTime, () -> state.readLocal(StateView::countHelperSlots));
     SearchSteering steering = new SearchSteering(state);

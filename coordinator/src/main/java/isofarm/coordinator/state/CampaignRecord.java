@@ -53,8 +53,11 @@ final class CampaignRecord {
 
   final NavigableMap<String, ShapeRecord> shapes = new TreeMap<>();
 
-  /** The number of started shrinks, by predicted group and by signature. */
-  final NavigableMap<String, Integer> startedShrinkCounts = new TreeMap<>();
+  final NavigableMap<String, Integer> startedShrinksBySignature = new TreeMap<>();
+  final NavigableMap<String, Integer> startedShrinksByGroup = new TreeMap<>();
+
+  /** When {@link ShrinkOrder} next sorts the queued shrinks. */
+  long nextSortMillis;
 
   /** By case id. */
   final NavigableMap<String, RetestEntry> retests = new TreeMap<>();

@@ -75,6 +75,7 @@ final class CampaignRules {
   static void updateCampaigns(FarmState state) {
     for (CampaignRecord campaign : state.listActiveCampaigns()) {
       updateFuzzing(state, campaign);
+      ShrinkOrder.sortQueueIfDue(state, campaign);
       campaign.counters.sampleProgress(
           campaign.getElapsedSeconds(state.getNow()), campaign.caseIds.size());
       if (SetupRules.findFatalFailure(state, campaign).isPresent()

@@ -216,7 +216,7 @@ final class LeaseRules {
       finding.state = FindingState.SHRINKING;
       finding.checkpointTaskId = taskId;
       if (shrink.taskId() == 0) {
-        TaskSelection.countStartedShrink(campaign, finding);
+        ShrinkOrder.countStartedShrink(campaign, finding);
       }
       return new Task.Shrink(taskId, campaignId, finding.id, finding.checkpoint != null);
     }

@@ -76,9 +76,13 @@ final class RetestRules {
   private static boolean needsControl(
       FarmState state, FindingRecord finding, CampaignRecord campaign) {
     Submission control = state.getCampaign(finding.controlCampaignId).header.submission();
-    return !finding.fixed
-        && (control.bundleHash() != null
-            || !control.campaign().target().equals(campaign.getCampaign().target()));
+    if (finding.fixed) {
+      return false;
+    }
+    // Retention keeps the bundles of retested cases, but a split can select another case later.
+    return control.bundleHash() == null
+        ? !control.campaign().target().equals(campaign.getCampaign().target())
+        : state.bundles.containsKey(control.bundleHash());
   }
 
   /** A build that fixes some of a group's cases and not others shows that they differ in cause. */

@@ -1,16 +1,12 @@
 package isofarm.coordinator.state;
 
-import static java.util.Objects.requireNonNull;
-
 import isofarm.api.campaign.CampaignState;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Chooses a worker's next job, without changing the state.
@@ -48,11 +44,6 @@ final class TaskSelection {
         .findFirst();
   }
 
-  static void countStartedShrink(CampaignRecord campaign, FindingRecord finding) {
-    campaign.startedShrinkCounts.merge(formatSignatureKey(finding), 1, Integer::sum);
-    campaign.startedShrinkCounts.merge(formatGroupKey(finding), 1, Integer::sum);
-  }
-
   private static Optional<Choice> selectInCampaign(
       FarmState state, CampaignRecord campaign, double slotCount, Predicate<Job> isEligible) {
     boolean isDraining = campaign.state == CampaignState.DRAINING;
@@ -63,7 +54,9 @@ final class TaskSelection {
         .or(() -> selectOldest(campaign, TaskKind.FUZZ, isEligible))
         .or(
             () ->
-                selectOldest(campaign, TaskKind.CONFIRM, job -> mayConfirm && isEligible.test(job)))
+                mayConfirm
+                    ? selectOldest(campaign, TaskKind.CONFIRM, isEligible)
+                    : Optional.empty())
         .or(
             () ->
                 isDraining
@@ -73,41 +66,23 @@ final class TaskSelection {
 
   private static Optional<Choice> selectOldest(
       CampaignRecord campaign, TaskKind kind, Predicate<Job> isEligible) {
-    return listIndexes(campaign.jobs.getQueue(kind), isEligible)
+    List<Job> queue = campaign.jobs.getQueue(kind);
+    return IntStream.range(0, queue.size())
+        .filter(index -> isEligible.test(queue.get(index)))
+        .boxed()
         .findFirst()
         .map(index -> new Choice(campaign, kind, index));
   }
 
   private static Optional<Choice> selectShrink(
       FarmState state, CampaignRecord campaign, double slotCount, Predicate<Job> isEligible) {
-    List<Job> queue = campaign.jobs.getQueue(TaskKind.SHRINK);
-    if (queue.isEmpty() || !isWithinShare(campaign, NOVEL_SHRINK_SHARE * slotCount)) {
+    if (!isWithinShare(campaign, NOVEL_SHRINK_SHARE * slotCount)) {
       return Optional.empty();
     }
     boolean needsNovel = !isWithinShare(campaign, SHRINK_SHARE * slotCount);
-    return listIndexes(queue, isEligible)
-        .min(
-            Comparator.comparing(
-                index -> rankShrink(state, campaign, queue.get(index)), Arrays::compare))
-        .filter(index -> !needsNovel || rankShrink(state, campaign, queue.get(index))[0] == 0)
-        .map(index -> new Choice(campaign, TaskKind.SHRINK, index));
-  }
-
-  /**
-   * Returns a sort key that puts first the signatures and then the groups with no shrink yet, and
-   * within those the rare shapes. A reassigned shrink does not count against itself.
-   */
-  private static long[] rankShrink(FarmState state, CampaignRecord campaign, Job job) {
-    FindingRecord finding = state.getFinding(requireNonNull(job.getFindingId()));
-    long ownCount = job.task().taskId() == 0 ? 0 : 1;
-    long signatureCount =
-        campaign.startedShrinkCounts.getOrDefault(formatSignatureKey(finding), 0) - ownCount;
-    return new long[] {
-      Math.min(1, signatureCount),
-      campaign.startedShrinkCounts.getOrDefault(formatGroupKey(finding), 0) - ownCount,
-      signatureCount,
-      campaign.getShape(finding).offerCount
-    };
+    return ShrinkOrder.findNextShrink(state, campaign, isEligible)
+        .filter(rank -> !needsNovel || rank.isNovel())
+        .map(rank -> new Choice(campaign, TaskKind.SHRINK, rank.queueIndex()));
   }
 
   /** A share of less than one slot is granted by time instead. */
@@ -116,12 +91,6 @@ final class TaskSelection {
     return campaign.state == CampaignState.DRAINING
         || leasedCount + 1 <= slotLimit
         || (leasedCount == 0 && campaign.jobs.fuzzSurplusMillis >= 0);
-  }
-
-  private static Stream<Integer> listIndexes(List<Job> queue, Predicate<Job> isEligible) {
-    return IntStream.range(0, queue.size())
-        .filter(index -> isEligible.test(queue.get(index)))
-        .boxed();
   }
 
   private static boolean holdsSuspect(FarmState state, String workerId) {
@@ -134,13 +103,5 @@ final class TaskSelection {
   private static boolean isBackingOff(FarmState state, CampaignRecord campaign, String workerId) {
     CampaignRecord.SetupFailure failure = campaign.setupFailures.get(workerId);
     return failure != null && state.getNow() < failure.retryMillis();
-  }
-
-  private static String formatSignatureKey(FindingRecord finding) {
-    return "signature " + finding.upload.signature();
-  }
-
-  private static String formatGroupKey(FindingRecord finding) {
-    return "group " + finding.getPredictedGroup();
   }
 }

@@ -17,6 +17,9 @@ import isofarm.coordinator.command.ScheduleRef;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** P5 and the order of shrinks. */
@@ -147,5 +150,32 @@ class FindingRulesTest {
         .isEqualTo(ResultStatus.FENCED);
     assertThat(farm.getReport(campaignId).groups()).isEmpty();
     assertThat(farm.machine.listReferencedBlobs()).isEmpty();
+  }
+
+  @Test
+  void longShrinkQueueStartsNovelSignaturesFirstAndAlternatesGroups() {
+    FarmDriver flooded = new FarmDriver();
+    flooded.slotCount = 400;
+    String id = flooded.submitCampaign(Duration.ofHours(1));
+    Map<String, String> groupsByFinding = new HashMap<>();
+    for (int number = 0; number < 500; number++) {
+      String group = number == 250 ? "rare" : "common" + number / 100;
+      groupsByFinding.put(
+          flooded.addFinding(
+              id, new Shape(group + "|" + number, true), number == 250 ? "rare" : "common"),
+          group);
+    }
+    flooded.advanceSeconds(1);
+
+    List<String> startedGroups =
+        flooded.leaseTasks("a", 11).stream()
+            .map(task -> groupsByFinding.get(((Task.Shrink) task).findingId()))
+            .toList();
+    assertThat(startedGroups.subList(0, 2)).contains("rare");
+    assertThat(startedGroups.subList(0, 6)).doesNotHaveDuplicates();
+    assertThat(startedGroups.subList(6, 11)).doesNotHaveDuplicates();
+
+    String arrival = flooded.addFinding(id, new Shape("late|1", true), "late");
+    assertThat(((Task.Shrink) flooded.leaseTask("a")).findingId()).isEqualTo(arrival);
   }
 }

@@ -1,11 +1,11 @@
 package isofarm.replication.blob;
 
+import isofarm.config.DurableFiles;
 import isofarm.replication.BlobHash;
 import isofarm.replication.ReplicationException;
 import isofarm.replication.state.Receipts;
 import isofarm.replication.state.ReplicatedState.BlobReferences;
 import isofarm.replication.storage.DataDirectory;
-import isofarm.replication.storage.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

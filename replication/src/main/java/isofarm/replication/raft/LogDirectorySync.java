@@ -1,6 +1,6 @@
 package isofarm.replication.raft;
 
-import isofarm.replication.storage.DurableFiles;
+import isofarm.config.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

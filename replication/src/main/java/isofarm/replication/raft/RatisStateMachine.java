@@ -1,10 +1,10 @@
 package isofarm.replication.raft;
 
+import isofarm.config.DurableFiles;
 import isofarm.replication.state.LogCodec;
 import isofarm.replication.state.Outcome;
 import isofarm.replication.state.ReplicatedState;
 import isofarm.replication.storage.DataDirectory;
-import isofarm.replication.storage.DurableFiles;
 import isofarm.replication.storage.SnapshotFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;

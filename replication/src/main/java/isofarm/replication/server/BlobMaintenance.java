@@ -3,8 +3,11 @@ package isofarm.replication.server;
 import isofarm.replication.blob.BlobRepair;
 import isofarm.replication.concurrent.PeriodicTask;
 import isofarm.replication.raft.RaftNode;
+import isofarm.replication.state.ReplicatedState.BlobReferences;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 
@@ -13,6 +16,11 @@ final class BlobMaintenance implements AutoCloseable {
   private static final Duration REGISTRATION_POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration CATCH_UP_RETRY_DELAY = Duration.ofMillis(200);
   private static final Duration REPAIR_INTERVAL = Duration.ofSeconds(2);
+
+  private static final Duration MAX_REPAIR_INTERVAL = Duration.ofSeconds(30);
+
+  /** No command is applied while the references are listed, so many blobs make passes rarer. */
+  private static final int PAUSE_PER_LISTING_TIME = 50;
 
   /** A larger store finishes its first scrub after the gate opens; reads verify in any case. */
   private static final Duration FIRST_SCRUB_WAIT = Duration.ofSeconds(5);
@@ -65,11 +73,16 @@ final class BlobMaintenance implements AutoCloseable {
     if (!attempted) {
       firstScrub.await(FIRST_SCRUB_WAIT.toMillis(), TimeUnit.MILLISECONDS);
     }
-    if (repair.repairBlobs(resources.state().listBlobReferences())) {
+    long startNanos = System.nanoTime();
+    BlobReferences references = resources.state().listBlobReferences();
+    Duration pause = Duration.ofNanos((System.nanoTime() - startNanos) * PAUSE_PER_LISTING_TIME);
+    if (repair.repairBlobs(references)) {
       caughtUp = true;
     }
     attempted = true;
-    return caughtUp ? REPAIR_INTERVAL : CATCH_UP_RETRY_DELAY;
+    return caughtUp
+        ? Collections.min(List.of(REPAIR_INTERVAL.plus(pause), MAX_REPAIR_INTERVAL))
+        : CATCH_UP_RETRY_DELAY;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package isofarm.replication.storage;
 
+import isofarm.config.DurableFiles;
+import isofarm.config.InvalidInputException;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -16,10 +18,11 @@ public final class DataDirectory implements AutoCloseable {
   /** The id of the only Raft group, after which Ratis names its directory. */
   public static final UUID GROUP_UUID = new UUID(0, 1);
 
+  private static final int FORMAT = 1;
   private static final String FORMAT_PREFIX = "replica-format-";
 
   /** The version is in the name of an empty file, whose content cannot become corrupt. */
-  private static final String FORMAT_MARKER = FORMAT_PREFIX + 1;
+  private static final String FORMAT_MARKER = FORMAT_PREFIX + FORMAT;
 
   private final Path root;
   private final FileChannel lockChannel;
@@ -34,7 +37,9 @@ public final class DataDirectory implements AutoCloseable {
     for (Path path : DurableFiles.listDirectory(DurableFiles.createDirectories(root))) {
       String name = path.getFileName().toString();
       if (name.startsWith(FORMAT_PREFIX) && !name.equals(FORMAT_MARKER)) {
-        throw new IOException(root + " has " + name + "; this version reads " + FORMAT_MARKER);
+        throw new InvalidInputException(
+            "data directory %s has format %s; this version reads format %d"
+                .formatted(root, name.substring(FORMAT_PREFIX.length()), FORMAT));
       }
     }
     Path marker = root.resolve(FORMAT_MARKER);

@@ -2,8 +2,8 @@ package isofarm.replication.fault;
 
 import static isofarm.replication.fixture.LocalGroup.awaitCondition;
 
+import isofarm.config.DurableFiles;
 import isofarm.replication.fixture.GroupFiles;
-import isofarm.replication.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -115,7 +115,8 @@ class CommandTest {
 
       group.stopAll();
       Files.createFile(group.getFiles().getDisk("a").resolve("replica-format-2"));
-      assertThatThrownBy(() -> group.startReplica("a")).hasMessageContaining("replica-format-2");
+      assertThatThrownBy(() -> group.startReplica("a"))
+          .hasMessageEndingWith("has format 2; this version reads format 1");
     }
   }
 }
