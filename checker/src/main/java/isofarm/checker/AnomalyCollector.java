@@ -4,7 +4,6 @@ import isofarm.checker.graph.Dependency;
 import isofarm.checker.inference.Inference;
 import isofarm.checker.inference.Violation;
 import isofarm.checker.inference.ViolationSink;
-import isofarm.config.ConsistencyModel;
 import isofarm.config.EnumNames;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Edge;
@@ -138,9 +137,7 @@ final class AnomalyCollector implements ViolationSink {
               name,
               violation.getAdyaClass(),
               name,
-              violation == Violation.CHANGED_REREAD
-                  ? ConsistencyModel.SNAPSHOT_ISOLATION
-                  : ConsistencyModel.READ_COMMITTED,
+              violation.getWeakestViolatedModel(),
               new Proof(List.of(), describeAccesses(accesses))));
     }
   }

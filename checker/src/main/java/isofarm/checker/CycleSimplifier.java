@@ -76,6 +76,7 @@ final class CycleSimplifier {
     // A round cannot merge across its start, so the second round starts one edge later.
     for (int round = 0; round < 2; round++) {
       List<Dependency> merged = new ArrayList<>();
+      Int2IntOpenHashMap indexOfKey = new Int2IntOpenHashMap(2);
       for (int index = 1; index <= edges.size(); index++) {
         Dependency edge = edges.get(index % edges.size());
         Dependency following =
@@ -83,6 +84,7 @@ final class CycleSimplifier {
                 ? edges.get((index + 1) % edges.size())
                 : merged.get(0);
         boolean mayEndInRw = mayJoinRw || !following.isVulnerable();
+        edge = joinChord(merged, indexOfKey, edge, mayEndInRw);
         while (!merged.isEmpty()) {
           Dependency joined = joinEdges(merged.get(merged.size() - 1), edge, mayEndInRw);
           if (joined == null) {
@@ -96,6 +98,27 @@ final class CycleSimplifier {
       edges = merged;
     }
     return edges;
+  }
+
+  /**
+   * Joins {@code edge} to an earlier edge of {@code path} on the same list, if their order is
+   * proved, and removes that edge and all later ones. A cycle's length is thereby bounded by its
+   * lists and not by their elements.
+   */
+  private Dependency joinChord(
+      List<Dependency> path, Int2IntOpenHashMap indexOfKey, Dependency edge, boolean mayEndInRw) {
+    if (edge.type().isOrder()) {
+      return edge;
+    }
+    int key = history.getKey(edge.fromAccess());
+    int first = indexOfKey.getOrDefault(key, Integer.MAX_VALUE);
+    Dependency joined = first < path.size() ? joinEdges(path.get(first), edge, mayEndInRw) : null;
+    if (joined == null) {
+      indexOfKey.put(key, path.size());
+      return edge;
+    }
+    path.subList(first, path.size()).clear();
+    return joined;
   }
 
   private @Nullable Dependency joinEdges(Dependency first, Dependency second, boolean mayEndInRw) {

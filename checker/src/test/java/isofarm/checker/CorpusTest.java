@@ -37,10 +37,6 @@ class CorpusTest {
           "cycle-search-timeout",
           "strong-snapshot-isolation-cycle-exists");
 
-  /** Elle makes an unknown transaction a cycle vertex, and this checker never does. */
-  private static final Map<String, Set<String>> CLASSES_THROUGH_UNKNOWN_TRANSACTIONS =
-      Map.of("elle/huge-scc.edn.gz", Set.of("G2-item-realtime"));
-
   @BeforeEach
   void requireCorpus() {
     assumeTrue(Files.isDirectory(SHARED.resolve("corpus")), "no corpus in " + SHARED);
@@ -90,7 +86,6 @@ class CorpusTest {
       System.out.printf(
           "%s | %s | Elle %s, isofarm %s | only Elle %s%n",
           name, model, elleValid, types.isEmpty(), elleOnly);
-      elleOnly.removeAll(CLASSES_THROUGH_UNKNOWN_TRANSACTIONS.getOrDefault(name, Set.of()));
       assertThat(elleOnly).as("%s under %s", name, model).isSubsetOf(ELLE_STATUS_TYPES);
       assertThat(elleValid.equals("false") && types.isEmpty())
           .as("%s under %s is missed", name, model)

@@ -51,7 +51,8 @@ class ExampleTest {
         .containsExactly(
             "T2 precedes T0 (wr): T2 wrote y = \"2\", and T0 read y = \"2\".",
             "T0 precedes T2 (rw): T0 read x = nil, and so did not see that T2 wrote x = \"1\".",
-            "So T2 precedes itself: read-skew (G-single-item), which violates snapshot-isolation.");
+            "So T2 precedes itself: read-skew (G-single-item), which snapshot-isolation and"
+                + " every stronger model forbid.");
   }
 
   @Test

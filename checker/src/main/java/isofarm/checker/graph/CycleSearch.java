@@ -20,6 +20,9 @@ public final class CycleSearch {
   /** The edge visits that each seed gets however many seeds its component has. */
   private static final int MINIMUM_SEED_STEP_LIMIT = 48;
 
+  /** If the limited searches find nothing, unlimited ones start until they use this per state. */
+  private static final int DEEP_STEPS_PER_STATE = 16;
+
   private static final int WW_MASK = createMask(EdgeType.WW);
   private static final int WR_MASK = createMask(EdgeType.WR);
 
@@ -96,18 +99,42 @@ public final class CycleSearch {
       int stepLimit = Math.max(MINIMUM_SEED_STEP_LIMIT, 2 * COMPONENT_STEP_LIMIT / seeds.size());
       // With adjacent rw edges, a walk whose second edge is not rw is found from another seed.
       boolean triesWhole = preferredSecondMask != RW_MASK;
+      boolean hasPreferredWalk = false;
       boolean hasWalk = false;
+      IntArrayList unfinishedSeeds = new IntArrayList();
       for (int index = 0; index < seeds.size(); index += 2) {
         int origin = seeds.getInt(index);
         int edge = seeds.getInt(index + 1);
-        hasWalk |=
-            (preferredSecondMask != 0 && reportWalk(preferred, origin, edge, stepLimit))
-                || (triesWhole && reportWalk(whole, origin, edge, stepLimit));
+        if (preferredSecondMask != 0) {
+          if (reportWalk(preferred, origin, edge, stepLimit)) {
+            hasPreferredWalk = true;
+            continue;
+          } else if (!hasPreferredWalk && pathSearch.getStepCount() > stepLimit) {
+            unfinishedSeeds.add(origin);
+            unfinishedSeeds.add(edge);
+          }
+        }
+        hasWalk |= triesWhole && reportWalk(whole, origin, edge, stepLimit);
       }
-      if (!hasWalk) {
-        reportWalk(whole, seeds.getInt(0), seeds.getInt(1), Integer.MAX_VALUE);
+      long deepStepLimit = (long) DEEP_STEPS_PER_STATE * states.length;
+      if (!hasPreferredWalk
+          && !searchDeeply(preferred, unfinishedSeeds, deepStepLimit)
+          && !hasWalk) {
+        // Every seed lies on a closed walk of the whole subgraph, so this search cannot fail.
+        searchDeeply(whole, seeds, deepStepLimit);
       }
     }
+  }
+
+  /** Runs unlimited searches from the first seeds, at least one. Returns whether any succeeded. */
+  private boolean searchDeeply(Scope scope, IntArrayList seeds, long totalStepLimit) {
+    boolean hasWalk = false;
+    long stepCount = 0;
+    for (int index = 0; index < seeds.size() && stepCount < totalStepLimit; index += 2) {
+      hasWalk |= reportWalk(scope, seeds.getInt(index), seeds.getInt(index + 1), Integer.MAX_VALUE);
+      stepCount += pathSearch.getStepCount();
+    }
+    return hasWalk;
   }
 
   /** Returns pairs of a state and an edge of {@code seedMask} that stays in its component. */

@@ -11,6 +11,7 @@ final class PathSearch {
   private final DependencyGraph graph;
   private final int[] visitEpochs;
   private int epoch;
+  private int stepCount;
   private final IntArrayList queuedStates = new IntArrayList();
   private final IntArrayList queuedEdges = new IntArrayList();
   private final IntArrayList queuedParents = new IntArrayList();
@@ -35,7 +36,7 @@ final class PathSearch {
     queuedEdges.clear();
     queuedParents.clear();
     enqueueState(scope.subgraph().followEdge(origin, seedEdge), seedEdge, NONE);
-    int stepCount = 0;
+    stepCount = 0;
     for (int head = 0; head < queuedStates.size(); head++) {
       int state = queuedStates.getInt(head);
       int mask = (head == 0 ? scope.secondMask() : scope.laterMask()) | DependencyGraph.RELAY_BIT;
@@ -59,6 +60,11 @@ final class PathSearch {
       }
     }
     return List.of();
+  }
+
+  /** Returns the edge visits of the latest search; above its limit if the limit ended it. */
+  int getStepCount() {
+    return stepCount;
   }
 
   private void enqueueState(int state, int edge, int parent) {

@@ -109,12 +109,12 @@ public final class Inference {
         && (dependency.type() == EdgeType.WR ? from <= to : from < to);
   }
 
-  /** Returns the first write of a write conflict's reader to the key. */
+  /** Returns the last write of a write conflict's reader to the key. */
   public int findConflictingWrite(Dependency dependency) {
-    int write = history.getAccessStart(dependency.from());
+    int write = history.getAccessEnd(dependency.from()) - 1;
     while (history.getKey(write) != history.getKey(dependency.fromAccess())
         || !history.getVerb(write).isWrite()) {
-      write++;
+      write--;
     }
     return write;
   }

@@ -18,7 +18,7 @@ final class KeyContext {
   final History history;
   final DependencyGraph graph;
   final ViolationSink sink;
-  private final ModelRules rules;
+  final ModelRules rules;
 
   /** Per value, the access that writes it. */
   final int[] writeOfValue;

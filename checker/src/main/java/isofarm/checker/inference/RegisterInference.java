@@ -43,6 +43,7 @@ final class RegisterInference {
     IntArrayList writes = context.writes;
     deleter = NONE;
     int writeCount = 0;
+    int lastValueWrite = NONE;
     for (int index = 0; index < context.accesses.size(); index++) {
       int access = context.accesses.getInt(index);
       int value = history.getValue(access);
@@ -50,18 +51,44 @@ final class RegisterInference {
       int nextWrite = writeCount == writes.size() ? NONE : writes.getInt(writeCount);
       if (access == nextWrite) {
         writeCount++;
-        if (value == NONE && !context.hasOutcome(access, Outcome.ABORTED)) {
+        if (value != NONE) {
+          lastValueWrite = access;
+        } else if (!context.hasOutcome(access, Outcome.ABORTED)) {
           int transaction = history.getTransaction(access);
           deleter = deleter == NONE || deleter == transaction ? transaction : SEVERAL;
         }
       } else if (context.isSameTransaction(lastWrite, access)) {
         if (value != history.getValue(lastWrite)) {
-          context.sink.acceptViolation(Violation.INTERNAL, lastWrite, access);
+          reportInternalRead(lastWrite, access, context.isSameTransaction(lastValueWrite, access));
         }
       } else if (value == NONE || checkWriter(access, value)) {
-        int update = context.isSameTransaction(nextWrite, access) ? nextWrite : NONE;
-        context.addExternalRead(access, value, update);
+        boolean isUpdating =
+            context.isSameTransaction(nextWrite, access)
+                && (value != NONE || !endsWithDelete(writeCount));
+        context.addExternalRead(access, value, isUpdating ? nextWrite : NONE);
       }
+    }
+  }
+
+  /**
+   * Returns whether the last write of the transaction of {@code writes[index]} is a delete. If it
+   * also found the key absent, it changes nothing, and SQL databases detect no conflict.
+   */
+  private boolean endsWithDelete(int index) {
+    IntArrayList writes = context.writes;
+    int last = index;
+    while (last + 1 < writes.size()
+        && context.isSameTransaction(writes.getInt(last + 1), writes.getInt(index))) {
+      last++;
+    }
+    return history.getValue(writes.getInt(last)) == NONE;
+  }
+
+  private void reportInternalRead(int lastWrite, int read, boolean hasWrittenValue) {
+    if (hasWrittenValue) {
+      context.sink.acceptViolation(Violation.INTERNAL, lastWrite, read);
+    } else if (context.rules.includesAntiDependency(EdgeType.PREDICATE_RW)) {
+      context.sink.acceptViolation(Violation.READ_AFTER_DELETE, lastWrite, read);
     }
   }
 

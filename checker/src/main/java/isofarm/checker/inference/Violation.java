@@ -1,5 +1,7 @@
 package isofarm.checker.inference;
 
+import isofarm.config.ConsistencyModel;
+
 /** A violation with no cycle. Each constant states the accesses that show it, in order. */
 public enum Violation {
   /** An aborted write, and a read of it. */
@@ -10,6 +12,11 @@ public enum Violation {
   DIRTY_UPDATE("dirty-update"),
   /** A transaction's latest write to a key, and its read that does not reflect its writes. */
   INTERNAL("internal"),
+  /**
+   * A delete by a transaction that wrote no value to the key, and its later read of a value. Models
+   * that permit phantoms permit this too: the delete may have found no row, and so locked none.
+   */
+  READ_AFTER_DELETE("internal"),
   /** Two reads of one transaction that return different versions of other transactions. */
   CHANGED_REREAD("internal"),
   /** A read, and the same transaction's later write of a value that the read returned. */
@@ -27,6 +34,12 @@ public enum Violation {
 
   Violation(String adyaClass) {
     this.adyaClass = adyaClass;
+  }
+
+  public ConsistencyModel getWeakestViolatedModel() {
+    return this == CHANGED_REREAD || this == READ_AFTER_DELETE
+        ? ConsistencyModel.SNAPSHOT_ISOLATION
+        : ConsistencyModel.READ_COMMITTED;
   }
 
   public String getAdyaClass() {

@@ -96,13 +96,13 @@ public final class ProofText {
   }
 
   private String describeConclusion(Anomaly anomaly) {
+    boolean isNamedByClass = anomaly.anomaly().equals(anomaly.adyaClass());
     String verdict =
         anomaly.anomaly()
-            + " ("
-            + anomaly.adyaClass()
-            + "), which violates "
+            + (isNamedByClass ? "" : " (" + anomaly.adyaClass() + ")")
+            + ", which "
             + anomaly.weakestViolatedModel()
-            + ".";
+            + " and every stronger model forbid.";
     List<Edge> cycle = anomaly.proof().cycle();
     if (!cycle.isEmpty()) {
       return "So " + names.apply(cycle.get(0).from()) + " precedes itself: " + verdict;
@@ -114,6 +114,7 @@ public final class ProofText {
           case "intermediate-read" -> "The read shows a state that " + first + " never committed";
           case "dirty-update" -> first + " did not commit, yet a committed append follows its own";
           case "internal" -> "The read does not reflect the earlier writes of " + first;
+          case "read-after-delete" -> first + " read a value after it deleted the key";
           case "changed-reread" -> "The two reads of " + first + " returned different versions";
           case "future-read" -> first + " read a value before it wrote that value";
           case "duplicate-elements" -> "The list repeats an element";

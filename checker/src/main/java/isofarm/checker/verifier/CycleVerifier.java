@@ -6,6 +6,7 @@ import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Edge;
 import isofarm.history.proof.EdgeType;
+import isofarm.history.proof.Observation;
 import isofarm.history.proof.Signatures;
 import java.util.Collections;
 import java.util.List;
@@ -32,7 +33,7 @@ final class CycleVerifier {
             && Objects.equals(cycle.get(0).key(), cycle.get(1).key());
   }
 
-  void verifyCycle(RecordedHistory history, ConsistencyModel model, Anomaly anomaly) {
+  void verifyCycle(KeyIndex keys, ConsistencyModel model, Anomaly anomaly) {
     require(anomaly.proof().observations().isEmpty(), "a cycle cites operations outside its edges");
     require(
         cycle.size() >= 2 && cycle.stream().map(Edge::from).distinct().count() == cycle.size(),
@@ -41,8 +42,8 @@ final class CycleVerifier {
       require(
           cycle.get(index).to() == cycle.get((index + 1) % cycle.size()).from(),
           "edge " + index + " does not end where the next one starts");
-      EdgeVerifier.verifyEdge(history, cycle.get(index));
-      verifyConflictCitation(history, cycle.get(index));
+      EdgeVerifier.verifyEdge(keys, cycle.get(index));
+      verifyConflictCitation(keys.getHistory(), cycle.get(index));
     }
     require(anomaly.adyaClass().equals(getAdyaClass()), "the cycle's class is " + getAdyaClass());
     require(anomaly.anomaly().equals(getName()), "the cycle's name is " + getName());
@@ -60,11 +61,21 @@ final class CycleVerifier {
         edge.type().isAntiDependency()
             && rwCount > 1
             && !isSingleKey
-            && history.listAccesses(edge.from(), edge.evidence().get(0).key()).stream()
-                .anyMatch(access -> access.verb().isWrite());
+            && updatesKey(history, edge.evidence().get(0));
     require(
         edge.citesWriteConflict() == isExpected,
         "an rw edge misstates whether its reader writes the key");
+  }
+
+  /** A transaction that finds a key absent and leaves it absent does not update it. */
+  private static boolean updatesKey(RecordedHistory history, Observation read) {
+    boolean isUpdated = false;
+    for (Observation access : history.listAccesses(read.transaction(), read.key())) {
+      if (access.verb().isWrite()) {
+        isUpdated = access.value() != null || read.value() != null;
+      }
+    }
+    return isUpdated;
   }
 
   private static boolean isVulnerable(Edge edge) {

@@ -7,16 +7,15 @@ import isofarm.history.proof.Edge;
 import isofarm.history.proof.EdgeType;
 import isofarm.history.proof.Observation;
 import isofarm.history.step.Outcome;
-import isofarm.history.step.Verb;
 import java.util.List;
 
 /** Verifies that the evidence of one edge implies it. */
 final class EdgeVerifier {
   private EdgeVerifier() {}
 
-  static void verifyEdge(RecordedHistory history, Edge edge) {
-    Summary from = KeyEvidence.getTransaction(history, edge.from());
-    Summary to = KeyEvidence.getTransaction(history, edge.to());
+  static void verifyEdge(KeyIndex keys, Edge edge) {
+    Summary from = keys.getHistory().getTransaction(edge.from());
+    Summary to = keys.getHistory().getTransaction(edge.to());
     require(
         from.outcome() == Outcome.COMMITTED && to.outcome() == Outcome.COMMITTED,
         "a transaction of the cycle is not known to have committed");
@@ -30,7 +29,7 @@ final class EdgeVerifier {
           "transaction " + edge.from() + " does not precede transaction " + edge.to());
       return;
     }
-    KeyEvidence evidence = new KeyEvidence(history, edge.evidence());
+    KeyEvidence evidence = new KeyEvidence(keys, edge.evidence());
     require(
         edge.evidence().size() >= 2
             && evidence.getCited(0).transaction() == edge.from()
@@ -76,7 +75,7 @@ final class EdgeVerifier {
           "the read of an rw edge contains the append");
     } else if (read.value() == null) {
       require(
-          evidence.listWrites().stream().noneMatch(write -> explainsNil(evidence, write, read)),
+          evidence.getWrites().deleters().stream().allMatch(id -> id == read.transaction()),
           "a delete may explain the nil read of an rw edge");
     } else {
       require(
@@ -84,11 +83,5 @@ final class EdgeVerifier {
               && KeyEvidence.precedes(evidence.getCited(1), evidence.getCited(2)),
           "the write of an rw edge does not follow a read of the same value");
     }
-  }
-
-  private static boolean explainsNil(KeyEvidence evidence, Observation write, Observation read) {
-    return write.verb() == Verb.DELETE
-        && write.transaction() != read.transaction()
-        && evidence.getTransaction(write).outcome() != Outcome.ABORTED;
   }
 }

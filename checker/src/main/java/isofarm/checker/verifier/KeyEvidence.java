@@ -2,63 +2,47 @@ package isofarm.checker.verifier;
 
 import static isofarm.checker.verifier.Rejection.require;
 
+import isofarm.checker.verifier.KeyIndex.KeyWrites;
 import isofarm.checker.verifier.RecordedHistory.Summary;
 import isofarm.history.proof.Observation;
 import isofarm.history.step.Outcome;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Cited operations on one key. Constructing it verifies that each of them was observed. */
 final class KeyEvidence {
+  private static final Pattern AFTER_TERMINATOR =
+      Pattern.compile("(?<=" + Request.ELEMENT_TERMINATOR + ")");
+
   private final RecordedHistory history;
   private final List<Observation> cited;
-  private final List<Observation> writes;
+  private final KeyWrites writes;
   private final boolean isList;
 
-  KeyEvidence(RecordedHistory history, List<Observation> cited) {
+  KeyEvidence(KeyIndex keys, List<Observation> cited) {
     require(!cited.isEmpty(), "no operation is cited");
-    this.history = history;
+    history = keys.getHistory();
     this.cited = cited;
     String key = cited.get(0).key();
     for (Observation observation : cited) {
-      Summary transaction = getTransaction(history, observation.transaction());
-      require(
-          history.listAccesses(observation.transaction(), key).contains(observation),
-          "the history does not contain " + observation);
+      Summary transaction = getTransaction(observation);
+      if (!history.listAccesses(observation.transaction(), key).contains(observation)) {
+        throw new Rejection("the history does not contain " + observation);
+      }
       require(
           observation.verb().isWrite() || transaction.outcome() == Outcome.COMMITTED,
           "a cited read is not committed");
     }
-    writes = history.listWrites(key);
-    isList = writes.stream().allMatch(write -> write.verb() == Verb.APPEND);
-    Set<String> values = new HashSet<>();
-    for (Observation write : writes) {
-      require(isList == (write.verb() == Verb.APPEND), "the key is both a list and a register");
-      require(write.value() == null || values.add(write.value()), "a written value is not unique");
-      require(!isList || isOneElement(write), "an appended suffix is not one element");
-    }
-  }
-
-  private static boolean isOneElement(Observation append) {
-    String suffix = Objects.requireNonNullElse(append.value(), "");
-    return !suffix.isEmpty() && suffix.indexOf(Request.ELEMENT_TERMINATOR) == suffix.length() - 1;
-  }
-
-  static Summary getTransaction(RecordedHistory history, long id) {
-    Summary transaction = history.findTransaction(id);
-    if (transaction == null) {
-      throw new Rejection("the history has no transaction " + id);
-    }
-    return transaction;
+    writes = keys.getWrites(key);
+    isList = writes.isList();
   }
 
   Summary getTransaction(Observation observation) {
-    return getTransaction(history, observation.transaction());
+    return history.getTransaction(observation.transaction());
   }
 
   /** Requires the cited operations to be reads (r) and writes (w) as {@code pattern} spells. */
@@ -76,17 +60,17 @@ final class KeyEvidence {
     return isList;
   }
 
-  List<Observation> listWrites() {
+  KeyWrites getWrites() {
     return writes;
   }
 
   /** Returns the elements of a list read, or the value of a register read unless it is nil. */
   List<String> listValues(Observation read) {
     String text = read.value();
-    if (text == null || (isList && text.isEmpty() && !writes.isEmpty())) {
+    if (text == null || (isList && text.isEmpty() && !writes.values().isEmpty())) {
       return List.of();
     }
-    return isList ? List.of(text.split("(?<=" + Request.ELEMENT_TERMINATOR + ")")) : List.of(text);
+    return isList ? List.of(AFTER_TERMINATOR.split(text)) : List.of(text);
   }
 
   boolean returnsWrite(Observation read, Observation write) {
@@ -95,7 +79,9 @@ final class KeyEvidence {
 
   /** Returns the writes to the key that the transaction of {@code read} made before it. */
   List<Observation> listOwnWrites(Observation read) {
-    return writes.stream().filter(write -> precedes(write, read)).toList();
+    return history.listAccesses(read.transaction(), read.key()).stream()
+        .filter(access -> access.verb().isWrite() && precedes(access, read))
+        .toList();
   }
 
   /** Returns whether both belong to one transaction, in this order. */

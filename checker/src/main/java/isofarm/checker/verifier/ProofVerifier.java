@@ -7,12 +7,12 @@ import isofarm.history.table.History;
 import java.util.List;
 import java.util.Optional;
 
-/** Decides whether a history proves an anomaly. One instance serves many proofs of one history. */
+/** Decides whether a history proves an anomaly. An instance serves one history in one thread. */
 public final class ProofVerifier {
-  private final RecordedHistory history;
+  private final KeyIndex keys;
 
   private ProofVerifier(RecordedHistory history) {
-    this.history = history;
+    keys = new KeyIndex(history);
   }
 
   public static ProofVerifier forSteps(List<Step> steps) {
@@ -33,9 +33,9 @@ public final class ProofVerifier {
   public Optional<String> verifyProof(ConsistencyModel model, Anomaly anomaly) {
     try {
       if (anomaly.proof().cycle().isEmpty()) {
-        new WitnessVerifier(history, anomaly).verifyWitness(model);
+        new WitnessVerifier(keys, anomaly).verifyWitness(model);
       } else {
-        new CycleVerifier(anomaly.proof().cycle()).verifyCycle(history, model, anomaly);
+        new CycleVerifier(anomaly.proof().cycle()).verifyCycle(keys, model, anomaly);
       }
       return Optional.empty();
     } catch (Rejection rejection) {

@@ -16,6 +16,15 @@ interface RecordedHistory {
 
   @Nullable Summary findTransaction(long id);
 
+  /** Rejects an {@code id} that names no transaction. */
+  default Summary getTransaction(long id) {
+    Summary transaction = findTransaction(id);
+    if (transaction == null) {
+      throw new Rejection("the history has no transaction " + id);
+    }
+    return transaction;
+  }
+
   /** Returns the operations of an existing transaction on {@code key}, in order. */
   List<Observation> listAccesses(long id, String key);
 

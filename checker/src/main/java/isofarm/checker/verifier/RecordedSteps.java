@@ -9,15 +9,31 @@ import isofarm.history.step.Transaction;
 import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the verifier's questions from requests and replies. */
 final class RecordedSteps implements RecordedHistory {
   private final Transactions transactions;
 
+  /** The transactions that write each key, ascending. */
+  private final Map<String, List<Transaction>> writersOfKey = new HashMap<>();
+
   RecordedSteps(List<Step> steps) {
     transactions = Transactions.splitSteps(steps);
+    for (Transaction transaction : transactions.listTransactions()) {
+      for (Statement operation : transaction.operations()) {
+        if (operation.request().verb().isWrite()) {
+          List<Transaction> writers =
+              writersOfKey.computeIfAbsent(operation.request().first(), key -> new ArrayList<>());
+          if (writers.isEmpty() || writers.get(writers.size() - 1).id() != transaction.id()) {
+            writers.add(transaction);
+          }
+        }
+      }
+    }
   }
 
   @Override
@@ -46,7 +62,7 @@ final class RecordedSteps implements RecordedHistory {
   @Override
   public List<Observation> listWrites(String key) {
     List<Observation> writes = new ArrayList<>();
-    for (Transaction transaction : transactions.listTransactions()) {
+    for (Transaction transaction : writersOfKey.getOrDefault(key, List.of())) {
       addAccesses(transaction, key, false, writes);
     }
     return writes;
@@ -66,11 +82,8 @@ final class RecordedSteps implements RecordedHistory {
 
   private static boolean coversKey(Statement operation, String key) {
     Request request = operation.request();
-    if (request.verb() != Verb.SCAN) {
-      return request.first().equals(key);
-    }
-    return (request.first().compareTo(key) <= 0 && key.compareTo(request.second()) < 0)
-        || findValue(operation, key) != null;
+    return request.coversKey(key)
+        || (request.verb() == Verb.SCAN && findValue(operation, key) != null);
   }
 
   private static @Nullable String findValue(Statement operation, String key) {

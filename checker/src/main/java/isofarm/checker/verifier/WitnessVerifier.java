@@ -9,16 +9,15 @@ import isofarm.history.proof.Observation;
 import isofarm.history.step.Outcome;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
 /** Verifies a violation that has no cycle. */
 final class WitnessVerifier {
   private final KeyEvidence evidence;
   private final Anomaly anomaly;
 
-  WitnessVerifier(RecordedHistory history, Anomaly anomaly) {
+  WitnessVerifier(KeyIndex keys, Anomaly anomaly) {
     this.anomaly = anomaly;
-    evidence = new KeyEvidence(history, anomaly.proof().observations());
+    evidence = new KeyEvidence(keys, anomaly.proof().observations());
   }
 
   void verifyWitness(ConsistencyModel model) {
@@ -28,7 +27,13 @@ final class WitnessVerifier {
           case "aborted-read" -> hasForm("G1a", "wr") && showsAbortedRead();
           case "intermediate-read" -> hasForm("G1b", "wwr") && showsIntermediateRead();
           case "dirty-update" -> hasForm("dirty-update", "wwr") && showsDirtyUpdate();
-          case "internal" -> hasForm("internal", "wr") && showsInternal();
+          case "internal" -> hasForm("internal", "wr") && showsInternal() && hasWrittenValue();
+          case "read-after-delete" ->
+              hasForm("internal", "wr")
+                  && showsInternal()
+                  && !hasWrittenValue()
+                  && forbidsPhantoms(model)
+                  && forbidsPhantoms(anomaly.weakestViolatedModel());
           case "changed-reread" ->
               hasForm("internal", "rr")
                   && showsChangedReread(model)
@@ -91,6 +96,14 @@ final class WitnessVerifier {
     return precedes(getCited(0), getCited(1)) && !evidence.reflectsOwnWrites(getCited(1));
   }
 
+  private boolean hasWrittenValue() {
+    return evidence.listOwnWrites(getCited(1)).stream().anyMatch(write -> write.value() != null);
+  }
+
+  private static boolean forbidsPhantoms(ConsistencyModel model) {
+    return model != ConsistencyModel.READ_COMMITTED && model != ConsistencyModel.REPEATABLE_READ;
+  }
+
   private boolean showsChangedReread(ConsistencyModel model) {
     boolean isPhantom =
         evidence.isAbsentFromScan(getCited(0)) || evidence.isAbsentFromScan(getCited(1));
@@ -98,8 +111,7 @@ final class WitnessVerifier {
         && !evidence
             .listExternalValues(getCited(0))
             .equals(evidence.listExternalValues(getCited(1)))
-        && model != ConsistencyModel.READ_COMMITTED
-        && !(isPhantom && model == ConsistencyModel.REPEATABLE_READ);
+        && (isPhantom ? forbidsPhantoms(model) : model != ConsistencyModel.READ_COMMITTED);
   }
 
   private boolean showsFutureRead() {
@@ -112,9 +124,7 @@ final class WitnessVerifier {
   }
 
   private boolean showsGarbage() {
-    Set<String> unwritten = new HashSet<>(evidence.listValues(getCited(0)));
-    evidence.listWrites().forEach(write -> unwritten.remove(write.value()));
-    return !unwritten.isEmpty();
+    return !evidence.getWrites().values().containsAll(evidence.listValues(getCited(0)));
   }
 
   private boolean showsFork() {
