@@ -44,7 +44,7 @@ final class RunGenerator {
             parameters.spanLimit());
     Plan plan =
         strategy.usesRounds()
-            ? new RoundPlan(workload, sampler, strategy, limits.sessionCount(), credits::addRound)
+            ? new RoundPlan(workload, sampler, strategy, limits.operationCount(), credits::addRound)
             : new ContinuousPlan(workload, sampler, strategy, limits);
     dispatcher = new Dispatcher(plan, limits, random);
     tally = new RunTally(new ContentionGuard(dispatcher), coverage);

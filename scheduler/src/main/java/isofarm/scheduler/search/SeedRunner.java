@@ -122,7 +122,8 @@ public final class SeedRunner {
       List<Long> transactions = listCulprits(anomaly);
       if (reportedSightings.add(new SightingKey(anomaly.anomaly(), transactions))) {
         newAnomalies.add(anomaly);
-        generator.recordSighting(transactions.get(transactions.size() - 1).intValue());
+        // The last transaction is often a final read, which runs during a later round.
+        generator.recordSighting(transactions.get(Math.max(0, transactions.size() - 2)).intValue());
       }
     }
     if (!newAnomalies.isEmpty()) {

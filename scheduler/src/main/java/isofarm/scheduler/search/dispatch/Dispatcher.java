@@ -8,19 +8,27 @@ import isofarm.scheduler.execution.StatementSource;
 import isofarm.scheduler.search.swarm.SeededRandom;
 import isofarm.scheduler.search.workload.Program;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Executes a plan. Each step releases the runnable task with the highest priority; suspended tasks
- * run only when no other can, the earliest to wake first.
+ * run only when no other can, the earliest to wake first. A parked stage continues between two
+ * later stages once its steps have passed, or earlier if those lack sessions or are blocked.
  */
 public final class Dispatcher implements StatementSource {
   private static final int BACKGROUND_LIMIT = 3;
   private static final int RACE_PERCENT = 40;
+
+  /** With fewer idle sessions, a parked stage continues instead of a new one starting. */
+  private static final int MINIMUM_IDLE_SESSIONS = 4;
 
   /** Some stages ignore the lifetime limit, so that a wrong inference is corrected. */
   private static final int LIMIT_PROBE_PERCENT = 10;
@@ -35,9 +43,11 @@ public final class Dispatcher implements StatementSource {
   private final LifetimeLimit lifetimeLimit;
   private final PausePolicy pausePolicy;
   private final List<RunningProgram> tasks = new ArrayList<>();
-  private final List<RunningProgram> stageTasks = new ArrayList<>();
+  private final Queue<RunningStage> parkedStages =
+      new PriorityQueue<>(Comparator.comparingInt(parked -> parked.wakeStep));
   private final Map<Integer, RunningProgram> tasksBySession = new HashMap<>();
-  private @Nullable Stage stage;
+  private @Nullable RunningStage current;
+  private int backgroundCount;
   private boolean isProbingLimit;
   private int stepCount;
   private int operationCount;
@@ -50,7 +60,6 @@ public final class Dispatcher implements StatementSource {
     sessions = new SessionPool(limits.sessionCount(), random);
     lifetimeLimit = new LifetimeLimit(limits.spanLimit());
     pausePolicy = new PausePolicy(random);
-    startStage();
   }
 
   /** Returns the lifetime limit inferred so far, in steps; 0 for none. */
@@ -68,7 +77,8 @@ public final class Dispatcher implements StatementSource {
     Session session = task.session;
     if (session == null) {
       session =
-          sessions.acquireSession(task.program.yielding(), stage != null && stage.reusesSessions());
+          sessions.acquireSession(
+              task.program.yielding(), current != null && current.stage.reusesSessions());
     }
     Request request = task.releaseRequest(session);
     tasksBySession.put(session.number, task);
@@ -89,35 +99,53 @@ public final class Dispatcher implements StatementSource {
       task.suspendTask(task.program.yielding() ? pausePolicy.drawPauseSteps(point.text()) : 0);
     }
     updateSession(task, reply);
-    if (stage != null && !task.isBackground) {
-      if (isCompleted) {
-        stage.strategy().updatePriorities(task, request, stageTasks);
-      }
-      injectProgram(stage.injector(), isCompleted ? request.verb() : Verb.RESUME);
+    RunningStage owner = task.stage;
+    if (owner == null) {
+      return;
+    }
+    if (isCompleted) {
+      owner.stage.strategy().updatePriorities(task, request, owner.tasks);
+    }
+    if (owner == current && !isEnding()) {
+      consultInjector(owner, isCompleted ? request.verb() : Verb.RESUME);
     }
   }
 
   private void admitPrograms() {
-    while (stage != null) {
+    if (current == null) {
+      current = takeNextStage();
+    }
+    while (current != null) {
+      Stage stage = current.stage;
       // The final reads form a stage with a concurrency of 1, which is never cut short.
-      while (stageTasks.size() < stage.concurrency()
+      while (current.tasks.size() < stage.concurrency()
           && (!isEnding() || stage.concurrency() == 1)
           && stage.programs().hasNext()) {
-        RunningProgram task = addTask(stage.programs().next(), false);
-        stageTasks.add(task);
+        RunningProgram task = addTask(stage.programs().next(), current);
+        current.tasks.add(task);
         stage.strategy().admitTask(task);
       }
-      if (!stageTasks.isEmpty()) {
+      if (!current.tasks.isEmpty()) {
         return;
       }
-      startStage();
+      stage.observer().acceptCompletion();
+      current = takeNextStage();
     }
   }
 
-  private void startStage() {
-    stage = plan.createStage(stepCount, isEnding());
+  private @Nullable RunningStage takeNextStage() {
     pausePolicy.redrawFavoredPoints();
+    RunningStage parked = parkedStages.peek();
+    if (parked != null
+        && (parked.wakeStep <= stepCount
+            || sessions.countIdleSessions() < MINIMUM_IDLE_SESSIONS
+            || isEnding())) {
+      parked.stage.observer().acceptResumption(stepCount);
+      return parkedStages.remove();
+    }
     isProbingLimit = random.drawChance(LIMIT_PROBE_PERCENT);
+    Stage stage = plan.createStage(stepCount, sessions.countIdleSessions(), isEnding());
+    return stage == null ? null : new RunningStage(stage);
   }
 
   private boolean isEnding() {
@@ -125,18 +153,28 @@ public final class Dispatcher implements StatementSource {
         || stepCount >= STEPS_PER_OPERATION_LIMIT * limits.operationCount();
   }
 
-  private RunningProgram addTask(Program program, boolean isBackground) {
-    RunningProgram task = new RunningProgram(program, isBackground, () -> stepCount);
+  private RunningProgram addTask(Program program, @Nullable RunningStage owner) {
+    RunningProgram task = new RunningProgram(program, owner, () -> stepCount);
     tasks.add(task);
     return task;
   }
 
   private @Nullable RunningProgram selectTask() {
+    RunningProgram task = selectTask(current);
+    for (Iterator<RunningStage> parked = parkedStages.iterator();
+        task == null && parked.hasNext(); ) {
+      task = selectTask(parked.next());
+    }
+    return task;
+  }
+
+  /** Selects among the background programs and those of {@code owner}. */
+  private @Nullable RunningProgram selectTask(@Nullable RunningStage owner) {
     int stepBudget = computeStepBudget();
     RunningProgram awake = null;
     RunningProgram suspended = null;
     for (RunningProgram task : tasks) {
-      if (!isRunnable(task, stepBudget)) {
+      if ((task.stage != null && task.stage != owner) || !isRunnable(task, stepBudget)) {
         continue;
       }
       if (task.getWakeStep() > stepCount) {
@@ -153,7 +191,7 @@ public final class Dispatcher implements StatementSource {
   }
 
   private boolean isRunnable(RunningProgram task, int stepBudget) {
-    if (task.isOutstanding() || (task.session == null && !sessions.hasIdleSession())) {
+    if (task.isOutstanding() || (task.session == null && sessions.countIdleSessions() == 0)) {
       return false;
     }
     return stepBudget == Integer.MAX_VALUE
@@ -213,21 +251,30 @@ public final class Dispatcher implements StatementSource {
     }
     if (isFinished) {
       tasks.remove(task);
-      stageTasks.remove(task);
+      if (task.stage == null) {
+        backgroundCount--;
+      } else {
+        task.stage.tasks.remove(task);
+      }
     }
   }
 
-  private void injectProgram(Injector injector, Verb verb) {
-    if (tasks.size() - stageTasks.size() >= BACKGROUND_LIMIT || isEnding()) {
-      return;
-    }
-    boolean isTransactionOpen = false;
-    for (RunningProgram task : stageTasks) {
-      isTransactionOpen |= task.isInTransaction();
-    }
-    Program program = injector.injectProgram(verb, isTransactionOpen);
+  private void consultInjector(RunningStage owner, Verb verb) {
+    Injector injector = owner.stage.injector();
+    Program program =
+        backgroundCount < BACKGROUND_LIMIT
+            ? injector.injectProgram(verb, owner.hasOpenTransaction())
+            : null;
     if (program != null) {
-      addTask(program, true);
+      addTask(program, null);
+      backgroundCount++;
+    }
+    int parkSteps = owner.canPark() ? injector.drawParkSteps(verb) : 0;
+    int spanLimit = isProbingLimit ? 0 : lifetimeLimit.getLimit();
+    if (parkSteps > 0 && (spanLimit == 0 || 2 * parkSteps < spanLimit)) {
+      owner.wakeStep = stepCount + parkSteps;
+      parkedStages.add(owner);
+      current = null;
     }
   }
 }

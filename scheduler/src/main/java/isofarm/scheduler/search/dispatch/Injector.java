@@ -15,4 +15,12 @@ public interface Injector {
    * @param isTransactionOpen whether a transaction of the stage is open
    */
   @Nullable Program injectProgram(Verb verb, boolean isTransactionOpen);
+
+  /**
+   * Returns the number of steps to park the stage after a reply to {@code verb}, while later stages
+   * run; 0 to continue. It is called only while a transaction of the stage is open.
+   */
+  default int drawParkSteps(Verb verb) {
+    return 0;
+  }
 }

@@ -15,7 +15,10 @@ final class RunningProgram implements Task {
   private static final int NO_TRANSACTION = -1;
 
   final Program program;
-  final boolean isBackground;
+
+  /** Null for a background program. */
+  final @Nullable RunningStage stage;
+
   @Nullable Session session;
 
   private final List<Statement> statements;
@@ -34,12 +37,12 @@ final class RunningProgram implements Task {
   /** Whether the next statement has failed and its ROLLBACK has not completed. */
   private boolean isRecovering;
 
-  RunningProgram(Program program, boolean isBackground, IntSupplier stepIndex) {
+  RunningProgram(Program program, @Nullable RunningStage stage, IntSupplier stepIndex) {
     this.program = program;
-    this.isBackground = isBackground;
+    this.stage = stage;
     this.stepIndex = stepIndex;
     statements = program.statements();
-    priority = isBackground ? Double.POSITIVE_INFINITY : 0;
+    priority = stage == null ? Double.POSITIVE_INFINITY : 0;
   }
 
   @Override

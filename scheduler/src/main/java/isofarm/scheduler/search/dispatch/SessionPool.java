@@ -26,8 +26,8 @@ final class SessionPool {
     yieldingQuota = sessionCount / 2;
   }
 
-  boolean hasIdleSession() {
-    return !idleSessions.isEmpty();
+  int countIdleSessions() {
+    return idleSessions.size();
   }
 
   /** Takes an idle session, of the requested kind if possible. */

@@ -5,7 +5,8 @@ import isofarm.scheduler.search.workload.Program;
 import java.util.Iterator;
 
 /**
- * Programs that are scheduled together. The next stage starts when they have all finished.
+ * Programs that are scheduled together. The next stage starts when they have all finished, or when
+ * this one is parked.
  *
  * @param concurrency the most programs that are admitted at once
  * @param reusesSessions whether a program takes the most recently used session
@@ -15,4 +16,5 @@ public record Stage(
     int concurrency,
     Strategy strategy,
     Injector injector,
-    boolean reusesSessions) {}
+    boolean reusesSessions,
+    StageObserver observer) {}

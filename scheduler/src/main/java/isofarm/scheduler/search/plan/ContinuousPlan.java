@@ -4,6 +4,7 @@ import isofarm.scheduler.search.dispatch.DispatchLimits;
 import isofarm.scheduler.search.dispatch.Injector;
 import isofarm.scheduler.search.dispatch.Plan;
 import isofarm.scheduler.search.dispatch.Stage;
+import isofarm.scheduler.search.dispatch.StageObserver;
 import isofarm.scheduler.search.strategy.PctStrategy;
 import isofarm.scheduler.search.strategy.Strategy;
 import isofarm.scheduler.search.strategy.StrategyName;
@@ -19,6 +20,7 @@ import isofarm.scheduler.search.workload.RandomTransactions;
 import isofarm.scheduler.search.workload.RoundContext;
 import isofarm.scheduler.search.workload.Workload;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Supplier;
@@ -52,7 +54,7 @@ public final class ContinuousPlan implements Plan {
   }
 
   @Override
-  public @Nullable Stage createStage(int stepIndex, boolean isEnding) {
+  public @Nullable Stage createStage(int stepIndex, int idleSessionCount, boolean isEnding) {
     if (isEnding) {
       return null;
     }
@@ -72,7 +74,8 @@ public final class ContinuousPlan implements Plan {
         limits.sessionCount() - (reservesSession ? 1 : 0),
         strategy,
         (verb, isTransactionOpen) -> batchInjector.injectProgram(verb, isTransactionOpen),
-        false);
+        false,
+        StageObserver.NONE);
   }
 
   private Program takeProgram() {
@@ -85,11 +88,15 @@ public final class ContinuousPlan implements Plan {
       int keyCount = settings.getValue(Parameter.KEYS) + limits.sessionCount() / 4;
       RoundContext round =
           new RoundContext(
-              workload, settings, workload.createKeyGroup(settings), keyCount, transactionCount);
+              workload,
+              settings,
+              workload.createKeyGroup(settings, false),
+              keyCount,
+              transactionCount);
       Optional.ofNullable(AuxiliaryPrograms.createPreload(round)).ifPresent(batch::add);
       batch.addAll(RandomTransactions.createPrograms(round, transactionCount));
-      Optional.ofNullable(AuxiliaryPrograms.createFinalRead(round)).ifPresent(batch::add);
-      batchInjector = new RoundInjector(round, settings, workload.getRandom());
+      Optional.ofNullable(AuxiliaryPrograms.createFinalRead(List.of(round))).ifPresent(batch::add);
+      batchInjector = new RoundInjector(round, settings, workload.getRandom(), 0);
     }
     return batch.remove();
   }

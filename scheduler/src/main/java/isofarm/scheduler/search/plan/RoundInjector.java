@@ -21,8 +21,10 @@ final class RoundInjector implements Injector {
   private final int maintenancePercent;
   private boolean isBurstPending;
   private boolean isLongLivedPending;
+  private int pendingParkSteps;
 
-  RoundInjector(RoundContext round, Settings settings, SeededRandom random) {
+  RoundInjector(RoundContext round, Settings settings, SeededRandom random, int parkSteps) {
+    pendingParkSteps = parkSteps;
     this.round = round;
     this.random = random;
     maintenancePercent = settings.getValue(Parameter.MAINTENANCE);
@@ -32,7 +34,7 @@ final class RoundInjector implements Injector {
 
   /** Returns an injector of maintenance alone, which moves preloaded rows to colder storage. */
   static RoundInjector forPreload(RoundContext round, Settings settings, SeededRandom random) {
-    RoundInjector injector = new RoundInjector(round, settings, random);
+    RoundInjector injector = new RoundInjector(round, settings, random, 0);
     injector.isBurstPending = false;
     injector.isLongLivedPending = false;
     return injector;
@@ -53,5 +55,16 @@ final class RoundInjector implements Injector {
     return random.drawChance(maintenancePercent / divisor)
         ? AuxiliaryPrograms.createMaintenance(round)
         : null;
+  }
+
+  @Override
+  public int drawParkSteps(Verb verb) {
+    int parkSteps = pendingParkSteps;
+    if (parkSteps == 0
+        || !random.drawChance(verb == Verb.COMMIT ? 85 : verb == Verb.BEGIN ? 2 : 7)) {
+      return 0;
+    }
+    pendingParkSteps = 0;
+    return parkSteps;
   }
 }

@@ -3,6 +3,7 @@ package isofarm.scheduler.search.plan;
 import isofarm.scheduler.search.dispatch.Injector;
 import isofarm.scheduler.search.dispatch.Plan;
 import isofarm.scheduler.search.dispatch.Stage;
+import isofarm.scheduler.search.dispatch.StageObserver;
 import isofarm.scheduler.search.strategy.DemotionStrategy;
 import isofarm.scheduler.search.strategy.PctStrategy;
 import isofarm.scheduler.search.strategy.PosStrategy;
@@ -15,6 +16,7 @@ import isofarm.scheduler.search.swarm.Parameter;
 import isofarm.scheduler.search.swarm.SeededRandom;
 import isofarm.scheduler.search.swarm.Settings;
 import isofarm.scheduler.search.swarm.SettingsSampler;
+import isofarm.scheduler.search.swarm.SizePolicy;
 import isofarm.scheduler.search.workload.AuxiliaryPrograms;
 import isofarm.scheduler.search.workload.CycleShape;
 import isofarm.scheduler.search.workload.CycleTransactions;
@@ -32,41 +34,54 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A run made of rounds, each with its own settings and strategy. A round preloads its keys and runs
- * its transactions; a final read follows when the next round moves to other keys.
+ * its transactions; a final read follows unless a later round takes over the keys.
  */
 public final class RoundPlan implements Plan {
   private static final int RETIRED_GROUP_LIMIT = 64;
+  private static final int ROUNDS_PER_FINAL_READ = 3;
   private static final int STEPS_PER_PCT_CHANGE_POINT = 6;
+
+  /** These would soon make a hot group too large to reuse. */
+  private static final List<Parameter> GROUP_ENLARGERS =
+      List.of(Parameter.PADDING, Parameter.EXTRA_ROWS, Parameter.VALUE_SIZE);
 
   private final Workload workload;
   private final SettingsSampler sampler;
   private final SeededRandom random;
   private final StrategyName strategyName;
-  private final int sessionCount;
+  private final SizePolicy sizePolicy;
   private final ObjIntConsumer<Settings> roundConsumer;
   private final Queue<Stage> pendingStages = new ArrayDeque<>();
   private final List<KeyGroup> retiredGroups = new ArrayList<>();
-  private @Nullable RoundContext previousRound;
+
+  /** The finished rounds whose keys have had no final read. */
+  private final List<RoundContext> unreadRounds = new ArrayList<>();
+
+  private int idleSessionCount;
+  private int parkSteps;
+  private Epoch epoch = Epoch.NONE;
+  private @Nullable KeyGroup hotGroup;
 
   public RoundPlan(
       Workload workload,
       SettingsSampler sampler,
       StrategyName strategyName,
-      int sessionCount,
+      int operationCount,
       ObjIntConsumer<Settings> roundConsumer) {
     this.workload = workload;
     this.sampler = sampler;
     this.strategyName = strategyName;
-    this.sessionCount = sessionCount;
     this.roundConsumer = roundConsumer;
     random = workload.getRandom();
+    sizePolicy = new SizePolicy(operationCount);
   }
 
   @Override
-  public @Nullable Stage createStage(int stepIndex, boolean isEnding) {
+  public @Nullable Stage createStage(int stepIndex, int idleSessionCount, boolean isEnding) {
+    this.idleSessionCount = idleSessionCount;
     if (pendingStages.isEmpty()) {
       if (isEnding) {
-        retirePreviousGroup();
+        retireUnreadRounds();
       } else {
         planRound(stepIndex);
       }
@@ -76,8 +91,15 @@ public final class RoundPlan implements Plan {
 
   private void planRound(int stepIndex) {
     Settings settings = sampler.drawSettings();
+    if (stepIndex >= epoch.endStep()) {
+      epoch = Epoch.drawEpoch(settings, stepIndex, random);
+    }
+    settings =
+        sizePolicy.adjustSettings(
+            epoch.hasHotKeys() ? settings.withFirstLevels(GROUP_ENLARGERS) : settings, stepIndex);
     roundConsumer.accept(settings, stepIndex);
-    KeyGroup group = selectGroup(settings);
+    parkSteps = epoch.drawParkSteps(stepIndex, random);
+    KeyGroup group = epoch.hasHotKeys() ? selectHotGroup(settings) : selectGroup(settings);
     StrategyName name =
         strategyName == StrategyName.PORTFOLIO
             ? StrategyName.values()[settings.getValue(Parameter.STRATEGY)]
@@ -91,9 +113,12 @@ public final class RoundPlan implements Plan {
 
   private void planCycleRound(Settings settings, KeyGroup group) {
     int length = settings.getValue(Parameter.CYCLE_LENGTH);
-    CycleShape shape = CycleShape.drawShape(workload, length);
-    int transactionCount = length + settings.getValue(Parameter.BYSTANDERS);
-    RoundContext round = startRound(settings, group, shape.countKeys(), transactionCount);
+    CycleShape shape = CycleShape.drawShape(workload, settings);
+    int replicaCount =
+        Math.max(0, Math.min(settings.getValue(Parameter.FAN_OUT), idleSessionCount - length));
+    int transactionCount = length + replicaCount + settings.getValue(Parameter.BYSTANDERS);
+    RoundContext round =
+        startRound(settings, group, shape.countKeys() + replicaCount, transactionCount);
     List<Program> programs = CycleTransactions.createPrograms(round, shape);
     addMainStage(round, settings, programs, transactionCount, new RankedStrategy());
   }
@@ -111,7 +136,6 @@ public final class RoundPlan implements Plan {
   private RoundContext startRound(
       Settings settings, KeyGroup group, int keyCount, int transactionCount) {
     RoundContext round = new RoundContext(workload, settings, group, keyCount, transactionCount);
-    previousRound = round;
     addSerialStage(
         AuxiliaryPrograms.createPreload(round), RoundInjector.forPreload(round, settings, random));
     return round;
@@ -131,29 +155,41 @@ public final class RoundPlan implements Plan {
     };
   }
 
-  private KeyGroup selectGroup(Settings settings) {
-    int reuse = settings.getValue(Parameter.KEY_REUSE);
-    if (reuse == 1 && previousRound != null && previousRound.getGroup().isReusable()) {
-      return previousRound.getGroup();
-    }
-    retirePreviousGroup();
-    return reuse == 2 && !retiredGroups.isEmpty()
-        ? retiredGroups.remove(random.drawIndex(retiredGroups.size()))
-        : workload.createKeyGroup(settings);
+  private KeyGroup selectHotGroup(Settings settings) {
+    KeyGroup group =
+        hotGroup != null && hotGroup.isReusable()
+            ? hotGroup
+            : workload.createKeyGroup(settings, true);
+    unreadRounds.removeIf(round -> round.getGroup() == group);
+    hotGroup = group;
+    return group;
   }
 
-  private void retirePreviousGroup() {
-    if (previousRound == null) {
-      return;
+  private KeyGroup selectGroup(Settings settings) {
+    int reuse = settings.getValue(Parameter.KEY_REUSE);
+    int lastIndex = unreadRounds.size() - 1;
+    if (reuse == 1 && lastIndex >= 0 && unreadRounds.get(lastIndex).getGroup().isReusable()) {
+      return unreadRounds.remove(lastIndex).getGroup();
     }
-    addSerialStage(AuxiliaryPrograms.createFinalRead(previousRound), Injector.NONE);
-    if (previousRound.getGroup().isReusable()) {
-      if (retiredGroups.size() == RETIRED_GROUP_LIMIT) {
-        retiredGroups.remove(random.drawIndex(RETIRED_GROUP_LIMIT));
+    if (unreadRounds.size() >= ROUNDS_PER_FINAL_READ) {
+      retireUnreadRounds();
+    }
+    return reuse == 2 && !retiredGroups.isEmpty()
+        ? retiredGroups.remove(random.drawIndex(retiredGroups.size()))
+        : workload.createKeyGroup(settings, false);
+  }
+
+  private void retireUnreadRounds() {
+    addSerialStage(AuxiliaryPrograms.createFinalRead(unreadRounds), Injector.NONE);
+    for (RoundContext round : unreadRounds) {
+      if (round.getGroup().isReusable()) {
+        if (retiredGroups.size() == RETIRED_GROUP_LIMIT) {
+          retiredGroups.remove(random.drawIndex(RETIRED_GROUP_LIMIT));
+        }
+        retiredGroups.add(round.getGroup());
       }
-      retiredGroups.add(previousRound.getGroup());
     }
-    previousRound = null;
+    unreadRounds.clear();
   }
 
   private void addMainStage(
@@ -164,7 +200,7 @@ public final class RoundPlan implements Plan {
       Strategy strategy) {
     List<Program> allPrograms = new ArrayList<>();
     int idleCount =
-        Math.min(settings.getValue(Parameter.IDLE_TRANSACTIONS), sessionCount - concurrency);
+        Math.min(settings.getValue(Parameter.IDLE_TRANSACTIONS), idleSessionCount - concurrency);
     while (allPrograms.size() < idleCount) {
       allPrograms.add(AuxiliaryPrograms.createIdle(round));
     }
@@ -174,8 +210,19 @@ public final class RoundPlan implements Plan {
             allPrograms.iterator(),
             concurrency + Math.max(0, idleCount),
             strategy,
-            new RoundInjector(round, settings, random),
-            settings.isEnabled(Parameter.SESSION_REUSE)));
+            new RoundInjector(round, settings, random, parkSteps),
+            settings.isEnabled(Parameter.SESSION_REUSE),
+            new StageObserver() {
+              @Override
+              public void acceptResumption(int stepIndex) {
+                roundConsumer.accept(settings, stepIndex);
+              }
+
+              @Override
+              public void acceptCompletion() {
+                unreadRounds.add(round);
+              }
+            }));
   }
 
   private void addSerialStage(@Nullable Program program, Injector injector) {
@@ -186,7 +233,8 @@ public final class RoundPlan implements Plan {
               1,
               new RankedStrategy(),
               injector,
-              random.drawChance(50)));
+              random.drawChance(50),
+              StageObserver.NONE));
     }
   }
 }

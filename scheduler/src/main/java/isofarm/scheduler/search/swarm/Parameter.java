@@ -18,6 +18,27 @@ public enum Parameter {
   CYCLE_LENGTH(2, 50, 3, 34, 4, 12, 5, 3, 6, 1),
   /** The number of random transactions added around a cycle. */
   BYSTANDERS(0, 50, 1, 30, 2, 14, 4, 6),
+  /** The percentage of bystanders that make one access to a key of the cycle. */
+  TARGETED_BYSTANDERS(0, 35, 100, 65),
+
+  /** The percentage of cycles that must have consecutive rw edges, if the model forbids those. */
+  PIVOTS(0, 55, 100, 45),
+
+  /** The percentage of rw edges whose read follows the writer's commit, where that is feasible. */
+  LATE_READS(0, 50, 100, 50),
+
+  /** The most replicas of a cycle's last transaction. */
+  FAN_OUT(0, 660, 1, 120, 3, 130, 8, 60, 17, 22, 33, 8),
+
+  /** The least number of steps for which a round is parked while later rounds run. */
+  OVERLAP(0, 35, 20, 20, 100, 25, 600, 20),
+
+  /** Whether the rounds of an epoch share their keys. */
+  HOT_KEYS(0, 82, 1, 18),
+
+  /** Whether a large round is reduced to the simplest cycle. */
+  FOCUS(0, 25, 1, 75),
+
   /** The most random operations added to each transaction of a cycle. */
   EXTRA_OPERATIONS(0, 55, 1, 30, 3, 15),
   /** The number of transactions in a random round. */
@@ -49,13 +70,13 @@ public enum Parameter {
   /** The size in bytes to which some values are padded. */
   VALUE_SIZE(0, 850, 70, 50, 300, 40, 1100, 35, 4200, 20, 17000, 4, 33000, 1),
   /** The number of operations that lengthen one transaction. */
-  PADDING(0, 1640, 5, 160, 9, 100, 17, 56, 33, 24, 65, 12, 130, 5, 260, 2, 520, 1),
+  PADDING(0, 1520, 5, 100, 9, 110, 18, 100, 34, 85, 66, 40, 130, 30, 260, 10, 520, 3, 1100, 1),
   /** The number of additional rows that are preloaded between the round's keys. */
   EXTRA_ROWS(0, 1900, 5, 50, 9, 26, 17, 14, 33, 6, 65, 3, 130, 1),
   /** The number of short transactions that commit in a row while others are open. */
-  BURST(0, 1740, 2, 110, 5, 80, 9, 38, 17, 18, 33, 8, 65, 4, 130, 1, 260, 1),
+  BURST(0, 3700, 2, 150, 5, 90, 9, 34, 17, 14, 33, 6, 65, 3, 130, 1, 260, 1),
   /** The most transactions that stay open and idle during the round. */
-  IDLE_TRANSACTIONS(0, 930, 2, 30, 5, 20, 9, 12, 17, 5, 33, 3),
+  IDLE_TRANSACTIONS(0, 970, 2, 12, 5, 8, 9, 4, 17, 4, 33, 2),
   /** The percentage of rounds that start a transaction which outlives them. */
   LONG_LIVED(0, 88, 100, 12),
   /** Whether a transaction takes the most recently used session instead of a random one. */

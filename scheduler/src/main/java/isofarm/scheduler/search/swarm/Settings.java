@@ -1,11 +1,20 @@
 package isofarm.scheduler.search.swarm;
 
+import java.util.List;
+
 /** The level of every swarm parameter in one round. */
 public final class Settings {
   private final byte[] levels;
 
   Settings(byte[] levels) {
     this.levels = levels;
+  }
+
+  /** Returns a copy in which each of {@code parameters} has its first level. */
+  public Settings withFirstLevels(List<Parameter> parameters) {
+    byte[] newLevels = levels.clone();
+    parameters.forEach(parameter -> newLevels[parameter.ordinal()] = 0);
+    return new Settings(newLevels);
   }
 
   public int getLevel(Parameter parameter) {

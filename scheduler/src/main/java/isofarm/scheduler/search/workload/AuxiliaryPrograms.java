@@ -13,6 +13,7 @@ public final class AuxiliaryPrograms {
   private static final int MINIMUM_SLEEP_STEPS = 10;
   private static final int MAXIMUM_SLEEP_STEPS = 20_000;
   private static final int LONG_LIVED_READ_LIMIT = 4;
+  private static final int FILLER_SAMPLE_THRESHOLD = 3;
 
   /** Precedes the rank of every other statement. */
   private static final double IDLE_RANK = Double.NEGATIVE_INFINITY;
@@ -45,25 +46,39 @@ public final class AuxiliaryPrograms {
   }
 
   /**
-   * Returns the transaction that reveals the order of the group's last writes and any that were
-   * lost, or null if no key was written since the last one.
+   * Returns the transaction that reveals the order of the last writes of {@code rounds} and any
+   * that were lost, or null if no key was written since the last one.
    */
-  public static @Nullable Program createFinalRead(RoundContext round) {
-    List<Key> keys = round.group.getContendedKeys().stream().filter(k -> k.needsFinalRead).toList();
-    if (keys.isEmpty()) {
+  public static @Nullable Program createFinalRead(List<RoundContext> rounds) {
+    List<Request> reads = rounds.stream().flatMap(round -> listFinalReads(round).stream()).toList();
+    if (reads.isEmpty()) {
       return null;
     }
-    keys.forEach(key -> key.needsFinalRead = false);
-    TransactionBuilder transaction = new TransactionBuilder(round);
-    Key first = keys.get(0);
-    if (round.workload.hasFeature(Feature.SCAN)
-        && keys.stream().allMatch(key -> key.rangePrefix.equals(first.rangePrefix))
-        && round.random.drawChance(70)) {
-      transaction.addRequest(new Request(Verb.SCAN, first.rangePrefix, first.computeRangeEnd()));
-    } else {
-      keys.forEach(key -> transaction.addRequest(new Request(Verb.GET, key.name, "")));
-    }
+    TransactionBuilder transaction = new TransactionBuilder(rounds.get(0));
+    reads.forEach(transaction::addRequest);
     return transaction.buildAuxiliaryProgram();
+  }
+
+  private static List<Request> listFinalReads(RoundContext round) {
+    List<Key> keys = new ArrayList<>(round.group.getContendedKeys());
+    keys.removeIf(key -> !key.needsFinalRead);
+    keys.forEach(key -> key.needsFinalRead = false);
+    List<Key> fillerKeys = round.group.takeWrittenFillerKeys();
+    round.workload.addOldRows(fillerKeys);
+    // A sample shows a write set that was installed only in part.
+    if (fillerKeys.size() > FILLER_SAMPLE_THRESHOLD) {
+      keys.add(fillerKeys.get(0));
+      keys.add(fillerKeys.get(round.random.drawInteger(1, fillerKeys.size() - 2)));
+      keys.add(fillerKeys.get(fillerKeys.size() - 1));
+    }
+    if (!keys.isEmpty()
+        && round.workload.hasFeature(Feature.SCAN)
+        && keys.stream().allMatch(key -> key.rangePrefix.equals(keys.get(0).rangePrefix))
+        && round.random.drawChance(70)) {
+      return List.of(
+          new Request(Verb.SCAN, keys.get(0).rangePrefix, keys.get(0).computeRangeEnd()));
+    }
+    return keys.stream().map(key -> new Request(Verb.GET, key.name, "")).toList();
   }
 
   /** Returns one maintenance task, or all of them in random order. */
@@ -83,7 +98,7 @@ public final class AuxiliaryPrograms {
    * commits; on one of the round's keys they lengthen its version chain.
    */
   public static Program createBurst(RoundContext round) {
-    Key contendedKey = round.random.drawChance(40) ? round.drawKey() : null;
+    Key contendedKey = round.random.drawChance(65) ? round.drawKey() : null;
     List<Statement> statements = new ArrayList<>();
     for (int index = 0; index < round.settings.getValue(Parameter.BURST); index++) {
       TransactionBuilder transaction = new TransactionBuilder(round);
@@ -110,8 +125,8 @@ public final class AuxiliaryPrograms {
     return new Program(
         List.of(
             round.workload.getBegin().withRank(IDLE_RANK),
-            new Statement(request, IDLE_RANK, 0),
-            new Statement(Request.COMMIT, IDLE_RANK, MAXIMUM_SLEEP_STEPS)),
+            new Statement(request, null, IDLE_RANK, 0),
+            new Statement(Request.COMMIT, null, IDLE_RANK, MAXIMUM_SLEEP_STEPS)),
         false);
   }
 
@@ -121,7 +136,8 @@ public final class AuxiliaryPrograms {
     transaction.addRead(
         round.random.drawChance(70) ? round.drawKey() : round.group.createFillerKey());
     int sleepSteps = round.random.drawPareto(MINIMUM_SLEEP_STEPS, MAXIMUM_SLEEP_STEPS);
-    transaction.addStatement(new Statement(round.createRead(round.keys.get(0)), 0, sleepSteps));
+    transaction.addStatement(
+        new Statement(round.createRead(round.keys.get(0)), null, 0, sleepSteps));
     round.keys.stream().limit(LONG_LIVED_READ_LIMIT).skip(1).forEach(transaction::addRead);
     if (round.random.drawChance(50)) {
       transaction.addWrite(round.drawKey());

@@ -2,7 +2,9 @@ package isofarm.scheduler.search.workload;
 
 import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.EdgeType;
+import isofarm.scheduler.search.swarm.Parameter;
 import isofarm.scheduler.search.swarm.SeededRandom;
+import isofarm.scheduler.search.swarm.Settings;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -20,15 +22,21 @@ public record CycleShape(List<EdgeType> edges, List<Integer> keyIndexes) {
 
   private static final int SHARED_KEY_PERCENT = 20;
 
-  public static CycleShape drawShape(Workload workload, int length) {
+  public static CycleShape drawShape(Workload workload, Settings settings) {
+    int length = settings.getValue(Parameter.CYCLE_LENGTH);
     SeededRandom random = workload.getRandom();
     List<EdgeType> edges = new ArrayList<>();
+    // Only these cycles test what a serializable target adds to snapshot isolation.
+    boolean needsPivot =
+        isForbidden(List.of(EdgeType.RW, EdgeType.RW), workload.getModel())
+            && random.drawChance(settings.getValue(Parameter.PIVOTS));
     do {
       edges.clear();
       for (int index = 0; index < length; index++) {
         edges.add(EDGE_TYPES.get(random.drawWeightedIndex(EDGE_WEIGHTS)));
       }
     } while (!isForbidden(edges, workload.getModel())
+        || (needsPivot && !hasAdjacentAntiDependencies(edges))
         || (!edges.contains(EdgeType.RW) && !random.drawChance(WITHOUT_ANTI_DEPENDENCY_PERCENT)));
 
     List<Integer> keyIndexes = new ArrayList<>();

@@ -23,6 +23,7 @@ public final class CycleTransactions {
   private static final int REVERSED_ACCESS_PERCENT = 30;
 
   private static final int BYSTANDER_ROLLBACK_PERCENT = 30;
+  private static final int EMPTY_BYSTANDER_PERCENT = 8;
 
   private final RoundContext round;
   private final SeededRandom random;
@@ -59,9 +60,13 @@ public final class CycleTransactions {
     random.shuffleElements(edges);
     edges.forEach(edge -> constrainEdge(order, edge));
     int rankCount = order.assignRanks(random);
-    Padding.padOneProgram(round, programs);
+    FanOut.addReplicas(round, programs, round.keys.subList(shape.countKeys(), round.keys.size()));
+    Padding.padOneProgram(round, programs.subList(0, length));
     for (int count = round.settings.getValue(Parameter.BYSTANDERS); count > 0; count--) {
-      programs.add(createBystander(rankCount));
+      programs.add(
+          round.drawChance(Parameter.TARGETED_BYSTANDERS)
+              ? createTargetedBystander(rankCount)
+              : createBystander(rankCount));
     }
     programs.sort(Comparator.comparingDouble(program -> program.statements().get(0).rank()));
     return programs;
@@ -93,7 +98,7 @@ public final class CycleTransactions {
 
   private void addExtraAccesses(TransactionBuilder transaction, int count, boolean mayWrite) {
     for (int index = 0; index < count; index++) {
-      Key key = random.drawChance(50) ? round.drawKey() : round.group.createFillerKey();
+      Key key = random.drawChance(50) ? drawCycleKey() : round.group.createFillerKey();
       transaction.addAccess(key, mayWrite && random.drawChance(35));
     }
   }
@@ -104,6 +109,13 @@ public final class CycleTransactions {
     Event source = new Event(edge, sourceAccesses[edge]);
     Event destination = new Event(next, destinationAccesses[edge]);
     if (shape.edges().get(edge) == EdgeType.RW) {
+      // A read after the writer's commit finds the conflict by another path than a write does.
+      if (round.drawChance(Parameter.LATE_READS)
+          && source.statement() > 1
+          && order.addConstraint(new Event(edge, 1), locateEnd(next))
+          && order.addConstraint(locateEnd(next), source)) {
+        return;
+      }
       boolean isOrdered =
           (random.drawChance(30) && order.addConstraint(source, destination))
               || (random.drawChance(40) && order.addConstraint(source, locateEnd(next)))
@@ -121,6 +133,30 @@ public final class CycleTransactions {
     }
   }
 
+  /**
+   * Returns a transaction with at most one access, to a key of the cycle. It usually runs right
+   * after the first member ends, when it can overwrite or discard the record of a conflict.
+   */
+  private Program createTargetedBystander(int rankCount) {
+    TransactionBuilder transaction = new TransactionBuilder(round);
+    if (!random.drawChance(EMPTY_BYSTANDER_PERCENT)) {
+      transaction.addAccess(drawCycleKey(), random.drawChance(70));
+    }
+    Program program = transaction.buildProgram(!random.drawChance(BYSTANDER_ROLLBACK_PERCENT));
+    double firstEnd =
+        programs.subList(0, length).stream().mapToDouble(Program::getEndRank).min().orElseThrow();
+    double start = random.drawChance(60) ? firstEnd + 0.5 : random.drawIndex(rankCount) - 0.5;
+    List<Statement> statements = program.statements();
+    statements.replaceAll(statement -> statement.withRank(start));
+    if (random.drawChance(30)) {
+      int endIndex = statements.size() - 1;
+      statements.set(
+          endIndex,
+          statements.get(endIndex).withRank(start + random.drawFraction() * (rankCount - start)));
+    }
+    return program;
+  }
+
   /** Returns a random transaction that runs at one point of the cycle, or overlaps part of it. */
   private Program createBystander(int rankCount) {
     Program program = RandomTransactions.createProgram(round, BYSTANDER_ROLLBACK_PERCENT);
@@ -136,6 +172,10 @@ public final class CycleTransactions {
       statements.set(index, statements.get(index).withRank(start + ranks[index]));
     }
     return program;
+  }
+
+  private Key drawCycleKey() {
+    return round.keys.get(random.drawIndex(shape.countKeys()));
   }
 
   private Key getKey(int edge) {

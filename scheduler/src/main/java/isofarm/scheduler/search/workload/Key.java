@@ -1,7 +1,7 @@
 package isofarm.scheduler.search.workload;
 
 /** A key, and what the programs generated so far do to it if they all commit. */
-final class Key {
+public final class Key {
   final String name;
 
   /** The start of the key range that contains this key and no key of another group. */

@@ -9,15 +9,21 @@ public final class KeyGroup {
   /** Bounds the size of the replies that later rounds get from this group. */
   private static final int REUSE_BYTE_LIMIT = 600;
 
+  private static final int HOT_REUSE_BYTE_LIMIT = 5_000;
+  private static final int HOT_KEY_COUNT = 2;
+
   private final Workload workload;
   private final KeySpelling spelling;
   private final int listPercent;
+  private final boolean isHot;
   private final int variant;
   private final String rangePrefix;
   private final List<Key> contendedKeys = new ArrayList<>();
+  private final List<Key> fillerKeys = new ArrayList<>();
   private final List<Key> allKeys = new ArrayList<>();
 
-  KeyGroup(Workload workload, KeySpelling spelling, int listPercent) {
+  KeyGroup(Workload workload, KeySpelling spelling, int listPercent, boolean isHot) {
+    this.isHot = isHot;
     SeededRandom random = workload.getRandom();
     this.workload = workload;
     this.spelling = spelling;
@@ -34,34 +40,57 @@ public final class KeyGroup {
     for (Key key : allKeys) {
       byteCount += key.writtenByteCount + (key.isWritten ? key.name.length() : 0);
     }
-    return byteCount < REUSE_BYTE_LIMIT;
+    return byteCount < (isHot ? HOT_REUSE_BYTE_LIMIT : REUSE_BYTE_LIMIT);
   }
 
-  /** Returns {@code count} keys in random order, creating those that the group lacks. */
+  /**
+   * Returns {@code count} random keys, creating those that the group lacks. A hot group always
+   * starts with the same few.
+   */
   List<Key> selectKeys(int count) {
     while (contendedKeys.size() < count) {
       boolean isScattered = spelling == KeySpelling.SCATTERED && !contendedKeys.isEmpty();
       contendedKeys.add(
           createKey(
               isScattered ? workload.createRangePrefix() : rangePrefix,
+              "",
               workload.getRandom().drawChance(listPercent)));
     }
-    workload.getRandom().shuffleElements(contendedKeys);
+    workload
+        .getRandom()
+        .shuffleElements(
+            isHot
+                ? contendedKeys.subList(0, Math.min(HOT_KEY_COUNT, contendedKeys.size()))
+                : contendedKeys);
     return List.copyOf(contendedKeys.subList(0, count));
   }
 
   /** Returns a new register in the group's range that no round contends for. */
   Key createFillerKey() {
-    return createKey(rangePrefix, false);
+    return createFillerKey("");
+  }
+
+  /** Returns a filler key whose suffix starts with {@code orderPrefix}. */
+  Key createFillerKey(String orderPrefix) {
+    Key key = createKey(rangePrefix, orderPrefix, false);
+    fillerKeys.add(key);
+    return key;
+  }
+
+  /** Returns the filler keys that were written since the last call, in order of creation. */
+  List<Key> takeWrittenFillerKeys() {
+    List<Key> writtenKeys = fillerKeys.stream().filter(key -> key.isWritten).toList();
+    fillerKeys.clear();
+    return writtenKeys;
   }
 
   List<Key> getContendedKeys() {
     return contendedKeys;
   }
 
-  private Key createKey(String prefix, boolean isList) {
+  private Key createKey(String prefix, String orderPrefix, boolean isList) {
     String suffix = spelling.spellSuffix(allKeys.size(), variant, workload.getRandom());
-    Key key = new Key(prefix + suffix, prefix, isList);
+    Key key = new Key(prefix + orderPrefix + suffix, prefix, isList);
     allKeys.add(key);
     return key;
   }

@@ -7,4 +7,8 @@ import java.util.List;
  *
  * @param yielding whether the session should stop at the target's pause points
  */
-public record Program(List<Statement> statements, boolean yielding) {}
+public record Program(List<Statement> statements, boolean yielding) {
+  double getEndRank() {
+    return statements.get(statements.size() - 1).rank();
+  }
+}

@@ -28,7 +28,7 @@ final class TransactionBuilder {
   /** Adds a read of {@code key} and returns its statement index. */
   int addRead(Key key) {
     accessedKeys.add(key);
-    return addRequest(round.createRead(key));
+    return addStatement(new Statement(round.createRead(key), key, 0, 0));
   }
 
   /** Adds a write of {@code key} and returns its statement index. */
@@ -37,7 +37,7 @@ final class TransactionBuilder {
       addRead(key);
     }
     accessedKeys.add(key);
-    return addRequest(round.createWrite(key));
+    return addStatement(new Statement(round.createWrite(key), key, 0, 0));
   }
 
   int addAccess(Key key, boolean isWrite) {

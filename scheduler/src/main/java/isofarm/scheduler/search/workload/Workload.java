@@ -9,6 +9,8 @@ import isofarm.scheduler.search.swarm.SeededRandom;
 import isofarm.scheduler.search.swarm.Settings;
 import isofarm.target.Feature;
 import isofarm.target.TargetInfo;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The state that all programs of a run share: the target, unique values and unique key ranges. */
 public final class Workload {
@@ -21,11 +23,14 @@ public final class Workload {
   /** Coprime to {@link #PREFIX_COUNT}, so that consecutive ranges are distinct and far apart. */
   private static final long PREFIX_STRIDE = 1_038_061;
 
+  private static final int OLD_ROW_LIMIT = 2_048;
+
   private final TargetInfo target;
   private final ConsistencyModel model;
   private final SeededRandom random;
   private final Statement begin;
   private final int prefixOffset;
+  private final List<Key> oldRows = new ArrayList<>();
   private int prefixCount;
   private long paddingByteCount;
   private int valueCount;
@@ -40,13 +45,14 @@ public final class Workload {
     prefixOffset = random.drawIndex(PREFIX_COUNT);
   }
 
-  public KeyGroup createKeyGroup(Settings settings) {
+  public KeyGroup createKeyGroup(Settings settings, boolean isHot) {
     // Only registers are deleted.
     int listPercent = settings.getValue(Parameter.LISTS);
     return new KeyGroup(
         this,
         KeySpelling.values()[settings.getValue(Parameter.SPELLING)],
-        settings.isEnabled(Parameter.DELETES) ? listPercent / 4 : listPercent);
+        settings.isEnabled(Parameter.DELETES) ? listPercent / 4 : listPercent,
+        isHot);
   }
 
   public SeededRandom getRandom() {
@@ -67,6 +73,20 @@ public final class Workload {
 
   Statement getBegin() {
     return begin;
+  }
+
+  /** Records filler keys that a finished round wrote and that nothing writes again. */
+  void addOldRows(List<Key> keys) {
+    oldRows.addAll(keys);
+    if (oldRows.size() > OLD_ROW_LIMIT) {
+      oldRows.subList(0, oldRows.size() - OLD_ROW_LIMIT / 2).clear();
+    }
+  }
+
+  /** Returns up to {@code count} old rows that were written consecutively. */
+  List<Key> listOldRows(int count) {
+    int startIndex = random.drawInteger(0, Math.max(0, oldRows.size() - count));
+    return List.copyOf(oldRows.subList(startIndex, Math.min(oldRows.size(), startIndex + count)));
   }
 
   /** Returns a string that is not a prefix of any other that this method returns. */
