@@ -1,149 +1,161 @@
 package isofarm.benchmarks.execution;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import isofarm.benchmarks.Benchmarks;
 import isofarm.benchmarks.standin.PingPongProbe;
-import isofarm.config.Campaign;
-import isofarm.config.ConsistencyModel;
 import isofarm.config.InconclusiveException;
-import isofarm.config.IsolationLevel;
-import isofarm.config.TargetSpec;
-import isofarm.scheduler.search.RunListener;
-import isofarm.scheduler.search.RunParameters;
-import isofarm.scheduler.search.RunResult;
-import isofarm.scheduler.search.RunStatistics;
-import isofarm.scheduler.search.SearchGuide;
-import isofarm.scheduler.search.SeedRunner;
-import isofarm.standin.StandinCommand;
+import isofarm.config.Json;
 import isofarm.target.CpuAffinity;
-import isofarm.target.Instance;
-import isofarm.target.InstancePool;
-import isofarm.target.Target;
-import isofarm.target.Targets;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.SplittableRandom;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** Times a slot's whole loop and the loopback roofline alternately. */
+/**
+ * A new worker process and its stand-ins, confined to one core, against the loopback roofline of
+ * that core. It uses only the command line and report.json, so it can measure any commit.
+ */
 @Command(
     name = "one-core",
-    description =
-        "A slot with its stand-in against the loopback roofline. Confine it to one core with taskset.")
+    description = "A worker and its stand-ins on one core, against the loopback roofline.")
 public final class OneCoreBenchmark implements Callable<Integer> {
+  private static final long POLL_MILLIS = 50;
+
   @Option(names = "--engine", split = ",", description = "Stand-in engines (default: all three).")
   private List<String> engines = List.of("snapshot", "serializable", "locking");
 
-  @Option(names = "--features", description = "The stand-in's optional features (default: all).")
-  private @Nullable String features;
+  @Option(
+      names = "--standin-option",
+      description = "A further stand-in argument, such as --features and then none.")
+  private List<String> standinOptions = new ArrayList<>();
 
-  @Option(names = "--rounds", description = "Measurements per engine (default: 3).")
-  private int roundCount = 3;
-
-  @Option(names = "--duration", description = "The least time of a measurement (default: 15s).")
-  private Duration duration = Duration.ofSeconds(15);
+  @Option(names = "--duration", description = "The fuzzing time on each engine (default: 120s).")
+  private Duration duration = Duration.ofSeconds(120);
 
   @Option(
       names = "--warm-up",
-      description =
-          "Time per engine before the first round, in which run lengths settle (default: 20s).")
-  private Duration warmUp = Duration.ofSeconds(20);
+      description = "The first part of the duration, which `sustained` omits (default: 40s).")
+  private Duration warmUp = Duration.ofSeconds(40);
 
   @Option(names = "--operations", description = "A fixed run length (default: the search chooses).")
   private @Nullable Integer operationCount;
 
-  private long seed = new SplittableRandom().nextLong();
+  @Option(names = "--core", description = "The worker's core (default: the last one).")
+  private @Nullable Integer core;
 
-  private record Throughput(
-      long statementCount,
-      long transactionCount,
-      long blockedCount,
-      int runCount,
-      double seconds) {}
+  @Option(names = "--launcher", description = "The isofarm to measure (default: this checkout's).")
+  private Path launcher = Benchmarks.getLauncher();
+
+  /** The campaign's totals at the moment when a seed's result appeared. */
+  private record Sample(
+      double seconds, long seedCount, long transactionCount, long statementCount) {
+    static final Sample START = new Sample(0, 0, 0, 0);
+
+    static Sample readReport(Path file) throws IOException {
+      JsonNode totals = Json.MAPPER.readTree(file.toFile()).get("totals");
+      return new Sample(
+          totals.get("fuzz_seconds").asDouble(),
+          totals.get("seed_count").asLong(),
+          totals.get("transaction_count").asLong(),
+          totals.get("statement_count").asLong());
+    }
+  }
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
-    System.out.printf("cores: %s; first seed: %d%n", CpuAffinity.listAllowedCores(), seed);
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
+    List<Integer> allowedCores = CpuAffinity.listAllowedCores();
+    int workerCore = core != null ? core : allowedCores.get(allowedCores.size() - 1);
     for (String engine : engines) {
-      Campaign campaign = createCampaign(engine);
-      SearchGuide guide = new SearchGuide(campaign);
-      try (Target target =
-              Targets.openTarget(campaign.target(), Path.of(System.getProperty("java.io.tmpdir")));
-          InstancePool pool = new InstancePool(target, 0)) {
-        for (int round = 0; round <= roundCount; round++) {
-          double roofline = PingPongProbe.measureRoundTripRate();
-          Throughput throughput =
-              measureSlot(campaign, guide, target, pool, round == 0 ? warmUp : duration);
-          printRound(engine + (round == 0 ? " warm-up" : " round " + round), throughput, roofline);
-        }
+      Path directory = Files.createTempDirectory("isofarm-benchmark");
+      try {
+        double firstRoofline = measureRoofline(workerCore);
+        List<Sample> samples = runCampaign(directory, engine, workerCore);
+        double roofline = (firstRoofline + measureRoofline(workerCore)) / 2;
+        Sample last = samples.get(samples.size() - 1);
+        printRates(engine + " from a cold start", Sample.START, last, roofline);
+        samples.stream()
+            .filter(sample -> sample.seconds() >= warmUp.toSeconds() && !sample.equals(last))
+            .findFirst()
+            .ifPresent(first -> printRates(engine + " sustained", first, last, roofline));
+      } finally {
+        FileUtils.deleteDirectory(directory.toFile());
       }
     }
     return 0;
   }
 
-  private Campaign createCampaign(String engine) {
-    List<String> command =
-        features == null
-            ? StandinCommand.build("--engine", engine)
-            : StandinCommand.build("--engine", engine, "--features", features);
-    String level = engine.equals("snapshot") ? "snapshot-isolation" : "serializable";
-    return Campaign.forTarget(
-        "one-core",
-        TargetSpec.forCommand(command),
-        IsolationLevel.parseName(level),
-        ConsistencyModel.parseName(level));
+  private static double measureRoofline(int core) throws InterruptedException, ExecutionException {
+    FutureTask<Double> probe =
+        new FutureTask<>(
+            () -> {
+              CpuAffinity.pinCurrentThread(core);
+              return PingPongProbe.measureRoundTripRate();
+            });
+    new Thread(probe, "roofline").start();
+    return probe.get();
   }
 
-  /**
-   * Starts, runs, checks and stops fresh instances, as a slot does, for at least {@code minimum}.
-   */
-  private Throughput measureSlot(
-      Campaign campaign, SearchGuide guide, Target target, InstancePool pool, Duration minimum)
-      throws InterruptedException {
-    long startNanos = System.nanoTime();
-    List<RunStatistics> runs = new ArrayList<>();
-    while (runs.isEmpty() || System.nanoTime() - startNanos < minimum.toNanos()) {
-      RunParameters parameters = guide.chooseParameters(++seed);
-      if (operationCount != null) {
-        parameters = parameters.withLength(operationCount, campaign.duration());
-      }
-      Instance instance = pool.acquireFreshInstance();
-      try {
-        RunResult result =
-            SeedRunner.runSeed(
-                instance, target.getStartTime(), campaign, seed, parameters, RunListener.NONE);
-        if (result.sightingCount() > 0 || result.failure() != null) {
-          throw new InconclusiveException(
-              "seed " + seed + " gave a sighting or a target failure on a correct engine");
+  /** Returns a sample for each change of the seed count within the duration. */
+  private List<Sample> runCampaign(Path directory, String engine, int workerCore)
+      throws IOException, InterruptedException {
+    Path report = directory.resolve("out/report.json");
+    List<Sample> samples = new ArrayList<>(List.of(Sample.START));
+    try (SingleWorkerCluster cluster = new SingleWorkerCluster(launcher, directory)) {
+      Process submission =
+          cluster.startCampaign(writeCampaign(directory, engine), report.getParent(), workerCore);
+      while (!submission.waitFor(POLL_MILLIS, TimeUnit.MILLISECONDS)) {
+        Sample sample = Files.exists(report) ? Sample.readReport(report) : Sample.START;
+        // The clock stops at the duration, while the last run may still be executing.
+        if (sample.seedCount() > samples.get(samples.size() - 1).seedCount()
+            && sample.seconds() < duration.toSeconds()) {
+          samples.add(sample);
         }
-        guide.acceptFeedback(parameters, result.feedback());
-        runs.add(result.statistics());
-      } finally {
-        pool.discardInstance(instance);
+      }
+      if (submission.exitValue() != 0 || samples.size() == 1) {
+        throw new InconclusiveException(
+            "expected exit code 0 and a completed seed; the log is:\n" + cluster.readLog());
       }
     }
-    return new Throughput(
-        runs.stream().mapToLong(RunStatistics::statementCount).sum(),
-        runs.stream().mapToLong(RunStatistics::transactionCount).sum(),
-        runs.stream().mapToLong(RunStatistics::blockedCount).sum(),
-        runs.size(),
-        (System.nanoTime() - startNanos) / 1e9);
+    return samples;
   }
 
-  private static void printRound(String name, Throughput throughput, double roofline) {
-    double statementRate = throughput.statementCount() / throughput.seconds();
+  private Path writeCampaign(Path directory, String engine) throws IOException {
+    List<String> command =
+        new ArrayList<>(List.of(launcher.toAbsolutePath().toString(), "standin"));
+    command.addAll(List.of("--port", "{port}", "--data-dir", "{data_dir}", "--engine", engine));
+    command.addAll(standinOptions);
+    Map<String, Object> campaign = new LinkedHashMap<>();
+    campaign.put("target", Map.of("command", command));
+    campaign.put("isolation", engine.equals("snapshot") ? "snapshot-isolation" : "serializable");
+    campaign.put("duration", duration.toSeconds() + "s");
+    if (operationCount != null) {
+      campaign.put("operations", operationCount);
+    }
+    return Files.write(directory.resolve("campaign.yaml"), Json.MAPPER.writeValueAsBytes(campaign));
+  }
+
+  private static void printRates(String name, Sample first, Sample last, double roofline) {
+    double seconds = last.seconds() - first.seconds();
+    double statementRate = (last.statementCount() - first.statementCount()) / seconds;
     System.out.printf(
         Locale.ROOT,
-        "%-20s %2d runs, %4.1f%% blocked, %4.1fM transactions/h, %5.0f of %5.0f statements/s, share %.3f%n",
+        "%-31s %3d runs, %5.2fM transactions/h, %5.0f of %5.0f statements/s, share %.3f%n",
         name,
-        throughput.runCount(),
-        100.0 * throughput.blockedCount() / throughput.statementCount(),
-        throughput.transactionCount() * 3600 / throughput.seconds() / 1e6,
+        last.seedCount() - first.seedCount(),
+        (last.transactionCount() - first.transactionCount()) * 3600 / seconds / 1e6,
         statementRate,
         roofline,
         statementRate / roofline);
