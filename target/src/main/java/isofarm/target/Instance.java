@@ -30,6 +30,11 @@ public interface Instance extends AutoCloseable {
    */
   boolean pollReplies(long timeoutNanos, ReplyConsumer consumer) throws InterruptedException;
 
+  /** Returns the time to which {@link #pollReplies} rounds a shorter, nonzero timeout up. */
+  default Duration getPollResolution() {
+    return Duration.ZERO;
+  }
+
   /** Returns the sessions that wait for a lock now. Requires {@link Feature#WAITS}. */
   WaitGraph probeWaits() throws InterruptedException;
 

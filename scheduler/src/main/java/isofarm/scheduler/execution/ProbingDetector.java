@@ -24,7 +24,7 @@ final class ProbingDetector implements QuiescenceDetector {
   private final Instance instance;
   private final Sessions sessions;
   private final StatementSource source;
-  private final ProbeDelay probeDelay = new ProbeDelay();
+  private final ProbeDelay probeDelay;
   private final long statementTimeoutNanos;
 
   /** How long the target has to resolve a deadlock; short once it has failed to do so. */
@@ -37,6 +37,7 @@ final class ProbingDetector implements QuiescenceDetector {
     this.source = source;
     this.instance = instance;
     this.sessions = sessions;
+    probeDelay = new ProbeDelay(instance.getPollResolution().toNanos());
     statementTimeoutNanos = instance.getStatementTimeout().toNanos();
     deadlockTimeoutNanos = statementTimeoutNanos;
   }
@@ -44,24 +45,34 @@ final class ProbingDetector implements QuiescenceDetector {
   @Override
   public void awaitQuiescence(@Nullable Session released) throws InterruptedException {
     if (released != null) {
-      sessions.pollReplies(probeDelay.getDelayNanos());
-      if (!released.isOutstanding && cannotWakeWaiters(released)) {
+      sessions.pollReplies(0);
+      if (released.isOutstanding && awaitReplyOrBlocking(released)) {
+        return;
+      }
+      if (cannotWakeWaiters(released)) {
         return;
       }
     }
-    long replyNanos = released != null && !released.isOutstanding ? System.nanoTime() : 0;
     while (!sessions.getOutstanding().isEmpty() && !probeUntilReply()) {
-      if (replyNanos == 0 && released != null && !released.isOutstanding) {
-        replyNanos = System.nanoTime();
+      // Each reply calls for a new probe.
+    }
+  }
+
+  /** Returns true if the target is quiescent with {@code released} blocked; false at its reply. */
+  private boolean awaitReplyOrBlocking(Session released) throws InterruptedException {
+    Verb verb = released.request.verb();
+    long delayNanos = probeDelay.getDelayNanos(verb);
+    if (delayNanos > 0) {
+      sessions.pollReplies(delayNanos);
+    }
+    while (released.isOutstanding) {
+      if (probeUntilReply()) {
+        probeDelay.recordBlocking(verb);
+        return true;
       }
     }
-    if (released != null) {
-      if (replyNanos == 0) {
-        probeDelay.recordBlocking();
-      } else {
-        probeDelay.recordLatency(replyNanos - released.releaseNanos);
-      }
-    }
+    probeDelay.recordReply(verb, System.nanoTime() - released.releaseNanos);
+    return false;
   }
 
   /** Starting a transaction releases nothing, so the previous probe still holds. */
@@ -78,10 +89,10 @@ final class ProbingDetector implements QuiescenceDetector {
   /** Returns true at quiescence, or false as soon as a statement has replied. */
   private boolean probeUntilReply() throws InterruptedException {
     long startNanos = System.nanoTime();
-    long intervalNanos = probeDelay.getRetryNanos();
-    while (true) {
+    for (int probeCount = 1; ; probeCount++) {
       long elapsedNanos = System.nanoTime() - startNanos;
       WaitGraph graph = instance.probeWaits();
+      probeDelay.recordProbe(System.nanoTime() - startNanos - elapsedNanos);
       Session running = findRunningSession(graph);
       Session victim = running == null ? findDeadlockVictim(graph) : null;
       if (running == null && victim == null && !awaitsStaleHolder(graph, elapsedNanos)) {
@@ -94,7 +105,8 @@ final class ProbingDetector implements QuiescenceDetector {
       if (victim != null && elapsedNanos > SLOW_DEADLOCK_NANOS) {
         source.acceptSlowDeadlock();
       }
-      if (sessions.pollReplies(intervalNanos)) {
+      if (sessions.pollReplies(
+          Math.min(probeDelay.getRetryNanos(probeCount), MAX_PROBE_INTERVAL_NANOS))) {
         return false;
       }
       if (running != null && elapsedNanos > statementTimeoutNanos) {
@@ -106,7 +118,6 @@ final class ProbingDetector implements QuiescenceDetector {
         sessions.cancelStatement(victim);
         return false;
       }
-      intervalNanos = Math.min(2 * intervalNanos, MAX_PROBE_INTERVAL_NANOS);
     }
   }
 

@@ -17,13 +17,16 @@ import java.util.function.Consumer;
 
 /** The connections to one server, which share a selector and buffers. */
 final class RespClient implements AutoCloseable {
+  /** The selector's timeouts are whole milliseconds. */
+  static final Duration POLL_RESOLUTION = Duration.ofMillis(1);
+
   private static final long NANOS_PER_MILLI = 1_000_000;
 
   private final InetSocketAddress address;
   private final Selector selector;
   private final RespEncoder encoder = new RespEncoder();
   private final ByteBuffer readBuffer = ByteBuffer.allocateDirect(16 << 10);
-  private final Consumer<SelectionKey> reader = this::readConnection;
+  private final Consumer<SelectionKey> reader = this::readSelectedConnection;
 
   RespClient(InetSocketAddress address) throws IOException {
     this.address = address;
@@ -73,18 +76,15 @@ final class RespClient implements AutoCloseable {
   }
 
   /**
-   * Reads from every connection that has input. May return before {@code timeoutNanos} without any.
+   * Reads from every connection that has input, or waits for one. A positive {@code timeoutNanos}
+   * is rounded up to {@link #POLL_RESOLUTION}. Shorter waits through {@code Thread.yield} cost a
+   * whole time slice each when the core is shared (journal/one-core.md).
    */
-  @SuppressWarnings("ThreadPriorityCheck") // Yielding affects speed only.
   void readInput(long timeoutNanos) throws InterruptedException {
     try {
-      if (timeoutNanos >= NANOS_PER_MILLI) {
-        selector.select(reader, timeoutNanos / NANOS_PER_MILLI);
+      if (timeoutNanos > 0) {
+        selector.select(reader, Math.max(1, timeoutNanos / NANOS_PER_MILLI));
       } else {
-        // The selector's timeouts are whole milliseconds. Yielding runs a server on the same core.
-        if (timeoutNanos > 0) {
-          Thread.yield();
-        }
         selector.selectNow(reader);
       }
     } catch (IOException e) {
@@ -95,8 +95,13 @@ final class RespClient implements AutoCloseable {
     }
   }
 
-  private void readConnection(SelectionKey key) {
-    ((RespConnection) key.attachment()).readInput(readBuffer);
+  /** Reads from {@code connection} alone, without a system call for the selector. */
+  void readConnection(RespConnection connection) {
+    connection.readInput(readBuffer);
+  }
+
+  private void readSelectedConnection(SelectionKey key) {
+    readConnection((RespConnection) key.attachment());
   }
 
   /** Closes {@code connection} at once; the JDK defers that until the next selection otherwise. */

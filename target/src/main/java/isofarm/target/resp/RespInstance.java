@@ -102,6 +102,10 @@ final class RespInstance implements Instance, RawCommandSupport {
   @Override
   public boolean pollReplies(long timeoutNanos, ReplyConsumer consumer)
       throws InterruptedException {
+    if (timeoutNanos == 0 && outstandingSessions.size() == 1) {
+      client.readConnection(outstandingSessions.get(0).connection());
+      return deliverReplies(consumer);
+    }
     long deadlineNanos = System.nanoTime() + timeoutNanos;
     long remainingNanos = timeoutNanos;
     while (!deliverReplies(consumer)) {
@@ -112,6 +116,11 @@ final class RespInstance implements Instance, RawCommandSupport {
       }
     }
     return true;
+  }
+
+  @Override
+  public Duration getPollResolution() {
+    return RespClient.POLL_RESOLUTION;
   }
 
   private boolean deliverReplies(ReplyConsumer consumer) {
