@@ -1,6 +1,7 @@
 package isofarm.standin;
 
 import java.net.URISyntaxException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,16 +19,20 @@ public final class StandinCommand {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(Resources.readText("jvm.options").lines().toList());
-    Collections.addAll(command, "-cp", findClassPath(), StandinMain.class.getName());
+    Path classPath = findClassPath();
+    Path archive = classPath.resolveSibling("standin.jsa");
+    if (Files.exists(archive)) {
+      command.add("-XX:SharedArchiveFile=" + archive);
+    }
+    Collections.addAll(command, "-cp", classPath.toString(), StandinMain.class.getName());
     Collections.addAll(command, "--port", "{port}", "--data-dir", "{data_dir}");
     Collections.addAll(command, arguments);
     return List.copyOf(command);
   }
 
-  private static String findClassPath() {
+  private static Path findClassPath() {
     try {
-      return Path.of(StandinMain.class.getProtectionDomain().getCodeSource().getLocation().toURI())
-          .toString();
+      return Path.of(StandinMain.class.getProtectionDomain().getCodeSource().getLocation().toURI());
     } catch (URISyntaxException e) {
       throw new IllegalStateException("the stand-in's code source is not a valid URI", e);
     }
