@@ -15,13 +15,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The processes that one command started: its session, every process with its marker in the
  * environment, and their descendants.
  */
-record ProcessTree(long rootPid, String marker) {
+record ProcessTree(long rootPid, String marker, PidWindow window) {
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
   private static final Duration KILL_TIMEOUT = Duration.ofSeconds(2);
 
@@ -34,8 +35,12 @@ record ProcessTree(long rootPid, String marker) {
   /** Returns the identifiers of the live processes. */
   Set<Long> listProcesses() {
     List<Status> candidates = new ArrayList<>();
-    for (String name : requireNonNull(new File("/proc").list())) {
-      Status status = Character.isDigit(name.charAt(0)) ? readStatus(Long.parseLong(name)) : null;
+    String[] names = requireNonNull(new File("/proc").list());
+    LongPredicate isRecent = window.createFilter(rootPid);
+    for (String name : names) {
+      boolean isCandidate =
+          Character.isDigit(name.charAt(0)) && isRecent.test(Long.parseLong(name));
+      Status status = isCandidate ? readStatus(Long.parseLong(name)) : null;
       if (status != null && status.startTicks() >= JVM_START_TICKS) {
         candidates.add(status);
       }

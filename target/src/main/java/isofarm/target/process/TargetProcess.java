@@ -35,6 +35,7 @@ public final class TargetProcess implements AutoCloseable {
   private final Path directory;
   private final String marker;
   private final Placeholders placeholders = new Placeholders();
+  private final PidWindow pidWindow = PidWindow.openWindow();
   private final LogTail log = new LogTail();
   private final AtomicBoolean isClosed = new AtomicBoolean();
   private List<String> command = List.of();
@@ -156,7 +157,7 @@ public final class TargetProcess implements AutoCloseable {
   }
 
   private ProcessTree getTree() {
-    return new ProcessTree(getProcess().pid(), marker);
+    return new ProcessTree(getProcess().pid(), marker, pidWindow);
   }
 
   /**
