@@ -115,7 +115,8 @@ public final class OneCoreBenchmark implements Callable<Integer> {
     List<Sample> samples = new ArrayList<>(List.of(Sample.START));
     try (SingleWorkerCluster cluster = new SingleWorkerCluster(launcher, directory)) {
       Process submission =
-          cluster.startCampaign(writeCampaign(directory, engine), report.getParent(), workerCore);
+          cluster.startCampaign(
+              writeCampaign(directory, engine), directory.resolve("out"), workerCore);
       while (!submission.waitFor(POLL_MILLIS, TimeUnit.MILLISECONDS)) {
         Sample sample = Files.exists(report) ? Sample.readReport(report) : Sample.START;
         // The clock stops at the duration, while the last run may still be executing.
