@@ -34,6 +34,7 @@ import org.apache.ratis.util.ProtoUtils;
 
 /** One run of a Ratis server behind a recovery gate. No type of Ratis appears in its interface. */
 public final class RaftNode implements AutoCloseable {
+  private final ReplicaConfig config;
   private final RaftServer server;
   private final RaftServer.Division division;
   private final RatisStateMachine stateMachine;
@@ -49,15 +50,10 @@ public final class RaftNode implements AutoCloseable {
       RecoveryGate gate,
       PeerClient client)
       throws IOException {
+    this.config = config;
     LogRepair.repairDirectory(directory);
     LogDirectorySync directorySync = new LogDirectorySync(directory.getLogDirectory());
-    RaftSender sender =
-        new RaftSender(
-            config.bindAddress(),
-            client,
-            gate,
-            directorySync,
-            config.tuning().electionTimeout().multipliedBy(3));
+    RaftSender sender = new RaftSender(config, client, gate, directorySync);
     RaftGroup group =
         RaftGroup.valueOf(GROUP_ID, config.peers().stream().map(RatisTypes::toRaftPeer).toList());
     sender.addRaftPeers(group.getPeers());
@@ -184,6 +180,7 @@ public final class RaftNode implements AutoCloseable {
   public List<Peer> listMembers() {
     return division.getRaftConf().getAllPeers().stream()
         .map(RatisTypes::toPeer)
+        .map(config::resolveAddress)
         .sorted(Comparator.comparing(Peer::id))
         .toList();
   }

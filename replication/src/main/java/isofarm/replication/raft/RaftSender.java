@@ -1,6 +1,7 @@
 package isofarm.replication.raft;
 
 import isofarm.replication.Peer;
+import isofarm.replication.ReplicaConfig;
 import isofarm.replication.gate.RecoveryGate;
 import isofarm.replication.transport.PeerClient;
 import isofarm.replication.transport.PeerMethod;
@@ -30,7 +31,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
 final class RaftSender implements RaftServerRpc {
   private static final Duration SNAPSHOT_TIMEOUT = Duration.ofMinutes(1);
 
-  private final InetSocketAddress bindAddress;
+  private final ReplicaConfig config;
   private final PeerClient client;
   private final RecoveryGate gate;
   private final LogDirectorySync directorySync;
@@ -38,16 +39,12 @@ final class RaftSender implements RaftServerRpc {
   private final Map<String, Peer> peersById = new ConcurrentHashMap<>();
 
   RaftSender(
-      InetSocketAddress bindAddress,
-      PeerClient client,
-      RecoveryGate gate,
-      LogDirectorySync directorySync,
-      Duration timeout) {
-    this.bindAddress = bindAddress;
+      ReplicaConfig config, PeerClient client, RecoveryGate gate, LogDirectorySync directorySync) {
+    this.config = config;
     this.client = client;
     this.gate = gate;
     this.directorySync = directorySync;
-    this.timeout = timeout;
+    this.timeout = config.tuning().electionTimeout().multipliedBy(3);
   }
 
   @Override
@@ -122,12 +119,15 @@ final class RaftSender implements RaftServerRpc {
 
   @Override
   public void addRaftPeers(Collection<RaftPeer> peers) {
-    peers.stream().map(RatisTypes::toPeer).forEach(peer -> peersById.put(peer.id(), peer));
+    peers.stream()
+        .map(RatisTypes::toPeer)
+        .map(config::resolveAddress)
+        .forEach(peer -> peersById.put(peer.id(), peer));
   }
 
   @Override
   public InetSocketAddress getInetSocketAddress() {
-    return bindAddress;
+    return config.bindAddress();
   }
 
   @Override

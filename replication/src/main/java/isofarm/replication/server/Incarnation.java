@@ -41,7 +41,7 @@ final class Incarnation implements AutoCloseable {
     selfId = resources.config().id();
     gate = new RecoveryGate(selfId);
     // Polling starts first, so that the TLS handshakes overlap with loading the log.
-    poller = new ReportPoller(selfId, resources.config().peers(), resources.client(), gate);
+    poller = new ReportPoller(resources.config(), resources.client(), gate);
     try {
       node =
           new RaftNode(

@@ -1,6 +1,7 @@
 package isofarm.replication.server;
 
 import isofarm.replication.Peer;
+import isofarm.replication.ReplicaConfig;
 import isofarm.replication.concurrent.PeriodicTask;
 import isofarm.replication.gate.GateState;
 import isofarm.replication.gate.LogPosition;
@@ -21,7 +22,7 @@ final class ReportPoller implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration HANDSHAKE_RETRY_DELAY = Duration.ofSeconds(1);
 
-  private final String selfId;
+  private final ReplicaConfig config;
   private final PeerClient client;
   private final RecoveryGate gate;
   private final Map<String, Peer> peersById = new HashMap<>();
@@ -30,11 +31,11 @@ final class ReportPoller implements AutoCloseable {
   private LogPosition newestEntry = LogPosition.EMPTY;
   private boolean closed;
 
-  ReportPoller(String selfId, List<Peer> initialPeers, PeerClient client, RecoveryGate gate) {
-    this.selfId = selfId;
+  ReportPoller(ReplicaConfig config, PeerClient client, RecoveryGate gate) {
+    this.config = config;
     this.client = client;
     this.gate = gate;
-    initialPeers.forEach(peer -> addPeer(peer, false));
+    config.peers().forEach(peer -> addPeer(peer, false));
   }
 
   /** Passes {@code report} to the gate, and polls the members that it names from now on. */
@@ -43,14 +44,14 @@ final class ReportPoller implements AutoCloseable {
     if (newest) {
       newestEntry = report.lastEntry();
     }
-    report.members().forEach(peer -> addPeer(peer, newest));
+    report.members().forEach(peer -> addPeer(config.resolveAddress(peer), newest));
     errorsById.remove(report.id());
     gate.recordReport(report.toGateReport());
   }
 
   private synchronized void addPeer(Peer peer, boolean replaceAddress) {
     String id = peer.id();
-    if (closed || id.equals(selfId)) {
+    if (closed || id.equals(config.id())) {
       return;
     }
     if (peersById.putIfAbsent(id, peer) == null) {

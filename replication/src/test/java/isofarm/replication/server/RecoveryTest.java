@@ -193,6 +193,24 @@ class RecoveryTest {
   }
 
   @Test
+  void groupRestartsWithEveryAddressChanged() throws IOException {
+    try (LocalGroup group = LocalGroup.startGroup(root, 3, TUNING)) {
+      List<String> entries = group.commitEntries("entry", 60);
+      List<Peer> movedPeers = GroupFiles.allocatePeers(GroupFiles.createIds(3));
+      group.stopAll();
+
+      for (Peer peer : movedPeers) {
+        group.startReplica(peer.id(), movedPeers, TUNING);
+      }
+      movedPeers.forEach(peer -> group.awaitOpen(peer.id()));
+
+      group.commitBlob("history".getBytes(UTF_8));
+      assertThat(group.readLedger()).containsSubsequence(entries);
+      assertThat(group.awaitLeader().getStatus().members()).isEqualTo(movedPeers);
+    }
+  }
+
+  @Test
   void deadReplicaIsReplacedByOneWithANewAddress() throws IOException {
     try (LocalGroup group = LocalGroup.startGroup(root, 3, TUNING)) {
       List<String> entries = group.commitEntries("entry", 60);
