@@ -20,6 +20,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -43,7 +44,7 @@ final class CoordinatorProcesses implements AutoCloseable {
     ClusterConfig config =
         ClusterConfig.forMembers(ClusterInitializer.allocateLoopbackMembers(replicaCount), usesTls);
     directory = ClusterInitializer.initializeDirectory(root, config);
-    admin = directory.openClient(Role.ADMIN);
+    admin = directory.openClient(Role.ADMIN).withRetryTimeout(Duration.ofMinutes(2));
     http =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -109,10 +110,13 @@ final class CoordinatorProcesses implements AutoCloseable {
   }
 
   ReplicaSummary findLeader() throws InterruptedException {
-    return admin.getStatus().replicas().stream()
-        .filter(replica -> replica.state() == ReplicaSummary.State.LEADER)
-        .findFirst()
-        .orElseThrow();
+    while (true) {
+      for (ReplicaSummary replica : admin.getStatus().replicas()) {
+        if (replica.state() == ReplicaSummary.State.LEADER) {
+          return replica;
+        }
+      }
+    }
   }
 
   void sendSignal(String id, String signal) throws IOException, InterruptedException {

@@ -37,8 +37,11 @@ final class NightScenario {
   private final AtomicLong remainingCount = new AtomicLong();
   private final LongAdder recordedCount = new LongAdder();
   private final String token;
+  private volatile URI leaderEndpoint;
 
-  NightScenario(CoordinatorProcesses cluster, int workerCount) throws IOException {
+  NightScenario(CoordinatorProcesses cluster, int workerCount)
+      throws IOException, InterruptedException {
+    this.leaderEndpoint = cluster.findLeader().endpoint();
     this.cluster = cluster;
     this.workerCount = workerCount;
     this.token = cluster.readToken();
@@ -70,12 +73,13 @@ final class NightScenario {
   private void measureSample(ExecutorService threads, long count)
       throws IOException, InterruptedException, ExecutionException {
     ReplicaSummary leader = cluster.findLeader();
+    leaderEndpoint = leader.endpoint();
     remainingCount.set(count);
     double startCpuSeconds = cluster.readCpuSeconds(leader.id());
     long startNanos = System.nanoTime();
     List<Callable<Boolean>> workers =
         IntStream.range(0, workerCount)
-            .<Callable<Boolean>>mapToObj(index -> () -> runWorker(leader.endpoint(), "w" + index))
+            .<Callable<Boolean>>mapToObj(index -> () -> runWorker("w" + index))
             .toList();
     for (Future<Boolean> worker : threads.invokeAll(workers)) {
       worker.get();
@@ -90,22 +94,33 @@ final class NightScenario {
         cluster.findLeader().diskBytes() / 1e6);
   }
 
-  private boolean runWorker(URI leader, String workerId) throws IOException {
+  private boolean runWorker(String workerId) throws InterruptedException {
     WorkerIdentity identity = new WorkerIdentity(workerId, "host", 1);
     TaskReport previous = null;
     while (remainingCount.getAndDecrement() > 0) {
       LeaseRequest request =
           new LeaseRequest(identity, Long.toString(System.nanoTime()), previous, Duration.ZERO);
-      LeaseReply reply = postJson(leader.resolve("/v1/leases"), request, LeaseReply.class);
+      LeaseReply reply = leaseTask(request);
       countStatus(reply.previousStatus());
       previous =
           new TaskReport(
               workerId, requireNonNull(reply.task()).taskId(), SyntheticData.SEED_RESULT);
     }
     if (previous != null) {
-      countStatus(postJson(leader.resolve("/v1/results"), previous, ResultStatus.class));
+      countStatus(cluster.admin.reportResult(previous));
     }
     return true;
+  }
+
+  /** Falls back on the product's client, which finds a new leader and retries. */
+  private LeaseReply leaseTask(LeaseRequest request) throws InterruptedException {
+    try {
+      return postJson(leaderEndpoint.resolve("/v1/leases"), request, LeaseReply.class);
+    } catch (IOException e) {
+      LeaseReply reply = cluster.admin.leaseTask(request);
+      leaderEndpoint = cluster.findLeader().endpoint();
+      return reply;
+    }
   }
 
   private void countStatus(@Nullable ResultStatus status) {

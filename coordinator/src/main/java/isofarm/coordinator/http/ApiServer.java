@@ -9,6 +9,8 @@ import isofarm.coordinator.leader.Services;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
@@ -30,9 +32,11 @@ public final class ApiServer implements AutoCloseable {
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(90);
 
   private final Javalin javalin;
+  private final AtomicBoolean isStopping;
 
-  private ApiServer(Javalin javalin) {
+  private ApiServer(Javalin javalin, AtomicBoolean isStopping) {
     this.javalin = javalin;
+    this.isStopping = isStopping;
   }
 
   /**
@@ -45,6 +49,7 @@ public final class ApiServer implements AutoCloseable {
       Authenticator authenticator,
       InetSocketAddress address,
       @Nullable SSLContext tls) {
+    AtomicBoolean isStopping = new AtomicBoolean();
     Javalin javalin =
         Javalin.create(
             config -> {
@@ -54,10 +59,10 @@ public final class ApiServer implements AutoCloseable {
               config.http.compressionStrategy = CompressionStrategy.NONE;
               config.jetty.addConnector(
                   (server, http) -> createConnector(server, http, address, tls));
-              addRoutes(config, services, authenticator);
+              addRoutes(config, services, authenticator, isStopping::get);
             });
     try {
-      return new ApiServer(javalin.start());
+      return new ApiServer(javalin.start(), isStopping);
     } catch (JavalinException e) {
       javalin.stop();
       Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
@@ -67,17 +72,21 @@ public final class ApiServer implements AutoCloseable {
 
   @Override
   public void close() {
+    isStopping.set(true);
     javalin.stop();
   }
 
   private static void addRoutes(
-      JavalinConfig config, Services services, Authenticator authenticator) {
+      JavalinConfig config,
+      Services services,
+      Authenticator authenticator,
+      BooleanSupplier isStopping) {
     QueuedThreadPool threads = new QueuedThreadPool(MAX_THREAD_COUNT);
     threads.setName("http");
     config.jetty.threadPool = threads;
     RequestMetrics requests = new RequestMetrics();
     config.requestLogger.http(requests::recordReply);
-    Router router = new Router(config.routes, services.state(), authenticator, threads);
+    Router router = new Router(config.routes, services.state(), authenticator, threads, isStopping);
     new WorkerRoutes(services, router).addRoutes();
     new ReadRoutes(services, router).addRoutes(new Metrics(services, requests));
     new AdminRoutes(services, router).addRoutes();

@@ -22,6 +22,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +35,8 @@ final class Router {
   private final RoutesConfig routes;
   private final ReplicatedState state;
   private final Authenticator authenticator;
-  private final java.util.concurrent.Executor executor;
+  private final Executor executor;
+  private final BooleanSupplier isStopping;
 
   /** Returns a value to send as JSON, a future of such a value, or {@link Written#ALREADY}. */
   interface Action<T> {
@@ -49,7 +52,9 @@ final class Router {
       RoutesConfig routes,
       ReplicatedState state,
       Authenticator authenticator,
-      java.util.concurrent.Executor executor) {
+      Executor executor,
+      BooleanSupplier isStopping) {
+    this.isStopping = isStopping;
     this.routes = routes;
     this.state = state;
     this.authenticator = authenticator;
@@ -134,6 +139,10 @@ final class Router {
   }
 
   private void writeFailure(Context context, Throwable failure) {
+    if (isStopping.getAsBoolean() && failure instanceof IllegalStateException) {
+      // A long poll ended after the stopping server had recycled its request.
+      return;
+    }
     if (failure.getCause() != null
         && (failure instanceof CompletionException || failure instanceof UncheckedIOException)) {
       writeFailure(context, failure.getCause());

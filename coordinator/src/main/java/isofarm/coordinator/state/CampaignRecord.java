@@ -33,6 +33,9 @@ final class CampaignRecord {
   long drainEndMillis;
   long endMillis;
 
+  /** The id of the latest lease, or 0. */
+  long lastTaskId;
+
   /** Whether the campaign was resumed after its end, which lifts its deadline. */
   boolean resumed;
 

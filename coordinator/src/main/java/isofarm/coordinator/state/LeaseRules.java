@@ -196,6 +196,7 @@ final class LeaseRules {
             new Job(task, job.failureCount()), worker.identity.id(), requestId, state.getNow());
     state.leases.put(task.taskId(), new Lease(grant));
     worker.taskIds.add(task.taskId());
+    campaign.lastTaskId = task.taskId();
     campaign.jobs.recordLeaseStart(job.getKind());
     return task;
   }

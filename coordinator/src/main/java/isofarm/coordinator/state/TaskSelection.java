@@ -11,9 +11,10 @@ import java.util.stream.IntStream;
 /**
  * Chooses a worker's next job, without changing the state.
  *
- * <p>The campaign with the fewest leases goes first. Within it the order is retests, shrinks,
- * reassigned seeds, confirmations and new seeds. While a campaign fuzzes, shrinks and confirmations
- * are limited to a share of its slots, so that a flood of findings cannot stop the search.
+ * <p>The campaign with the fewest leases goes first, and of equal ones the least recently served.
+ * Within it the order is retests, shrinks, reassigned seeds, confirmations and new seeds. While a
+ * campaign fuzzes, shrinks and confirmations are limited to a share of its slots, so that a flood
+ * of findings cannot stop the search.
  */
 final class TaskSelection {
   private static final double SHRINK_SHARE = 0.5;
@@ -34,7 +35,9 @@ final class TaskSelection {
 
   static Optional<Choice> selectJob(FarmState state, String workerId) {
     List<CampaignRecord> runnable = new ArrayList<>(CampaignRules.listRunnableCampaigns(state));
-    runnable.sort(Comparator.comparingInt(campaign -> campaign.jobs.countLeased()));
+    runnable.sort(
+        Comparator.comparingInt((CampaignRecord campaign) -> campaign.jobs.countLeased())
+            .thenComparingLong(campaign -> campaign.lastTaskId));
     double slotCount = (double) state.liveSlotCount / Math.max(1, runnable.size());
     // With one suspect per worker, a job that kills workers does not use up other jobs' attempts.
     Predicate<Job> isEligible = job -> !job.isSuspect() || !holdsSuspect(state, workerId);

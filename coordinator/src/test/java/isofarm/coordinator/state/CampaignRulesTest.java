@@ -16,7 +16,9 @@ import isofarm.config.TargetSpec;
 import isofarm.coordinator.Samples;
 import isofarm.history.finding.Label;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class CampaignRulesTest {
@@ -188,5 +190,18 @@ class CampaignRulesTest {
 
   private CampaignState getState(String campaignId) {
     return farm.getSummary(campaignId).state();
+  }
+
+  @Test
+  void campaignsTakeTurnsWhenTheyOutnumberTheSlots() {
+    List<String> campaignIds =
+        Stream.generate(() -> farm.submitCampaign(Duration.ofHours(1))).limit(3).toList();
+    List<String> servedIds = new ArrayList<>();
+    for (int turn = 0; turn < 3; turn++) {
+      Task task = farm.leaseTask("a");
+      servedIds.add(task.campaignId());
+      farm.reportOutcome("a", task, FarmDriver.SEED_OUTCOME);
+    }
+    assertThat(servedIds).isEqualTo(campaignIds);
   }
 }
