@@ -7,24 +7,31 @@ import java.io.UncheckedIOException;
 import java.net.http.HttpRequest;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One HTTP request, independent of the replica that receives it.
  *
+ * @param content the object that a JSON {@code body} encodes
  * @param maxWait how long the server may hold the request on purpose
  */
-record Call(String method, String path, HttpRequest.BodyPublisher body, Duration maxWait) {
+record Call(
+    String method,
+    String path,
+    HttpRequest.BodyPublisher body,
+    @Nullable Object content,
+    Duration maxWait) {
   static final Call GET_REPLICA = withoutBody("GET", "/v1/replica");
 
   private static final Duration BASE_TIMEOUT = Duration.ofSeconds(30);
   private static final long MIN_BYTES_PER_SECOND = 100_000;
 
   static Call withoutBody(String method, String path) {
-    return new Call(method, path, HttpRequest.BodyPublishers.noBody(), Duration.ZERO);
+    return new Call(method, path, HttpRequest.BodyPublishers.noBody(), null, Duration.ZERO);
   }
 
   static Call putFile(String path, Path file) throws IOException {
-    return new Call("PUT", path, HttpRequest.BodyPublishers.ofFile(file), Duration.ZERO);
+    return new Call("PUT", path, HttpRequest.BodyPublishers.ofFile(file), null, Duration.ZERO);
   }
 
   static Call postJson(String path, Object body) {
@@ -35,7 +42,7 @@ record Call(String method, String path, HttpRequest.BodyPublisher body, Duration
     try {
       byte[] json = Json.MAPPER.writeValueAsBytes(body);
       ApiLimits.requireWithinLimit(json.length, ApiLimits.MAX_JSON_BYTES);
-      return new Call("POST", path, HttpRequest.BodyPublishers.ofByteArray(json), maxWait);
+      return new Call("POST", path, HttpRequest.BodyPublishers.ofByteArray(json), body, maxWait);
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
     }

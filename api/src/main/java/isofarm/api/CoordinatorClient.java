@@ -61,6 +61,7 @@ public final class CoordinatorClient implements ReportSource {
 
   private final LeaderTransport transport;
   private final Duration retryTimeout;
+  private final TrafficLog trafficLog;
 
   /**
    * Creates a client without contacting the cluster.
@@ -69,17 +70,28 @@ public final class CoordinatorClient implements ReportSource {
    * @param tls trusts the cluster's certificate authority; null for loopback HTTP
    */
   public CoordinatorClient(List<URI> endpoints, String token, @Nullable SSLContext tls) {
-    this(new LeaderTransport(endpoints, token, tls), DEFAULT_RETRY_TIMEOUT);
+    this(new LeaderTransport(endpoints, token, tls), DEFAULT_RETRY_TIMEOUT, TrafficLog.DISABLED);
   }
 
-  private CoordinatorClient(LeaderTransport transport, Duration retryTimeout) {
+  private CoordinatorClient(
+      LeaderTransport transport, Duration retryTimeout, TrafficLog trafficLog) {
     this.transport = transport;
     this.retryTimeout = retryTimeout;
+    this.trafficLog = trafficLog;
   }
 
   /** Returns a client that shares this one's connections and its knowledge of the leader. */
   public CoordinatorClient withRetryTimeout(Duration newRetryTimeout) {
-    return new CoordinatorClient(transport, newRetryTimeout);
+    return new CoordinatorClient(transport, newRetryTimeout, trafficLog);
+  }
+
+  /** Returns a client that shares this one's connections and records its calls to the leader. */
+  public CoordinatorClient withTrafficLog(TrafficLog newTrafficLog) {
+    return new CoordinatorClient(transport, retryTimeout, newTrafficLog);
+  }
+
+  public TrafficLog getTrafficLog() {
+    return trafficLog;
   }
 
   // Worker token.
@@ -116,7 +128,7 @@ public final class CoordinatorClient implements ReportSource {
   /** Writes a bundle to {@code file}. The caller verifies the hash. */
   public void downloadBundle(String hash, Path file) throws InterruptedException {
     Call call = Call.withoutBody("GET", formatPath("bundles", hash, "/content"));
-    transport.sendToLeader(call, BodyReader.forFile(file), retryTimeout);
+    transport.sendToLeader(call, BodyReader.forFile(file), retryTimeout, trafficLog);
   }
 
   public OfferReply offerShapes(String campaignId, Offer offer) throws InterruptedException {
@@ -264,7 +276,7 @@ public final class CoordinatorClient implements ReportSource {
   /** Writes a consistent archive of the state and of every history and bundle to {@code file}. */
   public void downloadBackup(Path file) throws InterruptedException {
     Call call = Call.withoutBody("GET", "/v1/backup");
-    transport.sendToLeader(call, BodyReader.forFile(file), retryTimeout);
+    transport.sendToLeader(call, BodyReader.forFile(file), retryTimeout, trafficLog);
   }
 
   /** Loads a backup into a cluster that has no campaign. */
@@ -291,7 +303,8 @@ public final class CoordinatorClient implements ReportSource {
   }
 
   private byte[] download(String path) throws InterruptedException {
-    return transport.sendToLeader(Call.withoutBody("GET", path), body -> body, retryTimeout);
+    return transport.sendToLeader(
+        Call.withoutBody("GET", path), body -> body, retryTimeout, trafficLog);
   }
 
   private <T> T get(String path, Class<T> replyType) throws InterruptedException {
@@ -304,7 +317,7 @@ public final class CoordinatorClient implements ReportSource {
 
   private <T> T send(Call call, Class<T> replyType) throws InterruptedException {
     return transport.sendToLeader(
-        call, body -> Json.MAPPER.readValue(body, replyType), retryTimeout);
+        call, body -> Json.MAPPER.readValue(body, replyType), retryTimeout, trafficLog);
   }
 
   private static String formatPath(String collection, String id, String suffix) {

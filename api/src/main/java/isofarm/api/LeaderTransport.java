@@ -67,10 +67,11 @@ final class LeaderTransport {
   }
 
   /** Returns the body of the leader's successful reply. */
-  <T> T sendToLeader(Call call, BodyReader<T> reader, Duration retryTimeout)
+  <T> T sendToLeader(Call call, BodyReader<T> reader, Duration retryTimeout, TrafficLog log)
       throws InterruptedException {
     Backoff backoff = new Backoff(retryTimeout, listEndpoints().size());
     Map<URI, String> failures = new TreeMap<>();
+    long callNumber = log.recordRequest(call);
     while (true) {
       URI endpoint = locator.getPreferredEndpoint();
       ApiError error;
@@ -79,12 +80,15 @@ final class LeaderTransport {
         if (response.statusCode() == 200) {
           locator.recordLeader(endpoint);
           locator.maintainStandbyConnections(endpoint);
-          return reader.readBody(response.body());
+          T reply = reader.readBody(response.body());
+          log.recordReply(callNumber, endpoint, reply);
+          return reply;
         }
         error = Json.MAPPER.readValue(response.body(), ApiError.class);
       } catch (IOException e) {
         error = new ApiError(ErrorCode.UNAVAILABLE, describeFailure(e), null);
       }
+      log.recordError(callNumber, endpoint, error);
       if (!error.code().isRetryable()) {
         throw new ApiException(error.code(), error.message());
       }

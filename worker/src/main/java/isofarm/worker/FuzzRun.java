@@ -167,6 +167,7 @@ final class FuzzRun implements RunListener {
                 offer ->
                     new Sighting(
                         new Shape(offer.shape(), offer.reduced() != null),
+                        task.seed(),
                         sightedAt,
                         () -> FindingFormat.encodeFinding(new Finding(origin, offer.prefix()))))
             .toList();

@@ -2,6 +2,7 @@ package isofarm.cli.command;
 
 import static java.util.Objects.requireNonNullElse;
 
+import isofarm.api.TrafficLog;
 import isofarm.cli.ExitCodes;
 import isofarm.config.InvalidInputException;
 import isofarm.coordinator.setup.Role;
@@ -77,12 +78,21 @@ public final class WorkerCommand implements Callable<Integer> {
       description = "The worker's name in the status (default: the host name).")
   private @Nullable String name;
 
+  @Option(
+      names = "--traffic-log",
+      paramLabel = "FILE",
+      description = "Append every request and reply to FILE as JSON lines, without a size limit.")
+  private @Nullable Path trafficLogFile;
+
   @Mixin private ClusterOptions clusterOptions = new ClusterOptions();
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
-    try (Worker worker =
-        Worker.startWorker(buildConfig(), clusterOptions.openClient(Role.WORKER))) {
+    try (TrafficLog trafficLog =
+            trafficLogFile == null ? TrafficLog.DISABLED : TrafficLog.openLog(trafficLogFile);
+        Worker worker =
+            Worker.startWorker(
+                buildConfig(), clusterOptions.openClient(Role.WORKER).withTrafficLog(trafficLog))) {
       Runtime.getRuntime().addShutdownHook(new Thread(worker::close, "worker-shutdown"));
       worker.awaitTermination();
     }

@@ -4,6 +4,7 @@ import isofarm.api.ApiException;
 import isofarm.api.CoordinatorClient;
 import isofarm.api.CoordinatorUnavailableException;
 import isofarm.api.ErrorCode;
+import isofarm.api.TrafficLog;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
@@ -36,6 +37,10 @@ public final class CoordinatorLink {
   public static boolean isAccessDenied(ApiException refusal) {
     return refusal.getCode() == ErrorCode.UNAUTHENTICATED
         || refusal.getCode() == ErrorCode.FORBIDDEN;
+  }
+
+  TrafficLog getTrafficLog() {
+    return client.getTrafficLog();
   }
 
   public boolean isOffline() {

@@ -40,6 +40,10 @@ final class FindingSender {
   /** Returns a future that completes once every sighting is acknowledged or a duplicate. */
   CompletableFuture<Void> sendSightings(String campaignId, List<Sighting> sightings)
       throws IOException, InterruptedException {
+    for (Sighting sighting : sightings) {
+      link.getTrafficLog()
+          .recordSighting(campaignId, sighting.seed(), sighting.shape(), sighting.sightedAt());
+    }
     List<OfferReply.Decision> decisions =
         offerShapes(campaignId, sightings.stream().map(Sighting::shape).toList());
     List<CompletableFuture<Void>> waits = new ArrayList<>();
