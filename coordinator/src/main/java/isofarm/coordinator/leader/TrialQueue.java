@@ -10,6 +10,7 @@ import isofarm.api.trial.TrialPollReply;
 import isofarm.api.trial.TrialResult;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -21,13 +22,26 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
-/** The replays that shrinking slots have posted for other slots, in bounded memory. */
+/**
+ * The replays that shrinking slots have posted for other slots, in bounded memory.
+ *
+ * <p>Owners with short schedules are served first, and among those the oldest. With equal shares,
+ * no shrink of a flood would finish before the last one; see journal/spread-replay.md. An owner
+ * that gets no helper still replays on its own slot.
+ */
 public final class TrialQueue {
   static final long MAX_BYTES = 128L << 20;
   static final Duration CLAIM_TIMEOUT = Duration.ofSeconds(15);
   static final Duration OWNER_TIMEOUT = Duration.ofSeconds(90);
 
   private static final int ENTRY_OVERHEAD_BYTES = 1024;
+
+  /** Schedules below this encoded size have the same priority. */
+  private static final int SHORT_SCHEDULE_BYTES = 4096;
+
+  private static final Comparator<Owner> PRIORITY =
+      Comparator.<Owner>comparingInt(owner -> owner.sizeClass)
+          .thenComparingLong(owner -> owner.sequenceNumber);
 
   private final LongSupplier nanoClock;
   private final Supplier<Integer> helperSlotCount;
@@ -39,12 +53,21 @@ public final class TrialQueue {
 
   private final WaitQueue helpers = new WaitQueue();
   private long byteCount;
+  private long ownerCount;
 
   private static final class Owner {
     final Map<String, Trial> queued = new LinkedHashMap<>();
     final Map<String, TrialResult> results = new LinkedHashMap<>();
     final WaitQueue polls = new WaitQueue();
+    final long sequenceNumber;
     long heardNanos;
+
+    /** The last posted schedule's size in short schedules, rounded down to a power of two. */
+    int sizeClass;
+
+    Owner(long sequenceNumber) {
+      this.sequenceNumber = sequenceNumber;
+    }
   }
 
   /** A trial that is queued, claimed or finished, and the memory that it is charged for. */
@@ -58,7 +81,7 @@ public final class TrialQueue {
   public TrialBatchReply postTrials(TrialBatch batch) {
     List<String> refusedIds = addTrials(batch);
     helpers.wakeWaiters(batch.trials().size());
-    return new TrialBatchReply(refusedIds, countHelpers());
+    return new TrialBatchReply(refusedIds, countHelpers(batch.ownerId()));
   }
 
   public CompletableFuture<TrialPollReply> pollResults(TrialPoll poll) {
@@ -87,19 +110,13 @@ public final class TrialQueue {
     }
   }
 
-  /** Claims the oldest trial of the owner that was served longest ago. */
+  /** Claims the oldest trial of the owner with the highest priority. */
   synchronized Optional<Trial> claimTrial() {
     if (countClaimable() == 0) {
       return Optional.empty();
     }
-    Map.Entry<String, Owner> next =
-        owners.entrySet().stream()
-            .filter(owner -> !owner.getValue().queued.isEmpty())
-            .findFirst()
-            .orElseThrow();
-    Owner owner = next.getValue();
-    owners.remove(next.getKey());
-    owners.put(next.getKey(), owner);
+    Owner owner =
+        owners.values().stream().filter(each -> !each.queued.isEmpty()).min(PRIORITY).orElseThrow();
     Trial trial = owner.queued.values().iterator().next();
     owner.queued.remove(trial.id());
     claimNanos.put(trial.id(), nanoClock.getAsLong());
@@ -155,6 +172,7 @@ public final class TrialQueue {
       }
       if (addEntry(trial.id(), owner, trial.schedule(), MAX_BYTES)) {
         owner.queued.put(trial.id(), trial);
+        owner.sizeClass = Integer.highestOneBit(trial.schedule().length / SHORT_SCHEDULE_BYTES);
       } else {
         refusedIds.add(trial.id());
       }
@@ -180,12 +198,18 @@ public final class TrialQueue {
         poll.awaitedIds().stream().filter(id -> !entries.containsKey(id)).toList();
     List<TrialResult> results = List.copyOf(markHeard(poll.ownerId()).results.values());
     results.forEach(result -> removeTrial(result.trialId()));
-    return new TrialPollReply(results, lostIds, countHelpers());
+    return new TrialPollReply(results, lostIds, countHelpers(poll.ownerId()));
   }
 
-  private synchronized int countHelpers() {
-    long busyOwnerCount = entries.values().stream().map(Entry::owner).distinct().count();
-    return (int) Math.ceil((double) getHelperLimit() / Math.max(1, busyOwnerCount));
+  /** Returns the helpers that owners of higher priority leave; one is offered in any case. */
+  private synchronized int countHelpers(String ownerId) {
+    Owner owner = markHeard(ownerId);
+    long precedingCount =
+        entries.values().stream()
+            .filter(entry -> PRIORITY.compare(entry.owner(), owner) < 0)
+            .count();
+    int limit = getHelperLimit();
+    return (int) Math.min(limit, Math.max(1, limit - precedingCount));
   }
 
   private int getHelperLimit() {
@@ -193,7 +217,7 @@ public final class TrialQueue {
   }
 
   private Owner markHeard(String ownerId) {
-    Owner owner = owners.computeIfAbsent(ownerId, unused -> new Owner());
+    Owner owner = owners.computeIfAbsent(ownerId, unused -> new Owner(ownerCount++));
     owner.heardNanos = nanoClock.getAsLong();
     return owner;
   }

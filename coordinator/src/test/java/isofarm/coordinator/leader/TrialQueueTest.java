@@ -43,13 +43,14 @@ class TrialQueueTest {
   }
 
   @Test
-  void ownersAlternateUpToTheHelperLimitAndCancelledTrialsAreSkipped() {
-    postTrials("a", 1, "a1", "a2", "a3", "a4");
-    postTrials("b", 1, "b1");
+  void servesShortSchedulesOfOldestOwnerFirstUpToTheHelperLimit() {
+    assertThat(postTrials("long", 100_000, "long1").helperCount()).isEqualTo(3);
+    assertThat(postTrials("a", 1, "a1", "a2", "a3").helperCount()).isEqualTo(3);
     queue.postTrials(new TrialBatch("a", List.of(), List.of("a2")));
+    assertThat(postTrials("b", 1, "b1", "b2").helperCount()).isEqualTo(1);
 
     assertThat(Stream.generate(queue::claimTrial).limit(5).flatMap(Optional::stream).map(Trial::id))
-        .containsExactly("a1", "b1", "a3");
+        .containsExactly("a1", "a3", "b1");
   }
 
   @Test
