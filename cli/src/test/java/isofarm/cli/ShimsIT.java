@@ -2,14 +2,18 @@ package isofarm.cli;
 
 import static isofarm.cli.IsofarmProcess.ROOT;
 import static isofarm.cli.IsofarmProcess.runIsofarm;
+import static isofarm.cli.IsofarmProcess.startIsofarm;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import isofarm.config.Json;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,8 +31,10 @@ class ShimsIT {
     IsofarmProcess.Result doctor = runIsofarm(directory, "doctor", campaign);
     assertThat(doctor.exitCode()).as(doctor.toString()).isZero();
 
-    IsofarmProcess.Result run = runCampaign(campaign);
-    assertThat(run.exitCode()).as(run.toString()).isZero();
+    try (IsofarmProcess run = startCampaign(campaign, "3s")) {
+      IsofarmProcess.Result result = run.waitForExit();
+      assertThat(result.exitCode()).as(result.toString()).isZero();
+    }
     assertThat(readReport().at("/totals/transaction_count").asLong()).isPositive();
     assertThat(readReport().get("target_failures")).isEmpty();
   }
@@ -45,9 +51,19 @@ class ShimsIT {
                     Json.MAPPER.writeValueAsString(EXAMPLES + "/rocksdb-shim/serve")
                         + ", "
                         + kind));
-    IsofarmProcess.Result run = runCampaign(campaign);
+    try (IsofarmProcess run = startCampaign(campaign, "5m")) {
+      await()
+          .atMost(Duration.ofMinutes(5))
+          .ignoreException(FileNotFoundException.class)
+          .untilAsserted(this::assertConfirmedWriteSkew);
+      run.getHandle().destroy();
+      run.waitForExit();
+    }
+    assertThat(readReport().get("cases").findValuesAsText("anomaly"))
+        .doesNotContain("lost-update", "read-skew");
+  }
 
-    assertThat(run.exitCode()).as(run.toString()).isEqualTo(1);
+  private void assertConfirmedWriteSkew() throws IOException {
     assertThat(readReport().get("cases"))
         .anySatisfy(
             published -> {
@@ -67,15 +83,15 @@ class ShimsIT {
     return EXAMPLES.resolve(name + ".yaml");
   }
 
-  private IsofarmProcess.Result runCampaign(Path campaign) throws Exception {
-    return runIsofarm(
+  private IsofarmProcess startCampaign(Path campaign, String duration) throws IOException {
+    return startIsofarm(
         directory,
         "run",
         campaign,
         "--out",
         "out",
         "--duration",
-        "4s",
+        duration,
         "--workers",
         1,
         "--seed",
