@@ -1,6 +1,5 @@
 @import isofarm.api.report.CampaignReport
 @import isofarm.api.report.CampaignSummary
-@import isofarm.config.Durations
 @import isofarm.config.EnumNames
 @import isofarm.report.html.CampaignView
 @import isofarm.report.html.CaseView
@@ -30,7 +29,7 @@
     <p class="verdict preformatted ${EnumNames.formatName(campaign.verdict().outcome())}">${ControlCharacters.escapeLog(campaign.verdict().reason())}</p>
   @else
     <p class="verdict">
-      In progress, with up to ${Durations.formatDuration(summary.duration())} of fuzzing. Reload for newer results.
+      ${campaign.describeProgress()} Reload for newer results.
       <progress max="${summary.duration().toSeconds()}" value="${summary.totals().fuzzSeconds()}"></progress>
     </p>
   @endif

@@ -5,7 +5,7 @@
 @import isofarm.report.table.Formats
 @param CampaignReport report
 <div class="card">
-  @template.facts(facts = CampaignTables.listFacts(report))
+  @template.facts(facts = CampaignTables.listFacts(report, false))
   <p class="links">
     @for(Verb verb : Verb.values())
       !{long count = report.summary().totals().statistics().verbCounts().getOrDefault(verb, 0L);}

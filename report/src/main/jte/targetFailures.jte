@@ -6,12 +6,13 @@
 @param CampaignView campaign
 <div class="card failures">
   @for(TargetFailureSummary failure : campaign.report().targetFailures())
-    <details>
+    <details open="${failure.equals(campaign.report().targetFailures().get(0))}">
       <summary><span class="badge failed">${Formats.formatCount(failure.count(), "run")}</span> ${ControlCharacters.escapeLine(failure.cause())}</summary>
       <p class="muted">
         First with seed ${failure.seed()} on ${failure.host()}.
         @if(campaign.includesHistories())
-          <a href="${ReportPaths.getFailureSchedule(failure.index())}" download>Download its schedule</a>
+          <a href="${ReportPaths.getFailureSchedule(failure.index())}" download>Download its schedule</a>;
+          for a RESP target, <code>isofarm export</code> turns that into a script that replays it.
         @endif
       </p>
       <pre>${failure.log().isBlank() ? "The target's log is empty." : ControlCharacters.escapeLog(failure.log())}</pre>

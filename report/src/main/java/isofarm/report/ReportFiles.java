@@ -107,6 +107,7 @@ final class ReportFiles {
                 summary,
                 row.group().status(),
                 row.group().note(),
+                row.describeRetest(),
                 row.cases().size(),
                 includesHistories),
             () -> renderPage(views.viewCase(fetcher.renderContent(), summary, row))));

@@ -2,9 +2,12 @@ package isofarm.cli.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import isofarm.cli.ExitCodes;
 import isofarm.config.DurableFiles;
 import isofarm.config.InvalidInputException;
+import isofarm.config.Json;
 import isofarm.history.finding.Case;
 import isofarm.history.format.CaseFormat;
 import isofarm.history.format.FindingFormat;
@@ -13,6 +16,7 @@ import isofarm.history.format.ScheduleFormat;
 import isofarm.history.jepsen.JepsenWriter;
 import isofarm.history.step.Step;
 import isofarm.report.export.ExportFormat;
+import isofarm.report.export.PythonScript;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -38,7 +42,8 @@ public final class ExportCommand implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "FILE",
-      description = "A case file; for edn, also a finding or a history.")
+      description =
+          "A case file or a report's failures/N.json; for edn, also a finding or a history.")
   private Path inputFile = Path.of("");
 
   @Option(
@@ -83,12 +88,25 @@ public final class ExportCommand implements Callable<Integer> {
     if (format == Format.EDN) {
       return renderEdn(ScheduleFormat.readHistory(new ByteArrayInputStream(input)));
     }
+    if (isStepArray(input)) {
+      if (format != null && format != Format.PYTHON) {
+        throw new InvalidInputException("a target failure can be exported only as python or edn");
+      }
+      return PythonScript.renderFailureScript(
+          ScheduleFormat.readHistory(new ByteArrayInputStream(input)));
+    }
     Case exportedCase = CaseFormat.decodeCase(input);
     ExportFormat caseFormat =
         format == null
             ? ExportFormat.listFormats(exportedCase.origin().target().protocol()).get(0)
             : ExportFormat.valueOf(format.name());
     return caseFormat.exportCase(exportedCase);
+  }
+
+  private static boolean isStepArray(byte[] input) throws IOException {
+    try (JsonParser parser = Json.MAPPER.createParser(input)) {
+      return parser.nextToken() == JsonToken.START_ARRAY;
+    }
   }
 
   private static String renderEdn(List<Step> steps) throws IOException {

@@ -66,7 +66,7 @@ public final class JunitReport {
     return new TestCase(
         "campaign",
         isError ? Result.ERROR : Result.PASSED,
-        verdict.reason(),
+        verdict.reason().lines().findFirst().orElse(""),
         ReportText.renderSummary(report, verdict));
   }
 

@@ -36,7 +36,7 @@ public final class MarkdownReport {
       text.append(ControlCharacters.escapeLog(reasonLines[1]).indent(4)).append('\n');
     }
     text.append(escapeText(CampaignTables.describeCampaign(report.summary()))).append(".\n\n");
-    for (Fact fact : CampaignTables.listFacts(report)) {
+    for (Fact fact : CampaignTables.listFacts(report, /* includesCommands= */ true)) {
       text.append("- ").append(fact.label()).append(": ").append(fact.value()).append('\n');
     }
     CampaignTables.listTables(report).forEach(table -> appendTable(text, table));

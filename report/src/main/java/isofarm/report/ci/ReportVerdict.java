@@ -25,8 +25,8 @@ import java.util.TreeMap;
 /**
  * The outcome of a campaign. journal/exit-codes.md gives the reasons for the rules.
  *
- * @param reason one sentence that justifies {@code outcome}; for a failed campaign, further lines
- *     may hold the target's command and log
+ * @param reason one line that justifies {@code outcome}; for a failed campaign, further lines may
+ *     hold the target's command and log
  */
 public record ReportVerdict(Outcome outcome, String reason) {
   private static final double COMMIT_RATE_FLOOR = 0.1;
@@ -46,6 +46,17 @@ public record ReportVerdict(Outcome outcome, String reason) {
   }
 
   public static ReportVerdict judgeReport(CampaignReport report, Collection<FailOn> failOn) {
+    ReportVerdict verdict = decideOutcome(report, failOn);
+    long fixedCount =
+        report.groups().stream().filter(group -> group.status() == GroupStatus.FIXED).count();
+    return fixedCount == 0 || report.summary().failure() != null
+        ? verdict
+        : new ReportVerdict(
+            verdict.outcome(),
+            verdict.reason() + " Fixed: " + formatCount(fixedCount, "group") + ".");
+  }
+
+  private static ReportVerdict decideOutcome(CampaignReport report, Collection<FailOn> failOn) {
     List<GroupSummary> groups =
         report.groups().stream().filter(group -> failsBuild(group, failOn)).toList();
     if (!groups.isEmpty()) {

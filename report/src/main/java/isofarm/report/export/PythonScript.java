@@ -12,6 +12,8 @@ import isofarm.history.step.Transaction;
 import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
 import isofarm.report.table.Resources;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -19,8 +21,8 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Renders a RESP case as a Python script: the resource replay.py with the case's data inserted. */
-final class PythonScript {
+/** Renders a RESP schedule as a Python script: the resource replay.py with its data inserted. */
+public final class PythonScript {
   private static final String TEMPLATE = Resources.readText(PythonScript.class, "replay.py");
   private static final Pattern DATA_BLOCK = Pattern.compile("(?s)# BEGIN CASE.*# END CASE\n");
 
@@ -29,19 +31,57 @@ final class PythonScript {
   static String renderScript(Case exportedCase) {
     TargetSpec target = exportedCase.origin().target();
     Counterexample counterexample = exportedCase.counterexample();
-    StringBuilder data = new StringBuilder(Comments.describeCase(exportedCase, "#"));
-    data.append("#\n# Recorded with: ").append(formatList(target.command(), "")).append('\n');
-    data.append("ANOMALY = ").append(quoteString(counterexample.anomaly().anomaly())).append('\n');
-    data.append("TIMEOUT = ").append(target.statementTimeout().toMillis() / 1000.0).append('\n');
-    data.append("START_TIMEOUT = ").append(target.startTimeout().toMillis() / 1000.0).append('\n');
-    data.append("STEPS = [\n");
-    List<Step> steps = counterexample.steps();
+    String header =
+        Comments.describeCase(exportedCase, "#")
+            + "#\n# Recorded with: "
+            + formatList(target.command(), "")
+            + "\n";
+    return fillTemplate(
+        header
+            + formatSettings(
+                counterexample.anomaly().anomaly(),
+                target.statementTimeout(),
+                target.startTimeout()),
+        counterexample.steps(),
+        findDecisiveSteps(counterexample, Transactions.splitSteps(counterexample.steps())));
+  }
+
+  /** Renders a run that ended in a target failure, as a script that detects a crash or a hang. */
+  public static String renderFailureScript(List<Step> steps) {
+    List<Step> sentSteps = new ArrayList<>(steps);
+    int lastIndex = steps.size() - 1;
+    if (lastIndex >= 0 && steps.get(lastIndex).reply().equals(Reply.CLOSED)) {
+      // The failure closed this connection, so the script must wait for the reply instead.
+      Step last = steps.get(lastIndex);
+      sentSteps.set(
+          lastIndex,
+          new Step(
+              last.session(), last.request(), new Reply.Failure("NOREPLY"), 0, false, last.sql()));
+    }
+    return fillTemplate(
+        formatSettings("", TargetSpec.DEFAULT_STATEMENT_TIMEOUT, TargetSpec.DEFAULT_START_TIMEOUT),
+        sentSteps,
+        Set.of());
+  }
+
+  private static String formatSettings(
+      String anomaly, Duration statementTimeout, Duration startTimeout) {
+    return "ANOMALY = "
+        + quoteString(anomaly)
+        + "\nTIMEOUT = "
+        + statementTimeout.toMillis() / 1000.0
+        + "\nSTART_TIMEOUT = "
+        + startTimeout.toMillis() / 1000.0
+        + "\n";
+  }
+
+  private static String fillTemplate(String header, List<Step> steps, Set<Integer> decisiveSteps) {
     Transactions transactions = Transactions.splitSteps(steps);
-    Set<Integer> decisiveSteps = findDecisiveSteps(counterexample, transactions);
     Reply[] finalReplies = steps.stream().map(Step::reply).toArray(Reply[]::new);
     for (int index = 0; index < steps.size(); index++) {
       finalReplies[transactions.getStatementStart(index)] = steps.get(index).reply();
     }
+    StringBuilder data = new StringBuilder(header).append("STEPS = [\n");
     for (int index = 0; index < steps.size(); index++) {
       data.append(formatStep(steps.get(index), finalReplies[index], decisiveSteps.contains(index)));
     }

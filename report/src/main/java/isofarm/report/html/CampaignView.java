@@ -3,7 +3,9 @@ package isofarm.report.html;
 import static isofarm.report.table.Formats.formatCount;
 
 import isofarm.api.report.CampaignReport;
+import isofarm.api.report.CampaignSummary;
 import isofarm.api.report.CampaignTotals;
+import isofarm.config.Durations;
 import isofarm.report.ci.ReportVerdict;
 import isofarm.report.table.Fact;
 import isofarm.report.table.Formats;
@@ -21,6 +23,19 @@ public record CampaignView(
     ReportVerdict verdict,
     List<CaseView> bestCases,
     boolean includesHistories) {
+
+  /** Describes what a campaign that has not ended is doing. */
+  public String describeProgress() {
+    CampaignSummary summary = report.summary();
+    return switch (summary.state()) {
+      case QUEUED -> "Waiting for a worker slot or for an earlier campaign.";
+      case FUZZING -> "Fuzzing for up to " + Durations.formatDuration(summary.duration()) + ".";
+      default ->
+          "Fuzzing has ended; waiting for "
+              + formatCount(summary.unfinishedTaskCount(), "shrink, confirmation or retest task")
+              + ".";
+    };
+  }
 
   public List<Fact> listHeadlineFigures() {
     CampaignTotals totals = report.summary().totals();

@@ -27,6 +27,9 @@ public final class CaseViews {
 
   public CaseView viewCase(Case shownCase, CaseSummary summary, GroupRow row) {
     List<Fact> facts = new ArrayList<>(CaseFacts.listFacts(shownCase, summary));
+    if (!row.describeRetest().isEmpty()) {
+      facts.add(0, new Fact("Group's retest", row.describeRetest()));
+    }
     if (!row.group().note().isEmpty()) {
       facts.add(new Fact("Note", row.group().note()));
     }

@@ -7,6 +7,7 @@ import isofarm.report.table.Formats;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * A cumulative count over time.
@@ -14,14 +15,17 @@ import java.util.function.ToLongFunction;
  * @param points SVG coordinates in a square of side 100, starting at the bottom left
  */
 public record Chart(String title, String maximum, String duration, String points) {
+  /** Returns a chart for each count that is not zero. */
   public static List<Chart> plotProgress(List<ProgressSample> samples) {
     if (samples.isEmpty()) {
       return List.of();
     }
-    return List.of(
-        plotSeries("Patterns covered", samples, ProgressSample::patternCount),
-        plotSeries("Transactions checked", samples, ProgressSample::transactionCount),
-        plotSeries("Cases published", samples, ProgressSample::caseCount));
+    return Stream.of(
+            plotSeries("Patterns covered", samples, ProgressSample::patternCount),
+            plotSeries("Transactions checked", samples, ProgressSample::transactionCount),
+            plotSeries("Cases published", samples, ProgressSample::caseCount))
+        .filter(chart -> !chart.maximum().equals("0"))
+        .toList();
   }
 
   private static Chart plotSeries(

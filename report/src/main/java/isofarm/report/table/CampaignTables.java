@@ -20,6 +20,7 @@ import isofarm.history.step.Verb;
 import isofarm.scheduler.search.RunStatistics;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -62,6 +63,7 @@ public final class CampaignTables {
         .removeEmptyColumns();
   }
 
+  /** Returns the pending findings, with the shortest schedule first. */
   public static Table tabulatePending(CampaignReport report) {
     List<String> headers =
         List.of(
@@ -69,7 +71,10 @@ public final class CampaignTables {
     return new Table(
             "Pending findings",
             headers,
-            report.pending().stream().map(CampaignTables::formatFinding).toList())
+            report.pending().stream()
+                .sorted(Comparator.comparing(FindingSummary::bestSize))
+                .map(CampaignTables::formatFinding)
+                .toList())
         .removeEmptyColumns();
   }
 
@@ -88,8 +93,12 @@ public final class CampaignTables {
         + summary.model();
   }
 
-  /** Returns what the campaign covered and what became of its seeds. */
-  public static List<Fact> listFacts(CampaignReport report) {
+  /**
+   * Returns what the campaign covered and what became of its seeds.
+   *
+   * @param includesCommands false for HTML, which shows a count for each command instead
+   */
+  public static List<Fact> listFacts(CampaignReport report, boolean includesCommands) {
     CampaignSummary summary = report.summary();
     CampaignTotals totals = summary.totals();
     RunStatistics statistics = totals.statistics();
@@ -98,7 +107,7 @@ public final class CampaignTables {
     facts.add(new Fact("Seeds", describeSeeds(summary.seeds(), totals)));
     facts.add(new Fact("Transactions", describeTransactions(statistics)));
     facts.add(new Fact("Statements", describeStatements(statistics)));
-    if (statistics.statementCount() > 0) {
+    if (includesCommands && statistics.statementCount() > 0) {
       facts.add(new Fact("Commands", describeVerbs(statistics)));
     }
     if (totals.seedCount() > 0 && !report.progress().isEmpty()) {
@@ -215,7 +224,10 @@ public final class CampaignTables {
         formatBest.apply(each -> Cell.ofCount(each.size().transactionCount())),
         formatBest.apply(each -> Cell.ofCount(each.size().operationCount())),
         formatBest.apply(each -> Cell.ofBadge(each.label())),
-        formatBest.apply(each -> Cell.ofNumber(formatReplays(each.replays()))),
+        // A retested case's own counts are those of the old build, and would contradict "fixed".
+        group.caseIds().isEmpty()
+            ? Cell.ofText("")
+            : formatBest.apply(each -> Cell.ofNumber(formatReplays(each.replays()))),
         Cell.ofCount(group.caseIds().size()),
         Cell.ofCount(group.sightingCount()),
         Cell.ofText(row.describeRetest()),

@@ -64,7 +64,7 @@ public final class CaseFacts {
       String text =
           String.format(
               Locale.ROOT,
-              "no single removal reproduced; one that fails in %s of replays would go unnoticed at most once in %,.0f times",
+              "no single removal reproduced; one that reproduces in %s of replays is missed at most once in %,.0f times",
               Formats.formatShare(minimality.reproductionFloor()),
               1 / minimality.errorProbability());
       facts.add(new Fact("Minimality", text));

@@ -46,7 +46,7 @@ public final class ReportText {
     text.append(
         escapeLine("Campaign " + summary.name() + " (" + summary.id() + "): " + summary.state()));
     text.append("\n  ").append(escapeLine(CampaignTables.describeCampaign(summary))).append('\n');
-    for (Fact fact : CampaignTables.listFacts(report)) {
+    for (Fact fact : CampaignTables.listFacts(report, /* includesCommands= */ true)) {
       text.append(String.format(Locale.ROOT, "  %-13s %s\n", fact.label(), fact.value()));
     }
     CampaignTables.listTables(report)

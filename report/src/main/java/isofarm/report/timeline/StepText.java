@@ -55,13 +55,11 @@ final class StepText {
 
   private static String formatValue(String value) {
     String text = abbreviateText(value, VALUE_LIMIT);
-    if (value.length() > VALUE_LIMIT) {
-      text += "(" + value.length() + "B)";
-    }
     // Unquoted, the comma that ends a list would read as punctuation.
     boolean isAmbiguous =
-        value.isEmpty() || value.equals("nil") || text.contains(" ") || text.endsWith(",");
-    return isAmbiguous ? "\"" + text + "\"" : text;
+        value.isEmpty() || value.equals("nil") || text.contains(" ") || value.endsWith(",");
+    return (isAmbiguous ? "\"" + text + "\"" : text)
+        + (value.length() > VALUE_LIMIT ? "(" + value.length() + "B)" : "");
   }
 
   /** Keeps both ends, because a list grows at its end and generated keys share long prefixes. */

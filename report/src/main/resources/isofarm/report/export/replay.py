@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""Replays one isolation anomaly on a RESP target. Needs only Python 3.8 or later.
+"""Replays an anomaly, a crash or a hang on a RESP target. Needs only Python 3.8 or later.
 
   python3 SCRIPT --port 6380                 uses a running server, which must be empty
   python3 SCRIPT -- ./server --port {port} --data-dir {data_dir}     starts a fresh server
 
-Exit status: 1 if the anomalous replies recur, 0 if they do not, 2 for invalid usage, and 3 if
-the server fails.
+Exit status: 1 if what was recorded recurs, 0 if it does not, 2 for invalid usage, and 3 if the
+server fails in another way.
 """
 
 from __future__ import annotations
@@ -41,7 +41,7 @@ class Step:
 
 
 # BEGIN CASE: the export replaces this block.
-ANOMALY = ""
+ANOMALY = ""  # empty if the recording ends in a crash or a hang
 TIMEOUT = 0.0
 START_TIMEOUT = 0.0
 STEPS: list[Step] = []
@@ -285,8 +285,18 @@ def replay_case(port: int, arguments: argparse.Namespace) -> int:
     replay = Replay(port, arguments.timeout, arguments.block_timeout)
     try:
         replay.run_steps()
+        if not ANOMALY:
+            replay.control.call_command("PING")
     except ScheduleBlocked as blocked:
         print(blocked)
+    except OSError as error:
+        if ANOMALY:
+            raise
+        print(f"reproduced: a crash or a hang: {error}")
+        return 1
+    if not ANOMALY:
+        print("not reproduced: the server neither crashed nor hung")
+        return 0
     differences = replay.list_differences()
     if differences:
         print(f"not reproduced: the results of steps {differences} differ from the recording")

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Records cases on the stand-in, and runs their scripts with the bug on and off. */
@@ -86,6 +87,19 @@ class PythonScriptTest {
     assertThat(faulty.output()).contains("\nreproduced: ");
     Result fixed = runScript(script, buildCommand(engine));
     assertThat(fixed.exitCode()).as(fixed.output()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"--crashes 100, 1", "--crashes 0, 0"})
+  void failureScriptExitsWith1OnlyIfServerFails(String noise, int expectedExitCode)
+      throws Exception {
+    List<Step> steps = Cases.parseSteps("1 BEGIN serializable -> -CLOSED");
+    Path script =
+        Files.writeString(directory.resolve("failure.py"), PythonScript.renderFailureScript(steps));
+
+    Result result = runScript(script, buildCommand(noise));
+    assertThat(result.exitCode()).as(result.output()).isEqualTo(expectedExitCode);
+    assertThat(result.output()).contains("reproduced: ");
   }
 
   @Test

@@ -39,7 +39,7 @@ class SummaryTextTest {
             "group-old",
             "fixed (0 of 20; old build 20 of 20)",
             "group-quiet")
-        .endsWith("Anomalies found: 2 new groups.\n");
+        .endsWith("Anomalies found: 2 new groups. Fixed: 1 group.\n");
     assertThat(ReportText.renderCases(source, source.createReport(), ReplayCommand.FOR_DOWNLOADS))
         .containsSubsequence("Case small", "Case large")
         .doesNotContain("Case old", "Case quiet");
