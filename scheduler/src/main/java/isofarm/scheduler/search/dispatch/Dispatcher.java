@@ -96,7 +96,7 @@ public final class Dispatcher implements StatementSource {
     }
     boolean isCompleted = task.acceptReply(reply);
     if (reply instanceof Reply.Status point && Reply.isYield(reply)) {
-      task.suspendTask(task.program.yielding() ? pausePolicy.drawPauseSteps(point.text()) : 0);
+      task.suspendTask(task.program.yielding() ? startPause(task, point.text()) : 0);
     }
     updateSession(task, reply);
     RunningStage owner = task.stage;
@@ -109,6 +109,20 @@ public final class Dispatcher implements StatementSource {
     if (owner == current && !isEnding()) {
       consultInjector(owner, isCompleted ? request.verb() : Verb.RESUME);
     }
+  }
+
+  /** Returns the number of steps that {@code task} stays at {@code point}, and may probe it. */
+  private int startPause(RunningProgram task, String point) {
+    int pauseSteps = pausePolicy.drawPauseSteps(point);
+    Program probe =
+        pauseSteps > 0 && current != null && backgroundCount < BACKGROUND_LIMIT && !isEnding()
+            ? current.stage.injector().injectPauseProbe(task.program)
+            : null;
+    if (probe == null) {
+      return pauseSteps;
+    }
+    addTask(probe, null);
+    return random.drawInteger(2, probe.statements().size());
   }
 
   private void admitPrograms() {
@@ -156,6 +170,7 @@ public final class Dispatcher implements StatementSource {
   private RunningProgram addTask(Program program, @Nullable RunningStage owner) {
     RunningProgram task = new RunningProgram(program, owner, () -> stepCount);
     tasks.add(task);
+    backgroundCount += owner == null ? 1 : 0;
     return task;
   }
 
@@ -267,7 +282,6 @@ public final class Dispatcher implements StatementSource {
             : null;
     if (program != null) {
       addTask(program, null);
-      backgroundCount++;
     }
     int parkSteps = owner.canPark() ? injector.drawParkSteps(verb) : 0;
     int spanLimit = isProbingLimit ? 0 : lifetimeLimit.getLimit();

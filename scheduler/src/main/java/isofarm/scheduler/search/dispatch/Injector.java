@@ -16,6 +16,11 @@ public interface Injector {
    */
   @Nullable Program injectProgram(Verb verb, boolean isTransactionOpen);
 
+  /** Returns the program to start while {@code paused} is at a pause point, or null. */
+  default @Nullable Program injectPauseProbe(Program paused) {
+    return null;
+  }
+
   /**
    * Returns the number of steps to park the stage after a reply to {@code verb}, while later stages
    * run; 0 to continue. It is called only while a transaction of the stage is open.

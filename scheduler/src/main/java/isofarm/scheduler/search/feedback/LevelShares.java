@@ -15,6 +15,7 @@ public record LevelShares(byte[] steps, byte[] novelty, byte[] sightings) {
    */
   static final List<Parameter> STEERED_PARAMETERS =
       List.of(
+          Parameter.DENSE,
           Parameter.CYCLE_LENGTH,
           Parameter.BYSTANDERS,
           Parameter.CONCURRENCY,

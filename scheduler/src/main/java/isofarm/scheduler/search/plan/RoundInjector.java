@@ -19,15 +19,20 @@ final class RoundInjector implements Injector {
   private final RoundContext round;
   private final SeededRandom random;
   private final int maintenancePercent;
+  private final int pauseProbePercent;
   private boolean isBurstPending;
   private boolean isLongLivedPending;
   private int pendingParkSteps;
+
+  /** Each injection makes the next less likely, because it would find little left to do. */
+  private int maintenanceCount;
 
   RoundInjector(RoundContext round, Settings settings, SeededRandom random, int parkSteps) {
     pendingParkSteps = parkSteps;
     this.round = round;
     this.random = random;
     maintenancePercent = settings.getValue(Parameter.MAINTENANCE);
+    pauseProbePercent = settings.getValue(Parameter.PAUSE_PROBES);
     isBurstPending = settings.isEnabled(Parameter.BURST);
     isLongLivedPending = settings.isEnabled(Parameter.LONG_LIVED);
   }
@@ -52,8 +57,17 @@ final class RoundInjector implements Injector {
       return AuxiliaryPrograms.createBurst(round);
     }
     int divisor = !isEnd ? 10 : isTransactionOpen ? 1 : 2;
-    return random.drawChance(maintenancePercent / divisor)
-        ? AuxiliaryPrograms.createMaintenance(round)
+    if (!random.drawChance(maintenancePercent / divisor / (1 + 2 * maintenanceCount))) {
+      return null;
+    }
+    maintenanceCount++;
+    return AuxiliaryPrograms.createMaintenance(round);
+  }
+
+  @Override
+  public @Nullable Program injectPauseProbe(Program paused) {
+    return random.drawChance(pauseProbePercent)
+        ? AuxiliaryPrograms.createPauseProbe(round, paused)
         : null;
   }
 

@@ -12,6 +12,7 @@ import isofarm.scheduler.search.strategy.Strategy;
 import isofarm.scheduler.search.strategy.StrategyName;
 import isofarm.scheduler.search.strategy.SurwStrategy;
 import isofarm.scheduler.search.strategy.UniformStrategy;
+import isofarm.scheduler.search.swarm.DensePolicy;
 import isofarm.scheduler.search.swarm.Parameter;
 import isofarm.scheduler.search.swarm.SeededRandom;
 import isofarm.scheduler.search.swarm.Settings;
@@ -94,6 +95,7 @@ public final class RoundPlan implements Plan {
     if (stepIndex >= epoch.endStep()) {
       epoch = Epoch.drawEpoch(settings, stepIndex, random);
     }
+    settings = DensePolicy.adjustSettings(settings, stepIndex == 0, random);
     settings =
         sizePolicy.adjustSettings(
             epoch.hasHotKeys() ? settings.withFirstLevels(GROUP_ENLARGERS) : settings, stepIndex);

@@ -13,16 +13,19 @@ import org.jspecify.annotations.Nullable;
  */
 public enum Parameter {
   /** The index of the round's strategy among those of the portfolio. */
-  STRATEGY(0, 60, 1, 14, 2, 8, 3, 8, 4, 10, 5, 0),
+  STRATEGY(0, 72, 1, 10, 2, 3, 3, 8, 4, 7, 5, 0),
   /** The number of transactions in a generated dependency cycle. */
-  CYCLE_LENGTH(2, 50, 3, 34, 4, 12, 5, 3, 6, 1),
+  CYCLE_LENGTH(2, 54, 3, 34, 4, 9, 5, 2, 6, 1),
   /** The number of random transactions added around a cycle. */
   BYSTANDERS(0, 50, 1, 30, 2, 14, 4, 6),
   /** The percentage of bystanders that make one access to a key of the cycle. */
   TARGETED_BYSTANDERS(0, 35, 100, 65),
 
   /** The percentage of cycles that must have consecutive rw edges, if the model forbids those. */
-  PIVOTS(0, 55, 100, 45),
+  PIVOTS(0, 40, 100, 60),
+
+  /** The percentage of cycles whose interleaving must not be serial. */
+  CONCURRENT_CYCLES(0, 12, 100, 88),
 
   /** The percentage of rw edges whose read follows the writer's commit, where that is feasible. */
   LATE_READS(0, 50, 100, 50),
@@ -36,13 +39,19 @@ public enum Parameter {
   /** Whether the rounds of an epoch share their keys. */
   HOT_KEYS(0, 82, 1, 18),
 
+  /** Whether many short transactions contend for a few keys at once. */
+  DENSE(0, 92, 1, 8),
+
+  /** The percentage of pauses during which a new transaction accesses the paused one's keys. */
+  PAUSE_PROBES(0, 30, 100, 70),
+
   /** Whether a large round is reduced to the simplest cycle. */
   FOCUS(0, 25, 1, 75),
 
   /** The most random operations added to each transaction of a cycle. */
   EXTRA_OPERATIONS(0, 55, 1, 30, 3, 15),
   /** The number of transactions in a random round. */
-  TRANSACTIONS(3, 300, 4, 300, 6, 240, 10, 120, 24, 36, 80, 5, 400, 1),
+  TRANSACTIONS(3, 300, 4, 300, 6, 240, 10, 120, 24, 20, 80, 3, 400, 1),
   /** The most transactions of a random round that are open at once. */
   CONCURRENCY(2, 15, 3, 30, 4, 25, 6, 15, 12, 8, 1024, 7),
   /** The number of keys in a random round. */
@@ -59,14 +68,23 @@ public enum Parameter {
   ROLLBACKS(0, 65, 15, 25, 35, 10),
   /** The percentage of writes that no read of their key precedes, where that stays observable. */
   BLIND_WRITES(0, 20, 50, 25, 100, 55),
+  /**
+   * The percentage of those writes that stay blind on a register with an earlier version. Their
+   * position in the version order is unknown, but they still act on the target.
+   */
+  UNORDERED_WRITES(5, 90, 100, 10),
+
+  /** Whether a read follows the round's writes. Only the benchmark gives level 0 a weight. */
+  FINAL_READS(0, 0, 1, 1),
+
   /** The percentage of accesses that are followed by another access to the same key. */
   REPEATS(0, 70, 25, 22, 60, 8),
   /** The percentage of absent keys that are written before the round. */
   PRELOAD(0, 50, 50, 15, 100, 35),
   /** Whether the round uses new keys (0), the previous round's (1) or much older ones (2). */
-  KEY_REUSE(0, 50, 1, 46, 2, 4),
+  KEY_REUSE(0, 44, 1, 51, 2, 5),
   /** The ordinal of the spelling of new keys. */
-  SPELLING(0, 46, 1, 20, 2, 12, 3, 4, 4, 6, 5, 6, 6, 6),
+  SPELLING(0, 44, 1, 17, 2, 14, 3, 4, 4, 5, 5, 6, 6, 6, 7, 4),
   /** The size in bytes to which some values are padded. */
   VALUE_SIZE(0, 850, 70, 50, 300, 40, 1100, 35, 4200, 20, 17000, 4, 33000, 1),
   /** The number of operations that lengthen one transaction. */
@@ -78,7 +96,7 @@ public enum Parameter {
   /** The most transactions that stay open and idle during the round. */
   IDLE_TRANSACTIONS(0, 970, 2, 12, 5, 8, 9, 4, 17, 4, 33, 2),
   /** The percentage of rounds that start a transaction which outlives them. */
-  LONG_LIVED(0, 88, 100, 12),
+  LONG_LIVED(0, 84, 100, 16),
   /** Whether a transaction takes the most recently used session instead of a random one. */
   SESSION_REUSE(0, 40, 1, 60),
   /** Whether the writes of a round mix statement forms instead of sharing one. */

@@ -17,6 +17,17 @@ public final class Settings {
     return new Settings(newLevels);
   }
 
+  /** Returns a copy in which {@code parameter} has the level with {@code value}. */
+  Settings withValue(Parameter parameter, int value) {
+    byte[] newLevels = levels.clone();
+    byte level = 0;
+    while (parameter.getValue(level) != value) {
+      level++;
+    }
+    newLevels[parameter.ordinal()] = level;
+    return new Settings(newLevels);
+  }
+
   public int getLevel(Parameter parameter) {
     return levels[parameter.ordinal()];
   }

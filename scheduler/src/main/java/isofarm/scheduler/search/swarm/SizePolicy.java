@@ -9,7 +9,7 @@ import java.util.List;
  */
 public final class SizePolicy {
   /** The parameters whose value is about the number of operations that they add to a round. */
-  private static final List<Parameter> SIZES =
+  static final List<Parameter> SIZES =
       List.of(
           Parameter.PADDING,
           Parameter.EXTRA_ROWS,
@@ -29,7 +29,7 @@ public final class SizePolicy {
           Parameter.YIELDS);
 
   private static final int INITIAL_SIZE_LIMIT = 4;
-  private static final int LARGE_SIZE = 9;
+  private static final int LARGE_SIZE = 8;
   private static final int MAXIMUM_STEPS_PER_SIZE = 20;
 
   /** A short run admits sizes faster, so that it reaches at least this one. */

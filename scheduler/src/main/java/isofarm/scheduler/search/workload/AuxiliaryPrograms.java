@@ -6,6 +6,8 @@ import isofarm.scheduler.search.swarm.Parameter;
 import isofarm.target.Feature;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Generates the programs that run before, between and after a round's transactions. */
@@ -13,6 +15,7 @@ public final class AuxiliaryPrograms {
   private static final int MINIMUM_SLEEP_STEPS = 10;
   private static final int MAXIMUM_SLEEP_STEPS = 20_000;
   private static final int LONG_LIVED_READ_LIMIT = 4;
+  private static final int PROBE_READ_LIMIT = 2;
   private static final int FILLER_SAMPLE_THRESHOLD = 3;
 
   /** Precedes the rank of every other statement. */
@@ -50,7 +53,11 @@ public final class AuxiliaryPrograms {
    * that were lost, or null if no key was written since the last one.
    */
   public static @Nullable Program createFinalRead(List<RoundContext> rounds) {
-    List<Request> reads = rounds.stream().flatMap(round -> listFinalReads(round).stream()).toList();
+    List<Request> reads =
+        rounds.stream()
+            .filter(round -> round.settings.isEnabled(Parameter.FINAL_READS))
+            .flatMap(round -> listFinalReads(round).stream())
+            .toList();
     if (reads.isEmpty()) {
       return null;
     }
@@ -128,6 +135,30 @@ public final class AuxiliaryPrograms {
             new Statement(request, null, IDLE_RANK, 0),
             new Statement(Request.COMMIT, null, IDLE_RANK, MAXIMUM_SLEEP_STEPS)),
         false);
+  }
+
+  /**
+   * Returns a transaction that observes what {@code paused} has half done. It reads some of the
+   * written keys and ends with a write or a second read, by which time the pause may be over.
+   */
+  public static Program createPauseProbe(RoundContext round, Program paused) {
+    List<Key> keys =
+        paused.statements().stream()
+            .filter(statement -> statement.request().verb().isWrite())
+            .map(Statement::key)
+            .filter(Objects::nonNull)
+            .distinct()
+            .collect(Collectors.toCollection(ArrayList::new));
+    if (keys.isEmpty() || round.random.drawChance(25)) {
+      keys.add(round.drawKey());
+    }
+    round.random.shuffleElements(keys);
+    TransactionBuilder transaction = new TransactionBuilder(round);
+    keys.stream().limit(PROBE_READ_LIMIT).forEach(transaction::addRead);
+    boolean isWrite = round.random.drawChance(50);
+    transaction.addAccess(
+        isWrite && round.random.drawChance(40) ? round.drawKey() : keys.get(0), isWrite);
+    return transaction.buildAuxiliaryProgram();
   }
 
   /** Returns a transaction that takes a snapshot, sleeps, and then accesses the round's keys. */

@@ -29,6 +29,10 @@ public final class CycleTransactions {
   private final SeededRandom random;
   private final CycleShape shape;
   private final int length;
+
+  /** Serves the rw edges first. Otherwise a third of the short cycles run serially. */
+  private final boolean isConcurrent;
+
   private final List<Program> programs = new ArrayList<>();
 
   /** By edge, the statement index of the access at its source and at its destination. */
@@ -41,6 +45,7 @@ public final class CycleTransactions {
     this.shape = shape;
     random = round.random;
     length = shape.edges().size();
+    isConcurrent = round.drawChance(Parameter.CONCURRENT_CYCLES);
     sourceAccesses = new int[length];
     destinationAccesses = new int[length];
   }
@@ -58,6 +63,9 @@ public final class CycleTransactions {
     }
     PartialOrder order = new PartialOrder(programs);
     random.shuffleElements(edges);
+    if (isConcurrent) {
+      edges.sort(Comparator.comparing(edge -> shape.edges().get(edge) != EdgeType.RW));
+    }
     edges.forEach(edge -> constrainEdge(order, edge));
     int rankCount = order.assignRanks(random);
     FanOut.addReplicas(round, programs, round.keys.subList(shape.countKeys(), round.keys.size()));
@@ -125,7 +133,8 @@ public final class CycleTransactions {
       }
     } else {
       boolean isOrdered =
-          (random.drawChance(75) && order.addConstraint(locateEnd(edge), new Event(next, 0)))
+          (random.drawChance(isConcurrent && length == 2 ? 0 : 75)
+                  && order.addConstraint(locateEnd(edge), new Event(next, 0)))
               || (random.drawChance(70) && order.addConstraint(locateEnd(edge), destination));
       if (!isOrdered) {
         order.addConstraint(source, destination);

@@ -1,6 +1,7 @@
 package isofarm.scheduler.search.workload;
 
 import isofarm.scheduler.search.swarm.SeededRandom;
+import java.util.List;
 
 /**
  * How the keys of a group differ from each other. Each spelling is a way in which a comparison, a
@@ -20,12 +21,16 @@ enum KeySpelling {
   /** Keys that are prefixes of each other. */
   NESTED,
   /** Keys with bytes above 0x7f, which a signed comparison misorders. */
-  HIGH_BYTES;
+  HIGH_BYTES,
+  /** Keys with equal hashes: under h * 31 + c, or under any function that ignores byte order. */
+  COLLIDING;
 
   /** The two UTF-8 bytes of U+00E9. */
   static final String HIGH_BYTE_CHARACTER = "\u00c3\u00a9";
 
   private static final int[] AFFIX_LENGTHS = {12, 36, 68, 132, 232};
+  private static final List<List<String>> COLLIDING_PAIRS =
+      List.of(List.of("Aa", "BB"), List.of("ab", "ba"));
   private static final String NESTING_CHARACTERS = "a0 \0";
 
   /**
@@ -41,11 +46,17 @@ enum KeySpelling {
       case CASE_VARIANTS -> slot / 4 + (slot % 2 == 0 ? "k" : "K") + (slot % 4 < 2 ? "y" : "Y");
       case NESTED -> slot / 4 + "n" + spellNesting(variant).repeat(slot % 4);
       case HIGH_BYTES -> (slot % 2 == 0 ? HIGH_BYTE_CHARACTER : "") + spellRandomly(slot, random);
+      case COLLIDING ->
+          slot / 4 + spellCollision(slot % 2, variant) + spellCollision(slot / 2 % 2, variant);
     };
   }
 
   private static String spellRandomly(int slot, SeededRandom random) {
     return "" + (char) ('a' + random.drawIndex(26)) + (char) ('a' + random.drawIndex(26)) + slot;
+  }
+
+  private static String spellCollision(int bit, int variant) {
+    return COLLIDING_PAIRS.get(variant % COLLIDING_PAIRS.size()).get(bit);
   }
 
   private static String spellAffix(int variant) {

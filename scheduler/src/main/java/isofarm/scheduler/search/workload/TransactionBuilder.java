@@ -7,12 +7,6 @@ import java.util.List;
 
 /** Assembles one transaction, adding the reads that make its writes' version order provable. */
 final class TransactionBuilder {
-  /**
-   * The share of requested blind writes that stay blind on a register with an earlier version.
-   * Their position in the version order is unknown, but they still act on the target.
-   */
-  private static final int UNORDERED_WRITE_PERCENT = 12;
-
   private static final Statement COMMIT = new Statement(Request.COMMIT);
   private static final Statement ROLLBACK = new Statement(Request.ROLLBACK);
 
@@ -79,6 +73,6 @@ final class TransactionBuilder {
 
   private boolean drawBlindWrite(Key key) {
     return round.drawChance(Parameter.BLIND_WRITES)
-        && (key.isList || !key.isWritten || round.random.drawChance(UNORDERED_WRITE_PERCENT));
+        && (key.isList || !key.isWritten || round.drawChance(Parameter.UNORDERED_WRITES));
   }
 }

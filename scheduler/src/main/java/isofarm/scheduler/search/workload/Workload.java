@@ -47,7 +47,7 @@ public final class Workload {
 
   public KeyGroup createKeyGroup(Settings settings, boolean isHot) {
     // Only registers are deleted.
-    int listPercent = settings.getValue(Parameter.LISTS);
+    int listPercent = hasFeature(Feature.APPEND) ? settings.getValue(Parameter.LISTS) : 0;
     return new KeyGroup(
         this,
         KeySpelling.values()[settings.getValue(Parameter.SPELLING)],
