@@ -42,15 +42,11 @@ public final class Checker {
     CycleSearch.findCycles(
         inference.getGraph(), model, walk -> collector.acceptCycle(simplifier.simplifyWalk(walk)));
     List<Anomaly> anomalies = collector.buildAnomalies(inference, keepsEveryClass);
-    int committedCount = 0;
-    for (int transaction = 0; transaction < history.getTransactionCount(); transaction++) {
-      committedCount += history.isCommitted(transaction) ? 1 : 0;
-    }
     return new CheckResult(
         anomalies,
         collector.getSignatureCounts(),
         history.getTransactionCount(),
-        committedCount,
+        history.getCommittedCount(),
         history.getOperationCount(),
         inference.hasCheckedRead(),
         inference.listWarnings(),

@@ -8,24 +8,30 @@ import java.io.InputStream;
 import java.util.Arrays;
 
 /**
- * The tokens of EDN, and of the Clojure printer's additions to it. Tags are dropped, and lists and
- * sets are sequences. Integers and repeated keywords allocate nothing.
+ * The tokens of EDN, and of the Clojure printer's additions to it. Tags are dropped, and lists are
+ * sequences. Integers and short repeated keywords allocate nothing.
  */
 final class EdnTokenizer implements Tokenizer {
   private static final int MAXIMUM_DEPTH = 1000;
   private static final int MAXIMUM_TOKEN_BYTES = 16 << 20;
-  private static final int MAXIMUM_INTEGER_DIGITS = 18;
-  private static final int NAME_CACHE_SIZE = 256;
+  private static final int NAME_CACHE_BITS = 10;
+  private static final int NO_TOKEN = 0;
   private static final boolean[] DELIMITERS = new boolean[256];
 
   static {
-    " \t\r\n\f,;\"()[]{}".chars().forEach(character -> DELIMITERS[character] = true);
+    for (byte delimiter : " \t\r\n\f,;\"()[]{}".getBytes(UTF_8)) {
+      DELIMITERS[delimiter] = true;
+    }
   }
 
   private final InputStream input;
   private byte[] buffer = new byte[1 << 16];
   private int position;
+  private int filledCount;
+
+  /** The index after the last delimiter in the buffer, so scanning an atom needs no bounds test. */
   private int limit;
+
   private int tokenStart;
   private int lineNumber = 1;
 
@@ -34,19 +40,12 @@ final class EdnTokenizer implements Tokenizer {
   private int depth;
   private int discardDepth;
 
-  private long integer;
   private String text = "";
-  private final byte[][] cachedNameBytes = new byte[NAME_CACHE_SIZE][0];
-  private final String[] cachedNames = new String[NAME_CACHE_SIZE];
+  private final long[] cachedNameBytes = new long[1 << NAME_CACHE_BITS];
+  private final String[] cachedNames = new String[1 << NAME_CACHE_BITS];
 
   EdnTokenizer(InputStream input) {
     this.input = input;
-    Arrays.fill(cachedNames, "");
-  }
-
-  @Override
-  public long getInteger() {
-    return integer;
   }
 
   @Override
@@ -60,38 +59,52 @@ final class EdnTokenizer implements Tokenizer {
   }
 
   @Override
-  public Token readToken() throws IOException {
+  public long readToken() throws IOException {
     while (true) {
       tokenStart = position;
       int next = readByte();
-      switch (next) {
-        case ' ', ',', '\t', '\r', '\f' -> {}
-        case '\n' -> lineNumber++;
-        case ';' -> skipComment();
-        case '#' -> {
-          if (skipDispatch()) {
-            return openCollection('}', Token.SEQUENCE_START);
-          }
-        }
-        default -> {
-          return readValue(next);
+      if (next >= '0' && next <= '9') {
+        return readNumber(next - '0');
+      } else if (next == ':') {
+        return readKeyword();
+      } else if (next == '[') {
+        return openCollection(']', Token.SEQUENCE_START);
+      } else if (next == ']' || next == '}' || next == ')' || next < 0) {
+        return closeCollection(next);
+      } else if (next != ' ' && next != ',') {
+        int token = readOtherToken(next);
+        if (token != NO_TOKEN) {
+          return token;
         }
       }
     }
   }
 
-  private Token readValue(int first) throws IOException {
-    return switch (first) {
-      case '[' -> openCollection(']', Token.SEQUENCE_START);
-      case '(' -> openCollection(')', Token.SEQUENCE_START);
-      case '{' -> openCollection('}', Token.MAP_START);
-      case ']', ')', '}', -1 -> closeCollection(first);
-      case '"' -> readString();
-      default -> readAtom(first);
-    };
+  private int readOtherToken(int first) throws IOException {
+    switch (first) {
+      case '\t', '\r', '\f' -> {}
+      case '\n' -> lineNumber++;
+      case ';' -> skipComment();
+      case '#' -> {
+        return skipDispatch() ? openCollection('}', Token.SET_START) : NO_TOKEN;
+      }
+      case '(' -> {
+        return openCollection(')', Token.SEQUENCE_START);
+      }
+      case '{' -> {
+        return openCollection('}', Token.MAP_START);
+      }
+      case '"' -> {
+        return readString();
+      }
+      default -> {
+        return readSymbol(first);
+      }
+    }
+    return NO_TOKEN;
   }
 
-  private Token openCollection(char closer, Token token) {
+  private int openCollection(char closer, int token) {
     if (depth == MAXIMUM_DEPTH) {
       throw createError("collections are nested more than " + MAXIMUM_DEPTH + " deep");
     }
@@ -100,78 +113,84 @@ final class EdnTokenizer implements Tokenizer {
     return token;
   }
 
-  private Token closeCollection(int closer) {
+  private int closeCollection(int closer) {
     if (depth > 0 && closers[depth - 1] == closer) {
       depth--;
       return Token.END;
     } else if (depth == 0 && closer < 0) {
       return Token.END_OF_INPUT;
     }
-    String found = closer < 0 ? "the end of the file" : "'" + (char) closer + "'";
-    if (depth == 0) {
-      throw createError("found " + found + " outside any collection");
-    }
-    throw createError(
-        String.format(
-            "expected '%c' to close the collection of line %d, found %s",
-            (char) closers[depth - 1], openingLines[depth - 1], found));
+    throw createCloserError(closer < 0 ? "the end of the file" : "'" + (char) closer + "'");
   }
 
-  private Token readAtom(int first) throws IOException {
+  private InvalidInputException createCloserError(String found) {
+    return createError(
+        depth == 0
+            ? "found " + found + " outside any collection"
+            : String.format(
+                "expected '%c' to close the collection of line %d, found %s",
+                (char) closers[depth - 1], openingLines[depth - 1], found));
+  }
+
+  private long readNumber(int firstDigit) throws IOException {
+    byte[] bytes = buffer;
+    int index = position;
+    long value = firstDigit;
+    int next = bytes[index];
+    for (; next >= '0' && next <= '9'; next = bytes[++index]) {
+      value = 10 * value + next - '0';
+    }
+    int end = next == 'N' ? index + 1 : index;
+    if (index - tokenStart > Token.MAXIMUM_INTEGER_DIGITS || !DELIMITERS[bytes[end] & 0xff]) {
+      return readSymbol('0' + firstDigit);
+    }
+    position = next == ' ' ? end + 1 : end;
+    return value;
+  }
+
+  private int readKeyword() {
+    text = readName(position);
+    return Token.KEYWORD;
+  }
+
+  private int readSymbol(int first) throws IOException {
     if (first == '\\') {
       readByte(); // A character literal may be a delimiter.
+      skipAtom();
+      text = new String(buffer, tokenStart, position - tokenStart, UTF_8);
+      return Token.OTHER;
     }
-    skipAtom();
-    int end = position;
-    if (first >= '0' && first <= '9' && parseInteger(buffer[end - 1] == 'N' ? end - 1 : end)) {
-      return Token.INTEGER;
-    }
-    text = decodeName(first == ':' ? tokenStart + 1 : tokenStart, end);
-    if (first == ':') {
-      return Token.KEYWORD;
-    }
+    text = readName(tokenStart);
     return text.equals("nil") ? Token.NIL : Token.OTHER;
   }
 
-  private void skipAtom() throws IOException {
-    do {
-      int index = position;
-      while (index < limit && !DELIMITERS[buffer[index] & 0xff]) {
-        index++;
-      }
-      position = index;
-    } while (position == limit && fillBuffer());
-  }
-
-  private boolean parseInteger(int end) {
-    long value = 0;
-    for (int index = tokenStart; index < end; index++) {
-      int digit = buffer[index] - '0';
-      if (digit < 0 || digit > 9) {
-        return false;
-      }
-      value = 10 * value + digit;
+  /** Reads from {@code start} to the next delimiter. A name of up to 7 bytes is cached. */
+  private String readName(int start) {
+    byte[] bytes = buffer;
+    int end = start;
+    long packed = 1;
+    for (int next = bytes[end] & 0xff; !DELIMITERS[next]; next = bytes[++end] & 0xff) {
+      packed = packed << Byte.SIZE | next;
     }
-    integer = value;
-    return end - tokenStart <= MAXIMUM_INTEGER_DIGITS;
-  }
-
-  private String decodeName(int start, int end) {
-    int hash = 0;
-    for (int index = start; index < end; index++) {
-      hash = 31 * hash + buffer[index];
-    }
-    int slot = hash & (NAME_CACHE_SIZE - 1);
-    byte[] cached = cachedNameBytes[slot];
-    if (!Arrays.equals(cached, 0, cached.length, buffer, start, end)) {
-      cachedNameBytes[slot] = Arrays.copyOfRange(buffer, start, end);
-      cachedNames[slot] = new String(buffer, start, end - start, UTF_8);
+    position = bytes[end] == ' ' ? end + 1 : end;
+    int slot = (int) (packed * 0x9e3779b97f4a7c15L >>> (Long.SIZE - NAME_CACHE_BITS));
+    if (end - start >= Long.BYTES) {
+      return new String(bytes, start, end - start, UTF_8);
+    } else if (cachedNameBytes[slot] != packed) {
+      cachedNameBytes[slot] = packed;
+      cachedNames[slot] = new String(bytes, start, end - start, UTF_8);
     }
     return cachedNames[slot];
   }
 
+  private void skipAtom() throws IOException {
+    for (int next = peekByte(); next >= 0 && !DELIMITERS[next]; next = peekByte()) {
+      position++;
+    }
+  }
+
   /** Reads a string and keeps its escape sequences, since the text only serves as an identity. */
-  private Token readString() throws IOException {
+  private int readString() throws IOException {
     int openingLine = lineNumber;
     for (int next = readByte(); next != '"'; next = readByte()) {
       int character = next == '\\' ? readByte() : next;
@@ -180,7 +199,7 @@ final class EdnTokenizer implements Tokenizer {
       }
       lineNumber += character == '\n' ? 1 : 0;
     }
-    text = decodeName(tokenStart + 1, position - 1);
+    text = new String(buffer, tokenStart + 1, position - tokenStart - 2, UTF_8);
     return Token.STRING;
   }
 
@@ -228,21 +247,33 @@ final class EdnTokenizer implements Tokenizer {
     return position < limit || fillBuffer() ? buffer[position++] & 0xff : -1;
   }
 
-  /** Moves the current token to the front and reads more input. Returns false at the end. */
+  /** Moves the current token to the front and reads past a delimiter. Returns false at the end. */
   private boolean fillBuffer() throws IOException {
-    int keptCount = limit - tokenStart;
-    if (keptCount >= MAXIMUM_TOKEN_BYTES) {
-      throw createError("a token is longer than " + MAXIMUM_TOKEN_BYTES + " bytes");
-    }
-    byte[] source = buffer;
-    if (keptCount == buffer.length) {
-      buffer = new byte[2 * keptCount];
-    }
-    System.arraycopy(source, tokenStart, buffer, 0, keptCount);
+    filledCount -= tokenStart;
+    System.arraycopy(buffer, tokenStart, buffer, 0, filledCount);
     position -= tokenStart;
     tokenStart = 0;
-    limit = keptCount + Math.max(0, input.read(buffer, keptCount, buffer.length - keptCount));
-    return limit > keptCount;
+    limit = position;
+    while (limit == position) {
+      if (filledCount >= MAXIMUM_TOKEN_BYTES) {
+        throw createError("a token is longer than " + MAXIMUM_TOKEN_BYTES + " bytes");
+      } else if (filledCount == buffer.length) {
+        buffer = Arrays.copyOf(buffer, 2 * filledCount);
+      }
+      int start = filledCount;
+      int readCount = input.read(buffer, start, buffer.length - start);
+      if (readCount >= 0) {
+        filledCount += readCount;
+      } else if (filledCount > position) {
+        buffer[filledCount++] = ' '; // Ends the last atom.
+      } else {
+        return false;
+      }
+      for (int end = filledCount; end > start && limit == position; end--) {
+        limit = DELIMITERS[buffer[end - 1] & 0xff] ? end : limit;
+      }
+    }
+    return true;
   }
 
   private InvalidInputException createError(String cause) {

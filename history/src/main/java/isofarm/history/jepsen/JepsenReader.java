@@ -5,14 +5,13 @@ import static isofarm.history.table.History.NONE;
 import isofarm.config.InvalidInputException;
 import isofarm.history.step.Outcome;
 import isofarm.history.table.History;
-import java.io.EOFException;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,40 +19,61 @@ import org.jspecify.annotations.Nullable;
  * of its completion. Real-time order is the order of operations in the file.
  */
 public final class JepsenReader {
-  private static final String NO_PROCESS = "";
+  private static final long NO_PROCESS = -1;
+  private static final long NEMESIS_PROCESS = -2;
 
-  private final Tokenizer tokens;
+  private final TokenPipeline tokens;
   private final History history = new History();
-  private final Map<Object, Integer> sessionOfProcess = new HashMap<>();
 
-  /** Per session, the invocations without a completion. Only {@code NO_PROCESS} has several. */
-  private final List<List<Operation>> invocations = new ArrayList<>();
+  /** Numbers the processes that are not integers, downward from {@code NEMESIS_PROCESS}. */
+  private final Map<String, Long> processOfName = new HashMap<>(Map.of("nemesis", NEMESIS_PROCESS));
 
+  private final Long2ObjectOpenHashMap<Session> sessionOfProcess = new Long2ObjectOpenHashMap<>();
   private int operationCount;
   private long lastIndex = -1;
   private int ignoredCount;
+
+  private static final class Session {
+    final int number;
+
+    /** The invocation without a completion. */
+    @Nullable Operation invocation;
+
+    /** The line of the latest invocation that another one followed before any completion, or 0. */
+    int abandonedLineNumber;
+
+    Session(int number) {
+      this.number = number;
+    }
+  }
 
   private final class Operation {
     final int lineNumber = tokens.getLineNumber();
     final int position = operationCount++;
     final TransactionValue value = new TransactionValue(tokens, history);
     long index = lastIndex + 1;
-    Object process = NO_PROCESS;
+    long process = NO_PROCESS;
     int session = NONE;
     @Nullable String type;
     String function = "txn";
   }
 
-  private JepsenReader(Tokenizer tokens) {
+  private JepsenReader(TokenPipeline tokens) {
     this.tokens = tokens;
   }
 
   public static History readEdn(InputStream input) throws IOException {
-    return new JepsenReader(new EdnTokenizer(input)).readHistory();
+    return readTokens(new EdnTokenizer(input));
   }
 
   public static History readJson(InputStream input) throws IOException {
-    return new JepsenReader(new JsonTokenizer(input)).readHistory();
+    return readTokens(new JsonTokenizer(input));
+  }
+
+  private static History readTokens(Tokenizer tokenizer) throws IOException {
+    try (TokenPipeline tokens = new TokenPipeline(tokenizer)) {
+      return new JepsenReader(tokens).readHistory();
+    }
   }
 
   static InvalidInputException createError(int lineNumber, String cause) {
@@ -61,23 +81,18 @@ public final class JepsenReader {
   }
 
   private History readHistory() throws IOException {
-    try {
-      for (Token token = tokens.readToken();
-          token != Token.END_OF_INPUT;
-          token = tokens.readToken()) {
-        if (token != Token.SEQUENCE_START) {
-          acceptOperation(readOperation(token));
-          continue;
-        }
-        for (Token inner = tokens.readToken(); inner != Token.END; inner = tokens.readToken()) {
-          acceptOperation(readOperation(inner));
-        }
+    for (long token = tokens.readToken(); token != Token.END_OF_INPUT; token = tokens.readToken()) {
+      if (token != Token.SEQUENCE_START) {
+        acceptOperation(readOperation(token));
+        continue;
       }
-    } catch (EOFException e) {
-      throw createError(tokens.getLineNumber(), "the compressed file is truncated");
+      for (long inner = tokens.readToken(); inner != Token.END; inner = tokens.readToken()) {
+        acceptOperation(readOperation(inner));
+      }
     }
-    invocations.stream()
-        .flatMap(List::stream)
+    sessionOfProcess.values().stream()
+        .map(session -> session.invocation)
+        .filter(Objects::nonNull)
         .sorted(Comparator.comparingInt(invocation -> invocation.position))
         .forEach(invocation -> addTransaction(invocation, invocation, Outcome.UNKNOWN));
     if (ignoredCount > 0) {
@@ -87,27 +102,26 @@ public final class JepsenReader {
     return history;
   }
 
-  private Operation readOperation(Token first) throws IOException {
+  private Operation readOperation(long first) throws IOException {
     if (first != Token.MAP_START) {
       throw createError(
           tokens.getLineNumber(), "expected an operation map such as {:type :ok ...}");
     }
     Operation operation = new Operation();
-    for (Token token = tokens.readToken(); token != Token.END; token = tokens.readToken()) {
+    for (long token = tokens.readToken(); token != Token.END; token = tokens.readToken()) {
       String field = readName(token);
       if (field.equals("value")) {
         operation.value.readValue();
         continue;
       }
-      Token value = tokens.readToken();
+      long value = tokens.readToken();
       if (value == Token.END) {
         throw createError(tokens.getLineNumber(), "the key :" + field + " has no value");
       }
       switch (field) {
         case "type" -> operation.type = readName(value);
         case "f" -> operation.function = value == Token.NIL ? "txn" : readName(value);
-        case "process" ->
-            operation.process = value == Token.INTEGER ? tokens.getInteger() : readName(value);
+        case "process" -> operation.process = value >= 0 ? value : readProcessName(value);
         case "index" -> readIndex(operation, value);
         default -> skipForm(value);
       }
@@ -116,12 +130,21 @@ public final class JepsenReader {
     return operation;
   }
 
-  private void readIndex(Operation operation, Token token) throws IOException {
-    if (token != Token.INTEGER) {
+  private long readProcessName(long first) throws IOException {
+    String name = readName(first);
+    if (name.isEmpty()) {
+      return NO_PROCESS;
+    }
+    long unusedProcess = NEMESIS_PROCESS - processOfName.size();
+    return processOfName.computeIfAbsent(name, unused -> unusedProcess);
+  }
+
+  private void readIndex(Operation operation, long token) throws IOException {
+    if (token < 0) {
       skipForm(token); // Jepsen writes -1 or nil before it assigns indexes.
       return;
     }
-    operation.index = tokens.getInteger();
+    operation.index = token;
     if (operation.index <= lastIndex) {
       throw createError(
           operation.lineNumber,
@@ -130,24 +153,24 @@ public final class JepsenReader {
   }
 
   /** Consumes a form. Returns its text if it is a name, and otherwise the empty string. */
-  private String readName(Token first) throws IOException {
-    if (first == Token.KEYWORD || first == Token.STRING || first == Token.OTHER) {
+  private String readName(long first) throws IOException {
+    if (Token.hasText(first)) {
       String text = tokens.getText();
-      return text.startsWith(":") ? text.substring(1) : text;
+      return first == Token.STRING && text.startsWith(":") ? text.substring(1) : text;
     }
     skipForm(first);
     return "";
   }
 
-  private void skipForm(Token first) throws IOException {
-    for (int depth = first.isStart() ? 1 : 0; depth > 0; ) {
-      Token token = tokens.readToken();
-      depth += token.isStart() ? 1 : token == Token.END ? -1 : 0;
+  private void skipForm(long first) throws IOException {
+    for (int depth = Token.isStart(first) ? 1 : 0; depth > 0; ) {
+      long token = tokens.readToken();
+      depth += Token.isStart(token) ? 1 : token == Token.END ? -1 : 0;
     }
   }
 
   private void acceptOperation(Operation operation) {
-    if (operation.process.equals("nemesis")) {
+    if (operation.process == NEMESIS_PROCESS) {
       return;
     }
     Outcome outcome = parseOutcome(operation);
@@ -156,24 +179,25 @@ public final class JepsenReader {
       ignoredCount++;
       return;
     }
-    List<Operation> pending = findPendingInvocations(operation);
-    boolean mayOmitValue = outcome != null && outcome != Outcome.COMMITTED && !pending.isEmpty();
+    Session session = findSession(operation.process);
+    operation.session = operation.process == NO_PROCESS ? NONE : session.number;
+    Operation invocation = session.invocation;
+    boolean mayOmitValue = outcome != null && outcome != Outcome.COMMITTED && invocation != null;
     if (defect != null && !mayOmitValue) {
       throw createError(operation.lineNumber, defect);
     }
-    if (outcome == null) {
-      if (operation.session != NONE && !pending.isEmpty()) {
-        Operation abandoned = pending.remove(0);
-        addTransaction(abandoned, abandoned, Outcome.UNKNOWN);
-      }
-      pending.add(operation);
-      return;
+    session.invocation = outcome == null ? operation : null;
+    if (outcome == null && invocation != null) {
+      session.abandonedLineNumber = invocation.lineNumber;
+      addTransaction(invocation, invocation, Outcome.UNKNOWN);
+    } else if (outcome != null && invocation == null && session.abandonedLineNumber > 0) {
+      throw createError(
+          operation.lineNumber,
+          "concurrent operations need distinct :process values; see the invocation on line "
+              + session.abandonedLineNumber);
+    } else if (outcome != null) {
+      addTransaction(invocation, operation, outcome);
     }
-    Operation invocation = pending.isEmpty() ? null : pending.remove(pending.size() - 1);
-    if (operation.session == NONE && !pending.isEmpty()) {
-      throw createError(operation.lineNumber, "concurrent operations need a :process");
-    }
-    addTransaction(invocation, operation, outcome);
   }
 
   /** Returns the outcome of a completion, or null for an invocation. */
@@ -193,15 +217,13 @@ public final class JepsenReader {
     };
   }
 
-  private List<Operation> findPendingInvocations(Operation operation) {
-    Integer session = sessionOfProcess.get(operation.process);
+  private Session findSession(long process) {
+    Session session = sessionOfProcess.get(process);
     if (session == null) {
-      session = invocations.size();
-      sessionOfProcess.put(operation.process, session);
-      invocations.add(new ArrayList<>(1));
+      session = new Session(sessionOfProcess.size());
+      sessionOfProcess.put(process, session);
     }
-    operation.session = operation.process.equals(NO_PROCESS) ? NONE : session;
-    return invocations.get(session);
+    return session;
   }
 
   private void addTransaction(

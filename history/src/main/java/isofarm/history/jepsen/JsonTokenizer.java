@@ -3,13 +3,12 @@ package isofarm.history.jepsen;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.base.ParserBase;
 import java.io.IOException;
 import java.io.InputStream;
 
 /** The tokens of one JSON array or of JSON lines. */
 final class JsonTokenizer implements Tokenizer {
-  private static final int MAXIMUM_INTEGER_DIGITS = 18;
-
   private final JsonParser parser;
 
   JsonTokenizer(InputStream input) throws IOException {
@@ -17,7 +16,7 @@ final class JsonTokenizer implements Tokenizer {
   }
 
   @Override
-  public Token readToken() throws IOException {
+  public long readToken() throws IOException {
     JsonToken token = parser.nextToken();
     if (token == null) {
       return Token.END_OF_INPUT;
@@ -29,16 +28,11 @@ final class JsonTokenizer implements Tokenizer {
       case FIELD_NAME, VALUE_STRING -> Token.STRING;
       case VALUE_NULL -> Token.NIL;
       case VALUE_NUMBER_INT ->
-          parser.getTextLength() <= MAXIMUM_INTEGER_DIGITS && parser.getLongValue() >= 0
-              ? Token.INTEGER
+          parser.getTextLength() <= Token.MAXIMUM_INTEGER_DIGITS && parser.getLongValue() >= 0
+              ? parser.getLongValue()
               : Token.OTHER;
       default -> Token.OTHER;
     };
-  }
-
-  @Override
-  public long getInteger() throws IOException {
-    return parser.getLongValue();
   }
 
   @Override
@@ -48,6 +42,6 @@ final class JsonTokenizer implements Tokenizer {
 
   @Override
   public int getLineNumber() {
-    return parser.currentTokenLocation().getLineNr();
+    return ((ParserBase) parser).getTokenLineNr(); // Unlike a JsonLocation, it allocates nothing.
   }
 }

@@ -7,8 +7,8 @@ import isofarm.history.step.Verb;
 import isofarm.history.table.History;
 import isofarm.history.table.ListTrie;
 import isofarm.history.table.Symbols;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -28,17 +28,19 @@ final class TransactionValue {
   private static final int LIST_READ = 5;
   private static final int FIELD_COUNT = 3;
 
-  private final Tokenizer tokens;
+  private final TokenPipeline tokens;
   private final History history;
   private final Symbols symbols;
 
   /** Per micro-operation: its kind, its key, and its token or list. */
-  private final IntArrayList fields = new IntArrayList();
+  private int[] fields = new int[8 * FIELD_COUNT];
+
+  private int operationCount;
 
   private @Nullable String defect = "the operation has no :value";
   private int depth;
 
-  TransactionValue(Tokenizer tokens, History history) {
+  TransactionValue(TokenPipeline tokens, History history) {
     this.tokens = tokens;
     this.history = history;
     symbols = history.getSymbols();
@@ -50,21 +52,21 @@ final class TransactionValue {
   }
 
   int getOperationCount() {
-    return fields.size() / FIELD_COUNT;
+    return operationCount;
   }
 
   /** Consumes one form of any shape. */
   void readValue() throws IOException {
-    fields.clear();
+    operationCount = 0;
     defect = readMicroOperations();
     while (depth > 0) {
       readToken();
     }
   }
 
-  private Token readToken() throws IOException {
-    Token token = tokens.readToken();
-    if (token.isStart()) {
+  private long readToken() throws IOException {
+    long token = tokens.readToken();
+    if (Token.isStart(token)) {
       depth++;
     } else if (token == Token.END && depth-- == 0) {
       throw JepsenReader.createError(tokens.getLineNumber(), "the key :value has no value");
@@ -76,23 +78,23 @@ final class TransactionValue {
     if (readToken() != Token.SEQUENCE_START) {
       return "expected a vector of micro-operations as :value";
     }
-    for (Token token = readToken(); token != Token.END; token = readToken()) {
+    for (long token = readToken(); token != Token.END; token = readToken()) {
       if (token != Token.SEQUENCE_START || !readMicroOperation() || readToken() != Token.END) {
         return "expected each micro-operation to be [:r key value], [:w key value] or"
-            + " [:append key element]";
+            + " [:append key element], and no value to be a set";
       }
     }
     return null;
   }
 
   private boolean readMicroOperation() throws IOException {
-    Token token = readToken();
+    long token = readToken();
     String function = token == Token.KEYWORD || token == Token.STRING ? tokens.getText() : "";
     if (function.isEmpty() || (token = readToken()) == Token.END) {
       return false;
     }
     int key = symbols.internKey(internForm(token, false));
-    if ((token = readToken()) == Token.END) {
+    if ((token = readToken()) == Token.END || token == Token.SET_START) {
       return false;
     }
     switch (function) {
@@ -107,13 +109,13 @@ final class TransactionValue {
     return true;
   }
 
-  private void readResult(int key, Token first) throws IOException {
+  private void readResult(int key, long first) throws IOException {
     if (first == Token.NIL) {
       addFields(NIL_READ, key, NONE);
     } else if (first == Token.SEQUENCE_START) {
       ListTrie lists = history.getLists();
       int list = NONE;
-      for (Token token = readToken(); token != Token.END; token = readToken()) {
+      for (long token = readToken(); token != Token.END; token = readToken()) {
         list = lists.extendList(key, list, internForm(token, true));
       }
       addFields(LIST_READ, key, list);
@@ -123,16 +125,21 @@ final class TransactionValue {
   }
 
   private void addFields(int kind, int key, int value) {
-    fields.add(kind);
-    fields.add(key);
-    fields.add(value);
+    int offset = operationCount++ * FIELD_COUNT;
+    if (offset == fields.length) {
+      fields = Arrays.copyOf(fields, 2 * offset);
+    }
+    fields[offset] = kind;
+    fields[offset + 1] = key;
+    fields[offset + 2] = value;
   }
 
-  private int internForm(Token first, boolean isElement) throws IOException {
-    if (first == Token.INTEGER && tokens.getInteger() <= Integer.MAX_VALUE) {
-      return (int) tokens.getInteger();
-    }
-    int outerDepth = first.isStart() ? depth - 1 : depth;
+  private int internForm(long first, boolean isElement) throws IOException {
+    return first >= 0 && first <= Integer.MAX_VALUE ? (int) first : internText(first, isElement);
+  }
+
+  private int internText(long first, boolean isElement) throws IOException {
+    int outerDepth = Token.isStart(first) ? depth - 1 : depth;
     StringBuilder text = new StringBuilder(formatToken(first));
     while (depth > outerDepth) {
       text.append(' ').append(formatToken(readToken()));
@@ -142,28 +149,31 @@ final class TransactionValue {
         isElement ? text.toString().replace(terminator, "\\x2c") + terminator : text.toString());
   }
 
-  private String formatToken(Token token) throws IOException {
-    return switch (token) {
-      case MAP_START -> "{";
-      case SEQUENCE_START -> "[";
-      case END, END_OF_INPUT -> "]";
-      case INTEGER -> Long.toString(tokens.getInteger());
-      case NIL -> "nil";
-      case KEYWORD -> ":" + tokens.getText();
-      case STRING ->
+  private String formatToken(long token) {
+    if (token >= 0) {
+      return Long.toString(token);
+    }
+    return switch ((int) token) {
+      case Token.MAP_START -> "{";
+      case Token.SEQUENCE_START -> "[";
+      case Token.SET_START -> "#{";
+      case Token.NIL -> "nil";
+      case Token.KEYWORD -> ":" + tokens.getText();
+      case Token.STRING ->
           AMBIGUOUS_STRING.matcher(tokens.getText()).matches()
               ? '"' + tokens.getText() + '"'
               : tokens.getText();
-      case OTHER -> tokens.getText();
+      case Token.OTHER -> tokens.getText();
+      default -> "]";
     };
   }
 
   /** Adds the writes to the history, and the reads too if {@code includesReads}. */
   void addAccesses(boolean includesReads) {
     for (int operation = 0; operation < getOperationCount(); operation++) {
-      int kind = fields.getInt(operation * FIELD_COUNT);
-      int key = fields.getInt(operation * FIELD_COUNT + 1);
-      int value = fields.getInt(operation * FIELD_COUNT + 2);
+      int kind = fields[operation * FIELD_COUNT];
+      int key = fields[operation * FIELD_COUNT + 1];
+      int value = fields[operation * FIELD_COUNT + 2];
       if (kind >= NIL_READ && !includesReads) {
         continue;
       }

@@ -3,9 +3,8 @@ package isofarm.history.table;
 import isofarm.history.proof.Observation;
 import isofarm.history.step.Outcome;
 import isofarm.history.step.Verb;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
@@ -20,6 +19,7 @@ public final class History {
   /** A nil value, the empty list, or the absence of an index. */
   public static final int NONE = -1;
 
+  private static final int INITIAL_CAPACITY = 16;
   private static final Verb[] VERBS = Verb.values();
   private static final Outcome[] OUTCOMES = Outcome.values();
 
@@ -29,19 +29,23 @@ public final class History {
   private final BitSet registerKeys = new BitSet();
   private final SortedMap<Integer, String> keyDefects = new TreeMap<>();
 
-  private final LongArrayList transactionIds = new LongArrayList();
-  private final IntArrayList sessions = new IntArrayList();
-  private final IntArrayList startPositions = new IntArrayList();
-  private final IntArrayList endPositions = new IntArrayList();
-  private final IntArrayList outcomes = new IntArrayList();
-  private final IntArrayList accessEnds = new IntArrayList();
+  // Plain arrays, because a check of a short history runs before the JIT compiler inlines lists.
+  private long[] transactionIds = new long[INITIAL_CAPACITY];
+  private int[] sessions = new int[INITIAL_CAPACITY];
+  private int[] startPositions = new int[INITIAL_CAPACITY];
+  private int[] endPositions = new int[INITIAL_CAPACITY];
+  private int[] accessEnds = new int[INITIAL_CAPACITY];
+  private byte[] outcomes = new byte[INITIAL_CAPACITY];
+  private int transactionCount;
+  private int committedCount;
   private final BitSet partialTransactions = new BitSet();
 
-  private final IntArrayList accessTransactions = new IntArrayList();
-  private final IntArrayList accessOperations = new IntArrayList();
-  private final IntArrayList accessVerbs = new IntArrayList();
-  private final IntArrayList accessKeys = new IntArrayList();
-  private final IntArrayList accessValues = new IntArrayList();
+  private int[] accessTransactions = new int[INITIAL_CAPACITY];
+  private int[] accessOperations = new int[INITIAL_CAPACITY];
+  private int[] accessKeys = new int[INITIAL_CAPACITY];
+  private int[] accessValues = new int[INITIAL_CAPACITY];
+  private byte[] accessVerbs = new byte[INITIAL_CAPACITY];
+  private int accessCount;
   private long operationCount;
   private final List<String> warnings = new ArrayList<>();
 
@@ -65,11 +69,22 @@ public final class History {
   }
 
   private void addAccess(int operation, Verb verb, int key, int value) {
-    accessTransactions.add(transactionIds.size());
-    accessOperations.add(operation);
-    accessVerbs.add(verb.ordinal());
-    accessKeys.add(key);
-    accessValues.add(value);
+    if (accessCount == accessKeys.length) {
+      resizeAccesses(2 * accessCount);
+    }
+    accessTransactions[accessCount] = transactionCount;
+    accessOperations[accessCount] = operation;
+    accessKeys[accessCount] = key;
+    accessValues[accessCount] = value;
+    accessVerbs[accessCount++] = (byte) verb.ordinal();
+  }
+
+  private void resizeAccesses(int capacity) {
+    accessTransactions = Arrays.copyOf(accessTransactions, capacity);
+    accessOperations = Arrays.copyOf(accessOperations, capacity);
+    accessKeys = Arrays.copyOf(accessKeys, capacity);
+    accessValues = Arrays.copyOf(accessValues, capacity);
+    accessVerbs = Arrays.copyOf(accessVerbs, capacity);
   }
 
   /**
@@ -81,18 +96,31 @@ public final class History {
    */
   public void addTransaction(
       long id, int session, int start, int end, Outcome outcome, int transactionOperationCount) {
-    transactionIds.add(id);
-    sessions.add(session);
-    startPositions.add(start);
-    endPositions.add(end);
-    outcomes.add(outcome.ordinal());
-    accessEnds.add(accessKeys.size());
+    if (transactionCount == sessions.length) {
+      resizeTransactions(2 * transactionCount);
+    }
+    transactionIds[transactionCount] = id;
+    sessions[transactionCount] = session;
+    startPositions[transactionCount] = start;
+    endPositions[transactionCount] = end;
+    accessEnds[transactionCount] = accessCount;
+    outcomes[transactionCount++] = (byte) outcome.ordinal();
     operationCount += transactionOperationCount;
+    committedCount += outcome == Outcome.COMMITTED ? 1 : 0;
+  }
+
+  private void resizeTransactions(int capacity) {
+    transactionIds = Arrays.copyOf(transactionIds, capacity);
+    sessions = Arrays.copyOf(sessions, capacity);
+    startPositions = Arrays.copyOf(startPositions, capacity);
+    endPositions = Arrays.copyOf(endPositions, capacity);
+    accessEnds = Arrays.copyOf(accessEnds, capacity);
+    outcomes = Arrays.copyOf(outcomes, capacity);
   }
 
   /** Records that a write of the transaction that is being added may have had no effect. */
   void markPartial() {
-    partialTransactions.set(transactionIds.size());
+    partialTransactions.set(transactionCount);
   }
 
   /** Records why nothing can be inferred from {@code key}. */
@@ -145,7 +173,11 @@ public final class History {
   }
 
   public int getTransactionCount() {
-    return transactionIds.size();
+    return transactionCount;
+  }
+
+  public int getCommittedCount() {
+    return committedCount;
   }
 
   public long getOperationCount() {
@@ -153,23 +185,23 @@ public final class History {
   }
 
   public long getTransactionId(int transaction) {
-    return transactionIds.getLong(transaction);
+    return transactionIds[transaction];
   }
 
   public int getSession(int transaction) {
-    return sessions.getInt(transaction);
+    return sessions[transaction];
   }
 
   public int getStartPosition(int transaction) {
-    return startPositions.getInt(transaction);
+    return startPositions[transaction];
   }
 
   public int getEndPosition(int transaction) {
-    return endPositions.getInt(transaction);
+    return endPositions[transaction];
   }
 
   public Outcome getOutcome(int transaction) {
-    return OUTCOMES[outcomes.getInt(transaction)];
+    return OUTCOMES[outcomes[transaction]];
   }
 
   public boolean isCommitted(int transaction) {
@@ -182,39 +214,39 @@ public final class History {
   }
 
   public int getAccessStart(int transaction) {
-    return transaction == 0 ? 0 : accessEnds.getInt(transaction - 1);
+    return transaction == 0 ? 0 : accessEnds[transaction - 1];
   }
 
   public int getAccessEnd(int transaction) {
-    return accessEnds.getInt(transaction);
+    return accessEnds[transaction];
   }
 
   public int getAccessCount() {
-    return accessKeys.size();
+    return accessCount;
   }
 
   public int getTransaction(int access) {
-    return accessTransactions.getInt(access);
+    return accessTransactions[access];
   }
 
   public Verb getVerb(int access) {
-    return VERBS[accessVerbs.getInt(access)];
+    return VERBS[accessVerbs[access]];
   }
 
   public int getKey(int access) {
-    return accessKeys.getInt(access);
+    return accessKeys[access];
   }
 
   /** Returns the list that a list read returned, and otherwise the value or {@link #NONE}. */
   public int getValue(int access) {
-    return accessValues.getInt(access);
+    return accessValues[access];
   }
 
   /** Returns {@code access} in the form that a proof cites. */
   public Observation describeAccess(int access) {
     return new Observation(
         getTransactionId(getTransaction(access)),
-        accessOperations.getInt(access),
+        accessOperations[access],
         getVerb(access),
         symbols.formatKey(getKey(access)),
         formatValue(access));
