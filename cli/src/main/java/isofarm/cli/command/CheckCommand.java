@@ -1,5 +1,7 @@
 package isofarm.cli.command;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import isofarm.checker.CheckResult;
 import isofarm.checker.Checker;
 import isofarm.checker.verifier.ProofVerifier;
@@ -47,11 +49,24 @@ public final class CheckCommand implements Callable<Integer> {
       description = "The number of proofs per signature (default: ${DEFAULT-VALUE}).")
   private int signatureLimit = 3;
 
+  @Option(names = "--timings", description = "Print the time of each phase to standard error.")
+  private boolean printsTimings;
+
   @Override
   public Integer call() throws IOException {
+    long startNanos = System.nanoTime();
     History history = HistoryFiles.readHistory(file);
+    long readNanos = System.nanoTime();
     CheckResult result = Checker.checkHistory(history, model, signatureLimit);
+    long checkNanos = System.nanoTime();
     verifyProofs(history, result);
+    if (printsTimings) {
+      System.err.printf(
+          "read %d ms, check %d ms, verify %d ms%n",
+          NANOSECONDS.toMillis(readNanos - startNanos),
+          NANOSECONDS.toMillis(checkNanos - readNanos),
+          NANOSECONDS.toMillis(System.nanoTime() - checkNanos));
+    }
     result.warnings().forEach(warning -> System.err.println("warning: " + warning));
     CheckOutput output = new CheckOutput(result, model, history.detectWorkload());
     if (outputDirectory != null) {

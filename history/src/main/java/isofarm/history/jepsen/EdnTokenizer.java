@@ -173,7 +173,7 @@ final class EdnTokenizer implements Tokenizer {
       packed = packed << Byte.SIZE | next;
     }
     position = bytes[end] == ' ' ? end + 1 : end;
-    int slot = (int) (packed * 0x9e3779b97f4a7c15L >>> (Long.SIZE - NAME_CACHE_BITS));
+    int slot = (int) ((packed * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - NAME_CACHE_BITS));
     if (end - start >= Long.BYTES) {
       return new String(bytes, start, end - start, UTF_8);
     } else if (cachedNameBytes[slot] != packed) {

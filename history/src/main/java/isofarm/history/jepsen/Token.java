@@ -1,8 +1,8 @@
 package isofarm.history.jepsen;
 
 /**
- * The tokens that EDN and JSON have in common. A token is a {@code long}: one of these constants, or
- * an integer from 0 to 10^18 - 1 that stands for itself.
+ * The tokens that EDN and JSON have in common. A token is a {@code long}: one of these constants,
+ * or an integer from 0 to 10^18 - 1 that stands for itself.
  */
 final class Token {
   static final int MAP_START = -1;

@@ -89,7 +89,7 @@ final class TransactionValue {
 
   private boolean readMicroOperation() throws IOException {
     long token = readToken();
-    String function = token == Token.KEYWORD || token == Token.STRING ? tokens.getText() : "";
+    String function = Token.hasText(token) ? tokens.getText() : "";
     if (function.isEmpty() || (token = readToken()) == Token.END) {
       return false;
     }
@@ -98,9 +98,9 @@ final class TransactionValue {
       return false;
     }
     switch (function) {
-      case "r", "read" -> readResult(key, token);
-      case "append" -> addFields(APPEND, key, internForm(token, true));
-      case "w", "write" ->
+      case "r", ":r", "read" -> readResult(key, token);
+      case "append", ":append" -> addFields(APPEND, key, internForm(token, true));
+      case "w", ":w", "write" ->
           addFields(token == Token.NIL ? DELETE : WRITE, key, internForm(token, false));
       default -> {
         return false;
