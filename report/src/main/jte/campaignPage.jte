@@ -6,6 +6,7 @@
 @import isofarm.report.html.Link
 @import isofarm.report.table.CampaignTables
 @import isofarm.report.table.ControlCharacters
+@import isofarm.report.table.Formats
 @import isofarm.report.table.ReportPaths
 @import java.util.List
 @param CampaignView campaign
@@ -35,12 +36,12 @@
   @endif
   @template.facts(facts = campaign.listHeadlineFigures(), style = "tiles")
   @if(!report.groups().isEmpty())
-    <h2>Groups</h2>
+    <h2>Groups (${report.groups().size()})</h2>
     @template.table(table = CampaignTables.tabulateGroups(report))
     @template.glossary()
   @endif
   @if(!report.pending().isEmpty())
-    <h2>Pending findings</h2>
+    <h2>Pending findings (${report.pending().size()})</h2>
     @template.table(table = CampaignTables.tabulatePending(report))
   @endif
   @if(!report.targetFailures().isEmpty())
@@ -48,7 +49,7 @@
     @template.targetFailures(campaign = campaign)
   @endif
   @if(!campaign.bestCases().isEmpty())
-    <h2>Best case of each failing group</h2>
+    <h2>Best cases (${campaign.bestCases().size()} of ${Formats.formatCount(report.groups().size(), "group")})</h2>
   @endif
   @for(CaseView view : campaign.bestCases())
     @template.caseCard(view = view, root = "")

@@ -60,12 +60,16 @@ final class ReportFiles {
   }
 
   List<ReportFile> listFiles() throws IOException, InterruptedException {
+    // A campaign has one target, so one fetched case gives the protocol of all its cases.
+    Map<String, Protocol> protocolsByCampaign = new HashMap<>();
     for (GroupRow row : groups) {
-      if (!row.cases().isEmpty()) {
-        // A group's cases have one target, so its best case gives the protocol of all.
-        Protocol protocol =
-            context.schedules().getCase(row.cases().get(0)).origin().target().protocol();
-        row.cases().forEach(summary -> addCaseFiles(summary, row, protocol));
+      for (CaseSummary summary : row.cases()) {
+        Protocol protocol = protocolsByCampaign.get(summary.campaignId());
+        if (protocol == null) {
+          protocol = context.schedules().getCase(summary).origin().target().protocol();
+          protocolsByCampaign.put(summary.campaignId(), protocol);
+        }
+        addCaseFiles(summary, row, protocol);
       }
     }
     report.pending().forEach(this::addPendingFiles);
@@ -119,7 +123,9 @@ final class ReportFiles {
     if (includesHistories) {
       files.add(
           new ReportFile(
-              ReportPaths.getPendingFile(id), finding.bestVersion(), () -> encodeBestSchedule(id)));
+              ReportPaths.getPendingFile(id),
+              finding.bestVersion(),
+              () -> encodeBestSchedule(finding)));
     }
     files.add(
         ReportFile.ofText(
@@ -211,10 +217,16 @@ final class ReportFiles {
     return Pages.renderCase(view, report.summary().name(), context.isDashboard());
   }
 
-  private byte[] encodeBestSchedule(String findingId) throws IOException, InterruptedException {
-    Finding finding = FindingFormat.decodeFinding(source.downloadFinding(findingId));
+  private byte[] encodeBestSchedule(FindingSummary summary)
+      throws IOException, InterruptedException {
+    byte[] original = source.downloadFinding(summary.id());
+    if (summary.checkpointCount() == 0) {
+      // The best schedule is still the whole history, which is slow to fetch and encode again.
+      return original;
+    }
+    Finding finding = FindingFormat.decodeFinding(original);
     return FindingFormat.encodeFinding(
-        new Finding(finding.origin(), source.getBestSchedule(findingId)));
+        new Finding(finding.origin(), source.getBestSchedule(summary.id())));
   }
 
   private byte[] encodeFailureSchedule(TargetFailureSummary failure)

@@ -23,6 +23,20 @@ class DashboardTest {
   private final Dashboard dashboard = new Dashboard(source);
 
   @Test
+  void casePageDoesNotFetchEveryGroup() throws Exception {
+    FakeSource large = new FakeSource();
+    for (int index = 0; index < 600; index++) {
+      large.publishCase(Cases.createCase("c" + index, Cases.WRITE_SKEW), GroupStatus.NEW, false);
+    }
+
+    assertThat(
+            new Dashboard(large)
+                .renderPath("campaigns/" + FakeSource.CAMPAIGN_ID + "/pages/c7.html"))
+        .isPresent();
+    assertThat(large.caseFetchCount).isLessThanOrEqualTo(2);
+  }
+
+  @Test
   void everyLinkResolves() throws Exception {
     source.publishCase(Cases.createCase("a", Cases.LOST_UPDATE), GroupStatus.NEW, false);
     source.addRetest(Cases.createCase("old", Cases.WRITE_SKEW), GroupStatus.INCONCLUSIVE, null);

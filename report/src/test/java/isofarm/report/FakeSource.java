@@ -53,6 +53,7 @@ public final class FakeSource implements ReportSource {
   public long sightingCount;
   public TaskResult.Failed failure;
   public int downloadCount;
+  public int caseFetchCount;
 
   private final Map<String, Case> cases = new HashMap<>();
   private final List<CaseSummary> published = new ArrayList<>();
@@ -228,6 +229,7 @@ public final class FakeSource implements ReportSource {
 
   @Override
   public Case getCase(String caseId) {
+    caseFetchCount++;
     downloadCount++;
     return cases.get(caseId);
   }

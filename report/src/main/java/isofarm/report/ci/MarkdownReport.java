@@ -43,7 +43,7 @@ public final class MarkdownReport {
     for (GroupRow row : GroupRow.listGroups(report)) {
       String caseText = caseTexts.get(row.group().id());
       if (caseText != null && row.isOpen()) {
-        text.append("\n## ").append(escapeText(row.group().anomaly() + " " + row.group().id()));
+        text.append("\n## ").append(escapeText(row.getAnomaly() + " " + row.group().id()));
         // Unlike a fenced code block, an indented one cannot be ended by its content.
         text.append("\n\n").append(caseText.indent(4));
       }

@@ -17,6 +17,7 @@ import isofarm.api.report.RetestSummary;
 import isofarm.api.report.SeedCounts;
 import isofarm.api.work.CaseVerdict;
 import isofarm.api.work.FailureKind;
+import isofarm.report.table.GroupRow;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -92,9 +93,9 @@ public record ReportVerdict(Outcome outcome, String reason) {
   static boolean failsBuild(
       FindingSummary finding, CampaignReport report, Collection<FailOn> failOn) {
     return matchesAny(failOn, GroupStatus.NEW)
-        && report.groups().stream()
+        && GroupRow.listGroups(report).stream()
             .noneMatch(
-                group -> group.status().isFailing() && group.anomaly().equals(finding.anomaly()));
+                row -> row.group().status().isFailing() && row.hasAnomaly(finding.anomaly()));
   }
 
   private static boolean matchesAny(Collection<FailOn> failOn, GroupStatus status) {

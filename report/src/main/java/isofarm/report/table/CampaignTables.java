@@ -217,7 +217,7 @@ public final class CampaignTables {
         formatter -> best.map(formatter).orElse(Cell.ofText(""));
     return List.of(
         Cell.ofBadge(group.muted() ? "muted" : group.status()),
-        Cell.ofText(group.anomaly()),
+        Cell.ofText(row.getAnomaly()),
         formatBest.apply(each -> Cell.ofText(formatCycle(each.signature()))),
         Cell.ofText(group.id()),
         formatBest.apply(each -> Cell.ofLink(each.id(), ReportPaths.getCasePage(each.id()))),

@@ -43,6 +43,16 @@ public record GroupRow(GroupSummary group, List<CaseSummary> cases) {
     return cases.stream().findFirst();
   }
 
+  /** Returns the best case's anomaly type, which may differ from that of the group's first case. */
+  public String getAnomaly() {
+    return findBestCase().map(CaseSummary::anomaly).orElse(group.anomaly());
+  }
+
+  public boolean hasAnomaly(String anomaly) {
+    return group.anomaly().equals(anomaly)
+        || cases.stream().anyMatch(each -> each.anomaly().equals(anomaly));
+  }
+
   /** Returns whether the group fails on this campaign's build and is not muted. */
   public boolean isOpen() {
     return group.status().isFailing() && !group.muted();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.report.GroupStatus;
+import isofarm.api.report.GroupSummary;
 import isofarm.api.report.SeedCounts;
 import isofarm.api.work.CaseVerdict;
 import isofarm.api.work.FailureKind;
@@ -62,6 +63,25 @@ class ReportVerdictTest {
   @Test
   void pendingFindingThatMayBelongToExcludedGroupIsInconclusive() {
     source.publishCase(writeSkew, GroupStatus.STILL_FAILING, false);
+    source.addPending(Cases.createCase("b", Cases.WRITE_SKEW));
+    assertVerdict(FailOn.NEW, 3, "could not be assigned");
+  }
+
+  @Test
+  void pendingFindingMayBelongToGroupThatIsNamedAfterAnotherType() {
+    source.publishCase(writeSkew, GroupStatus.STILL_FAILING, false);
+    source.groups.set(
+        0,
+        new GroupSummary(
+            writeSkew.group(),
+            "read-skew",
+            GroupStatus.STILL_FAILING,
+            false,
+            "",
+            FakeSource.CAMPAIGN_ID,
+            1,
+            List.of(writeSkew.id()),
+            List.of()));
     source.addPending(Cases.createCase("b", Cases.WRITE_SKEW));
     assertVerdict(FailOn.NEW, 3, "could not be assigned");
   }
