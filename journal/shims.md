@@ -1,0 +1,50 @@
+# Shims for RocksDB and SQLite
+
+**Problem.** The search needs a real key-value store, and users need something to copy. A shim that misreports a
+wait makes schedules unrepeatable, and one that misreports an outcome gives a valid proof of a bug that is not there.
+
+## Exact waits on TransactionDB
+
+| option | result |
+| --- | --- |
+| no `waits` | not built: every blocked statement would cost a timeout, and 1% to 2% of statements block |
+| `getWaitingTxns` as it is | stale after the holder's commit in 498 of 500 trials of the initial survey, because the waiter clears its own entry |
+| a lock table in the shim | not built: exact and first-in first-out, but RocksDB's own lock manager would never block, so it would go untested |
+| `getWaitingTxns`, less holders that have ended | chosen: 0 stale in the 100 rounds of `SessionTest`, and `doctor` passes |
+
+The filter is exact because a transaction keeps its locks until it ends and ids are not reused. It does not fix which
+of several waiters gets a released lock.
+
+## Cancelling a blocked statement
+
+The protocol cancels by closing the connection, but a thread in RocksDB's lock wait cannot be interrupted. With no lock
+timeout, a closed session would keep its locks until its holder ended. Replying `-ABORTED` at a timeout would make
+results depend on the clock. The shim waits 100 ms at a time and checks the socket in between. Between two waits the
+statement is unlisted, which only makes the executor probe again. If a deadlock forms in that gap, the victim is the
+other transaction, so the test asserts one victim and not which.
+
+## Start time
+
+Milliseconds to the first `PONG`, nine alternating starts on two cores of a loaded machine:
+
+| version | median | range |
+| --- | --- | --- |
+| RocksDB's jar, default JVM options | 527 | 414-674 |
+| with serial GC, C1 only and no performance counters | 461 | 436-676 |
+| and the native library unpacked at build time | 249 | 181-289 |
+
+The JVM options' gain is within the noise. Unpacking halves the start, and a killed instance no longer leaves a 17 MB
+temporary file.
+
+## Packaging
+
+The module is in the reactor, so that lint and tests cover it, but nothing depends on it: its 92 MB jar stays out of the
+archive and of the launcher's build. It shares no code with the product, not even RESP framing, so that a copy stands
+alone. The end-to-end tests are in `cli`, next to the process helper. They skip RocksDB when `-pl` leaves the module
+out, except in CI.
+
+## SQLite
+
+`BEGIN IMMEDIATE` would run transactions one after another and test nothing. A deferred `BEGIN` in WAL mode lets readers
+overlap a writer, and with no busy timeout no statement blocks, so the shim needs no `waits`. The worry was that 8 to 32
+sessions with one writer would fall below the 10% commit floor. They do not: 66% commit with default settings.
