@@ -2,6 +2,8 @@ package isofarm.benchmarks;
 
 import isofarm.benchmarks.coordinator.CoordinatorBenchmark;
 import isofarm.benchmarks.execution.OneCoreBenchmark;
+import isofarm.benchmarks.fault.CheckRecordCommand;
+import isofarm.benchmarks.fault.ObserveCommand;
 import isofarm.benchmarks.replication.ReplicationBenchmark;
 import isofarm.benchmarks.search.SearchBenchmark;
 import isofarm.benchmarks.shrinker.DriftBenchmark;
@@ -45,6 +47,9 @@ public final class Benchmarks {
     commandLine.addSubcommand(new ReplicationBenchmark());
     // Coordinator.
     commandLine.addSubcommand(new CoordinatorBenchmark());
+    // Fault check.
+    commandLine.addSubcommand(new ObserveCommand());
+    commandLine.addSubcommand(new CheckRecordCommand());
     System.exit(CommandRunner.executeCommand(commandLine, arguments));
   }
 }

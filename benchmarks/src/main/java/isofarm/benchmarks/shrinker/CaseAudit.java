@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Set;
 
 /** Tests the claims of a case file with {@link PlainReplay}; only the checker is shared. */
-final class CaseAudit {
+public final class CaseAudit {
   private static final Set<String> SINGLE_STEP_COMMANDS =
       Set.of("GET", "GETFORUPDATE", "PUT", "APPEND", "DELETE", "SCAN", "MAINTAIN");
   private static final Set<String> TRANSACTION_BOUNDARIES = Set.of("BEGIN", "MAINTAIN", "YIELDS");
@@ -22,19 +22,19 @@ final class CaseAudit {
   private final String anomaly;
   private final ConsistencyModel model;
 
-  CaseAudit(Case published) throws IOException {
+  public CaseAudit(Case published) throws IOException {
     JsonNode file = Json.MAPPER.readTree(CaseFormat.encodeCase(published));
     file.path("steps").forEach(steps::add);
     anomaly = file.path("anomaly").asText();
     model = ConsistencyModel.parseName(file.path("model").asText());
   }
 
-  boolean failsOn(StandinBuild build) throws IOException {
-    return givesAnomaly(build, steps);
+  public boolean failsOn(List<String> standinCommand) throws IOException {
+    return givesAnomaly(standinCommand, steps);
   }
 
   /** Returns whether no removal of one operation, transaction or maintenance step still fails. */
-  boolean isMinimalOn(StandinBuild build) throws IOException {
+  public boolean isMinimalOn(List<String> standinCommand) throws IOException {
     for (int index = 0; index < steps.size(); index++) {
       String command = getCommand(steps.get(index));
       List<JsonNode> remaining = new ArrayList<>(steps);
@@ -43,7 +43,7 @@ final class CaseAudit {
       } else if (SINGLE_STEP_COMMANDS.contains(command)) {
         remaining.remove(index);
       }
-      if (remaining.size() < steps.size() && givesAnomaly(build, remaining)) {
+      if (remaining.size() < steps.size() && givesAnomaly(standinCommand, remaining)) {
         return false;
       }
     }
@@ -64,9 +64,10 @@ final class CaseAudit {
     }
   }
 
-  private boolean givesAnomaly(StandinBuild build, List<JsonNode> schedule) throws IOException {
+  private boolean givesAnomaly(List<String> standinCommand, List<JsonNode> schedule)
+      throws IOException {
     List<Step> history =
-        PlainReplay.replaySteps(build, schedule).stream()
+        PlainReplay.replaySteps(standinCommand, schedule).stream()
             .map(step -> Json.MAPPER.convertValue(step, Step.class))
             .toList();
     return Checker.checkSteps(history, model).anomalies().stream()

@@ -117,10 +117,10 @@ public final class DriftBenchmark implements Callable<Integer> {
       return Audit.UNPUBLISHED;
     }
     CaseAudit audit = new CaseAudit(shrunk.toCase("case", "group", finding.origin(), 0));
-    if (!audit.failsOn(quiet)) {
+    if (!audit.failsOn(quiet.buildCommand())) {
       return Audit.DOES_NOT_FAIL;
     }
-    return audit.isMinimalOn(quiet) ? Audit.PASSED : Audit.NOT_MINIMAL;
+    return audit.isMinimalOn(quiet.buildCommand()) ? Audit.PASSED : Audit.NOT_MINIMAL;
   }
 
   private static void printRow(String drift, List<Sample> samples) {

@@ -143,7 +143,7 @@ public final class GroupingBenchmark implements Callable<Integer> {
     for (int index = 0; index < rows.size(); index++) {
       StandinBuild single =
           new StandinBuild(build.engine(), List.of(build.bugs().get(index)), List.of());
-      if (rows.size() == 1 || audit.failsOn(single)) {
+      if (rows.size() == 1 || audit.failsOn(single.buildCommand())) {
         causes.add(rows.get(index));
       }
     }

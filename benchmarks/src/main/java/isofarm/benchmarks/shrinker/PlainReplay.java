@@ -42,8 +42,9 @@ final class PlainReplay {
   }
 
   /** Returns the released steps with their replies, in the case file's form. */
-  static List<ObjectNode> replaySteps(StandinBuild build, List<JsonNode> steps) throws IOException {
-    List<String> command = new ArrayList<>(build.buildCommand());
+  static List<ObjectNode> replaySteps(List<String> standinCommand, List<JsonNode> steps)
+      throws IOException {
+    List<String> command = new ArrayList<>(standinCommand);
     command.set(command.indexOf("{port}"), "0");
     command.removeAll(List.of("--data-dir", "{data_dir}"));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();

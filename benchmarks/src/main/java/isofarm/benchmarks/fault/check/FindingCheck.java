@@ -1,0 +1,185 @@
+package isofarm.benchmarks.fault.check;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BinaryOperator;
+
+/** P1: an acknowledged finding is never lost or changed. */
+final class FindingCheck {
+  private final TrafficRecord record;
+  private final Verdict verdict;
+
+  /** For each campaign and finding id, the first reply that showed the finding to be saved. */
+  private final Map<String, Map<String, Acknowledgement>> acknowledgements = new HashMap<>();
+
+  /** For each campaign and shape, when the first upload that survived was sent. */
+  private final Map<String, Long> firstUploadMicros = new HashMap<>();
+
+  private record Acknowledgement(RecordedCall call, String hash) {}
+
+  FindingCheck(TrafficRecord record, Verdict verdict) {
+    this.record = record;
+    this.verdict = verdict;
+  }
+
+  void checkFindings(List<RecordedLease> leases) {
+    for (RecordedCall upload : record.listReplies(RecordedCall.UPLOAD)) {
+      addAcknowledgement(upload, upload.reply().path("id"), upload.request().at("/finding/sha256"));
+    }
+    for (RecordedCall list : record.listReplies(RecordedCall.GET_FINDINGS)) {
+      list.reply()
+          .forEach(
+              finding ->
+                  addAcknowledgement(list, finding.path("id"), finding.path("history_hash")));
+    }
+    record.listReplies(RecordedCall.GET_FINDINGS).forEach(this::checkList);
+    checkDownloads();
+    checkUploads();
+    record.listReplies(RecordedCall.OFFER).forEach(this::checkOffer);
+    checkSightings(leases);
+  }
+
+  private void addAcknowledgement(RecordedCall call, JsonNode id, JsonNode hash) {
+    acknowledgements
+        .computeIfAbsent(call.id(), unused -> new HashMap<>())
+        .merge(
+            id.asText(),
+            new Acknowledgement(call, hash.asText()),
+            BinaryOperator.minBy(Comparator.comparingLong(first -> first.call().repliedMicros())));
+  }
+
+  private void checkList(RecordedCall list) {
+    Map<String, String> hashes = new HashMap<>();
+    list.reply()
+        .forEach(
+            finding ->
+                hashes.put(finding.path("id").asText(), finding.path("history_hash").asText()));
+    acknowledgements
+        .getOrDefault(list.id(), Map.of())
+        .forEach(
+            (id, acknowledgement) -> {
+              if (record.isBefore(acknowledgement.call().repliedMicros(), list.sentMicros())) {
+                verdict.checkRule(
+                    "P1 every later list has an acknowledged finding",
+                    acknowledgement.hash().equals(hashes.get(id)),
+                    id,
+                    acknowledgement.call(),
+                    list);
+              }
+            });
+  }
+
+  private void checkDownloads() {
+    Map<String, String> hashes = new HashMap<>();
+    acknowledgements
+        .values()
+        .forEach(campaign -> campaign.forEach((id, first) -> hashes.put(id, first.hash())));
+    Map<String, RecordedCall> lastDownloads = new HashMap<>();
+    for (RecordedCall download : record.listCalls(RecordedCall.GET_HISTORY)) {
+      if (download.hasReply() || download.errorCode().equals("not-found")) {
+        verdict.checkRule(
+            "P1 a download returns the uploaded bytes",
+            download.reply().path("sha256").asText().equals(hashes.get(download.id())),
+            download);
+        lastDownloads.put(download.id(), download);
+      }
+    }
+    record
+        .findLastReplies(RecordedCall.GET_FINDINGS)
+        .forEach(
+            (campaignId, list) ->
+                acknowledgements
+                    .getOrDefault(campaignId, Map.of())
+                    .forEach(
+                        (id, first) -> {
+                          if (first.call().repliedMicros() <= list.repliedMicros()) {
+                            RecordedCall download = lastDownloads.get(id);
+                            verdict.checkRule(
+                                "P1 a history can be downloaded at the end",
+                                download != null && download.sentMicros() >= list.repliedMicros(),
+                                id);
+                          } else {
+                            verdict.countEvents(
+                                "findings acknowledged after the final state was read", 1);
+                          }
+                        }));
+  }
+
+  private void checkUploads() {
+    Set<String> savedHashes = new HashSet<>();
+    acknowledgements
+        .values()
+        .forEach(campaign -> campaign.values().forEach(first -> savedHashes.add(first.hash())));
+    Set<String> uploadedHashes = new HashSet<>();
+    for (RecordedCall upload : record.listCalls(RecordedCall.UPLOAD)) {
+      String hash = upload.request().at("/finding/sha256").asText();
+      uploadedHashes.add(hash);
+      if (savedHashes.contains(hash)) {
+        firstUploadMicros.putIfAbsent(
+            formatShape(upload.id(), upload.request().path("shape")), upload.sentMicros());
+      }
+    }
+    for (String hash : savedHashes) {
+      verdict.checkRuleOnCompleteRecord(
+          "P1 a worker uploaded each saved finding", uploadedHashes.contains(hash), hash);
+    }
+  }
+
+  private void checkOffer(RecordedCall offer) {
+    JsonNode shapes = offer.request().path("shapes");
+    for (int index = 0; index < shapes.size(); index++) {
+      if (offer.reply().path("decisions").path(index).asText().equals("duplicate")) {
+        verdict.checkRuleOnCompleteRecord(
+            "P1 a duplicate has a saved finding of its shape",
+            isShapeSaved(offer.id(), shapes.path(index), offer.repliedMicros()),
+            shapes.path(index),
+            offer);
+      }
+    }
+  }
+
+  private void checkSightings(List<RecordedLease> leases) {
+    Map<String, RecordedCall> results = new HashMap<>();
+    for (RecordedLease lease : leases) {
+      lease
+          .findRecorded("fuzzed")
+          .ifPresent(
+              report ->
+                  results.put(
+                      lease.grant().process() + " " + lease.getCampaignId() + " " + lease.getSeed(),
+                      report.call()));
+    }
+    for (RecordedCall offline : record.listReplies(RecordedCall.OFFLINE_RESULT)) {
+      results.put(
+          offline.process() + " " + offline.id() + " " + offline.request().path("seed"), offline);
+    }
+    for (ProcessLog log : record.listLogs()) {
+      for (JsonNode sighting : log.sightings()) {
+        String campaignId = sighting.path("campaign_id").asText();
+        RecordedCall result =
+            results.get(log.name() + " " + campaignId + " " + sighting.path("seed"));
+        if (result != null) {
+          verdict.checkRuleOnCompleteRecord(
+              "P4 a seed's result follows a saved finding of each shape that it offered",
+              isShapeSaved(campaignId, sighting.path("shape"), result.sentMicros()),
+              sighting,
+              result);
+        }
+      }
+    }
+  }
+
+  private boolean isShapeSaved(String campaignId, JsonNode shape, long micros) {
+    return !record.isBefore(
+        micros, firstUploadMicros.getOrDefault(formatShape(campaignId, shape), RecordedCall.NEVER));
+  }
+
+  private static String formatShape(String campaignId, JsonNode shape) {
+    return campaignId + " " + shape.path("key").asText();
+  }
+}

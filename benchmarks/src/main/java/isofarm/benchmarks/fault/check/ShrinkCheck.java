@@ -1,0 +1,170 @@
+package isofarm.benchmarks.fault.check;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/** P5: a finding's best schedule never grows, and no shrink is lost. */
+final class ShrinkCheck {
+  private static final Comparator<JsonNode> SIZE_ORDER =
+      Comparator.<JsonNode>comparingInt(size -> size.path("operation_count").asInt())
+          .thenComparingInt(size -> size.path("transaction_count").asInt())
+          .thenComparingInt(size -> size.path("maintenance_count").asInt());
+
+  private final TrafficRecord record;
+  private final Verdict verdict;
+  private final Map<String, List<SizeReply>> sizeReplies = new HashMap<>();
+  private final Map<String, JsonNode> finalFindings;
+
+  /** A reply that states the best size if {@code isExact}, and otherwise an upper bound. */
+  private record SizeReply(RecordedCall call, JsonNode size, boolean isExact) {}
+
+  ShrinkCheck(TrafficRecord record, Verdict verdict) {
+    this.record = record;
+    this.verdict = verdict;
+    finalFindings = record.listFinalFindings();
+  }
+
+  void checkShrinks(List<RecordedLease> leases) {
+    Map<String, Long> firstCheckpointMicros = new HashMap<>();
+    for (RecordedCall call : record.listReplies(RecordedCall.CHECKPOINT)) {
+      addSize(call.id(), call, call.reply(), true);
+      firstCheckpointMicros.merge(call.id(), call.repliedMicros(), Math::min);
+      verdict.checkRule(
+          "P5 a checkpoint is stored unless a smaller one is, or the case is published",
+          SIZE_ORDER.compare(call.reply(), call.request().at("/counterexample/size")) <= 0
+              || isPublishedSize(call.id(), call.reply()),
+          call);
+    }
+    for (RecordedCall call : record.listReplies(RecordedCall.GET_BEST)) {
+      addSize(call.id(), call, call.reply().path("size"), true);
+    }
+    for (RecordedCall list : record.listReplies(RecordedCall.GET_FINDINGS)) {
+      list.reply()
+          .forEach(
+              finding ->
+                  addSize(finding.path("id").asText(), list, finding.path("best_size"), true));
+    }
+    for (RecordedLease lease : leases) {
+      lease
+          .findRecorded("shrunk")
+          .ifPresent(
+              report ->
+                  addSize(
+                      lease.getFindingId(),
+                      report.call(),
+                      report.result().at("/shrunk_case/counterexample/size"),
+                      false));
+      long checkpointMicros =
+          firstCheckpointMicros.getOrDefault(lease.getFindingId(), RecordedCall.NEVER);
+      if (lease.getType().equals("shrink")
+          && record.isBefore(checkpointMicros, lease.grant().sentMicros())) {
+        verdict.checkRule(
+            "P5 a reassigned shrink resumes from the checkpoint",
+            lease.getTask().path("has_checkpoint").asBoolean(),
+            lease.getTask());
+      }
+    }
+    checkCases();
+    sizeReplies.forEach(this::checkSizes);
+    checkCompletion();
+  }
+
+  private boolean isPublishedSize(String findingId, JsonNode size) {
+    JsonNode finding = finalFindings.getOrDefault(findingId, MissingNode.getInstance());
+    return finding.path("state").asText().equals("published")
+        && finding.path("best_size").equals(size);
+  }
+
+  private void addSize(String findingId, RecordedCall call, JsonNode size, boolean isExact) {
+    sizeReplies
+        .computeIfAbsent(findingId, unused -> new ArrayList<>())
+        .add(new SizeReply(call, size, isExact));
+  }
+
+  private void checkSizes(String findingId, List<SizeReply> replies) {
+    Map<JsonNode, SizeReply> firstBySize = new HashMap<>();
+    replies.sort(Comparator.comparingLong(reply -> reply.call().repliedMicros()));
+    replies.forEach(reply -> firstBySize.putIfAbsent(reply.size(), reply));
+    for (SizeReply reply : replies) {
+      if (reply.isExact()) {
+        List<SizeReply> smaller =
+            firstBySize.values().stream()
+                .filter(
+                    earlier ->
+                        SIZE_ORDER.compare(earlier.size(), reply.size()) < 0
+                            && record.isBefore(
+                                earlier.call().repliedMicros(), reply.call().sentMicros()))
+                .toList();
+        verdict.checkRule(
+            "P5 the best schedule or case never grows",
+            smaller.isEmpty(),
+            findingId,
+            reply,
+            smaller);
+      }
+    }
+  }
+
+  private void checkCases() {
+    Map<String, Map<String, RecordedCall>> firstReports = new HashMap<>();
+    Map<String, JsonNode> firstVersions = new HashMap<>();
+    for (RecordedCall report : record.listReplies(RecordedCall.GET_REPORT)) {
+      Map<String, RecordedCall> campaign =
+          firstReports.computeIfAbsent(
+              report.reply().at("/summary/id").asText(), unused -> new HashMap<>());
+      Map<String, JsonNode> versions = new HashMap<>();
+      for (JsonNode published : report.reply().path("cases")) {
+        String id = published.path("id").asText();
+        versions.put(id, published.path("size"));
+        firstVersions.putIfAbsent(id, published.path("size"));
+        campaign.putIfAbsent(id, report);
+        addSize(id, report, published.path("size"), true);
+      }
+      campaign.forEach(
+          (id, first) -> {
+            if (record.isBefore(first.repliedMicros(), report.sentMicros())) {
+              verdict.checkRule(
+                  "P5 every later report has a published case",
+                  Objects.equals(firstVersions.get(id), versions.get(id)),
+                  id,
+                  first,
+                  report);
+            }
+          });
+    }
+  }
+
+  private void checkCompletion() {
+    Map<String, RecordedCall> reports = record.findLastReplies(RecordedCall.GET_REPORT);
+    finalFindings.forEach(
+        (id, finding) -> {
+          String state = finding.path("state").asText();
+          verdict.countEvents("findings " + state, 1);
+          JsonNode summary =
+              Objects.requireNonNull(reports.get(finding.path("campaign_id").asText()))
+                  .reply()
+                  .path("summary");
+          if (summary.path("state").asText().equals("finished")
+              && summary.path("unfinished_task_count").asInt() == 0) {
+            verdict.checkRule(
+                "P5 a campaign without unfinished tasks has shrunk every finding",
+                !Set.of("queued", "shrinking").contains(state),
+                id,
+                state);
+            if (state.equals("published")) {
+              verdict.checkRule(
+                  "P3 a campaign without unfinished tasks has replayed every case's finding",
+                  finding.has("confirmation"),
+                  id);
+            }
+          }
+        });
+  }
+}

@@ -1,0 +1,8 @@
+/**
+ * The fault check: real coordinator and worker processes are recorded while they fail, and the
+ * record is compared with the guarantees P1 to P5. docs/testing.md describes the commands.
+ */
+@NullMarked
+package isofarm.benchmarks.fault;
+
+import org.jspecify.annotations.NullMarked;
