@@ -43,7 +43,7 @@ public final class OneCoreBenchmark implements Callable<Integer> {
   private List<String> standinOptions = new ArrayList<>();
 
   @Option(names = "--duration", description = "The fuzzing time on each engine (default: 120s).")
-  private Duration duration = Duration.ofSeconds(120);
+  private Duration duration = Duration.ofMinutes(2);
 
   @Option(
       names = "--warm-up",
