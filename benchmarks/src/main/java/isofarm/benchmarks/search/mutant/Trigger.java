@@ -120,7 +120,7 @@ public final class Trigger {
   }
 
   private static void addKeyTriggers(Catalog catalog) {
-    catalog.addTrigger("key-hash-1-in-64", d -> d.key.hashCode() * 0x9e3779b9 >>> 26 == 0);
+    catalog.addTrigger("key-hash-1-in-64", d -> (d.key.hashCode() * 0x9e3779b9) >>> 26 == 0);
     catalog.addTrigger("key>64-bytes", d -> d.key.length() > 64);
     catalog.addTrigger("key-high-byte", d -> d.key.chars().anyMatch(each -> each > 127));
     catalog.addTrigger(
