@@ -7,6 +7,7 @@ import isofarm.benchmarks.fault.ObserveCommand;
 import isofarm.benchmarks.replication.ReplicationBenchmark;
 import isofarm.benchmarks.search.SearchBenchmark;
 import isofarm.benchmarks.shrinker.DriftBenchmark;
+import isofarm.benchmarks.shrinker.FloodBenchmark;
 import isofarm.benchmarks.shrinker.GroupingBenchmark;
 import isofarm.benchmarks.shrinker.LargeHistoryBenchmark;
 import isofarm.benchmarks.shrinker.ParallelBenchmark;
@@ -40,6 +41,7 @@ public final class Benchmarks {
     commandLine.addSubcommand(new SearchBenchmark());
     // Shrinker.
     commandLine.addSubcommand(new DriftBenchmark());
+    commandLine.addSubcommand(new FloodBenchmark());
     commandLine.addSubcommand(new GroupingBenchmark());
     commandLine.addSubcommand(new LargeHistoryBenchmark());
     commandLine.addSubcommand(new ParallelBenchmark());

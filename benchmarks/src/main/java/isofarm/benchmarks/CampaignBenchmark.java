@@ -24,7 +24,7 @@ import picocli.CommandLine.Option;
     name = "campaign",
     description =
         "Time to each case of the demonstration, and checked transactions per second per core on the correct engines.")
-final class CampaignBenchmark implements Callable<Integer> {
+public final class CampaignBenchmark implements Callable<Integer> {
   @Option(names = "--duration", description = "The fuzzing time on each engine (default: 20s).")
   private String duration = "20s";
 
@@ -120,7 +120,8 @@ final class CampaignBenchmark implements Callable<Integer> {
         totals.get("statement_count").asLong() / coreSeconds);
   }
 
-  private static JsonNode runCampaign(Path directory, int expectedExitCode, List<String> arguments)
+  /** Runs {@code isofarm run} with its output in {@code directory}, and returns report.json. */
+  public static JsonNode runCampaign(Path directory, int expectedExitCode, List<String> arguments)
       throws IOException, InterruptedException {
     List<String> command =
         new ArrayList<>(

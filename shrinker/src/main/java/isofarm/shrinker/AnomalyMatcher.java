@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Decides whether a replay reproduces the anomaly of a reference recording. */
-final class AnomalyMatcher {
+final class AnomalyMatcher implements ReplayMatcher {
   /** What a replay must have in common with the reference. */
   enum Criterion {
     /** The signature, on any transactions. This is the definition of "reproduced". */
@@ -46,7 +46,8 @@ final class AnomalyMatcher {
   }
 
   /** Returns the recording of {@code replay} with its best matching anomaly, if there is one. */
-  Optional<Recording> matchReplay(Schedule schedule, Replay replay) {
+  @Override
+  public Optional<Recording> matchReplay(Schedule schedule, Replay replay) {
     Schedule recorded = schedule.mapReplay(replay);
     List<Anomaly> anomalies = Checker.checkSteps(replay.steps(), model).anomalies();
     Optional<Recording> match = chooseMatch(recorded, anomalies);

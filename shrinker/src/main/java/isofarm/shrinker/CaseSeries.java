@@ -17,6 +17,7 @@ final class CaseSeries {
   private final Schedule schedule;
   private final AnomalyMatcher matcher;
   private final TraceTally tally = new TraceTally();
+  private final TraceTally missTally = new TraceTally();
   private Recording typicalRecording;
   private String targetLog = "";
   private int runCount;
@@ -42,7 +43,7 @@ final class CaseSeries {
     runCount++;
     matcher
         .matchReplay(schedule, replay)
-        .ifPresent(
+        .ifPresentOrElse(
             match -> {
               hitCount++;
               if (match.schedule().hasSameRequests(schedule)
@@ -50,7 +51,8 @@ final class CaseSeries {
                 typicalRecording = match;
                 targetLog = replay.targetLog();
               }
-            });
+            },
+            () -> missTally.addReplay(replay));
   }
 
   boolean isPassed() {
@@ -63,6 +65,15 @@ final class CaseSeries {
 
   ReplayCounts getCounts() {
     return new ReplayCounts(runCount, hitCount);
+  }
+
+  /**
+   * Returns the counts without the diverged misses. Only a removal's most frequent trace is
+   * evidence of absence, so only a miss whose trace repeats can make a failing removal look absent.
+   */
+  ReplayCounts getUndivergedCounts() {
+    int repeatedMissCount = missTally.getModalCount() > 1 ? missTally.getModalCount() : 0;
+    return hitCount < 2 ? getCounts() : new ReplayCounts(hitCount + repeatedMissCount, hitCount);
   }
 
   /** Returns the schedule with the replies that it most often had when it reproduced. */

@@ -50,6 +50,7 @@ public final class CounterexampleOrder {
     return new long[] {
       countSteps(steps, Step::raced),
       countSteps(steps, step -> step.request().verb() == Verb.YIELDS),
+      countSteps(steps, Step::isBlocked),
       countSteps(steps, step -> step.request().form() != 0),
       steps.stream().mapToInt(Step::session).distinct().count(),
       countContextSwitches(steps),

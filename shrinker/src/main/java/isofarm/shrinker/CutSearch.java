@@ -8,9 +8,11 @@ import isofarm.shrinker.edit.Rewrites;
 import isofarm.shrinker.edit.Schedule;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,7 @@ final class CutSearch {
   private final Set<ReplayMode> modes;
   private final int maximumAttempts;
   private final List<Candidate> candidates = new ArrayList<>();
+  private final List<Schedule> untriedCuts = new ArrayList<>();
   private @Nullable Hit bestHit;
 
   CutSearch(
@@ -50,21 +53,34 @@ final class CutSearch {
   }
 
   Optional<Hit> searchCuts(Cuts cuts) throws InterruptedException {
-    addCandidates(cuts.cutToProof(), 1);
+    Iterator<Supplier<Schedule>> remaining = cuts.listCuts().iterator();
+    addCut(remaining.next().get());
     // The first attempt runs alone: it usually succeeds, and then nothing else is worth a start.
     runner.runTrials(List.of(findCheapest().orElseThrow().createTrial()).iterator());
-    if (bestHit == null) {
-      for (Schedule cut : cuts.listWiderCuts()) {
-        addCandidates(cut, 1);
-        Schedule explicit = Rewrites.makeAbortsExplicit(cut);
-        if (cut.countSteps() <= SHORT_CUT_STEP_COUNT && !explicit.hasSameRequests(cut)) {
-          addCandidates(explicit, EXPLICIT_ABORT_WEIGHT);
-        }
-      }
-      runner.runTrials(
-          () -> bestHit != null ? null : findCheapest().map(Candidate::createTrial).orElse(null));
-    }
+    runner.runTrials(() -> bestHit == null ? chooseTrial(remaining) : null);
     return Optional.ofNullable(bestHit);
+  }
+
+  /** Builds a wider cut only once each narrower one has had an attempt. */
+  private @Nullable Trial chooseTrial(Iterator<Supplier<Schedule>> remaining) {
+    while (remaining.hasNext() && untriedCuts.isEmpty()) {
+      addCut(remaining.next().get());
+    }
+    return findCheapest().map(Candidate::createTrial).orElse(null);
+  }
+
+  private void addCut(Schedule cut) {
+    if (candidates.stream().anyMatch(candidate -> candidate.cut.hasSameRequests(cut))) {
+      return;
+    }
+    untriedCuts.add(cut);
+    addCandidates(cut, 1);
+    if (cut.countSteps() <= SHORT_CUT_STEP_COUNT) {
+      Schedule explicit = Rewrites.makeAbortsExplicit(cut);
+      if (!explicit.hasSameRequests(cut)) {
+        addCandidates(explicit, EXPLICIT_ABORT_WEIGHT);
+      }
+    }
   }
 
   private void addCandidates(Schedule cut, int weight) {
@@ -117,6 +133,7 @@ final class CutSearch {
 
     Trial createTrial() {
       attemptCount++;
+      untriedCuts.remove(cut);
       return new Trial(
           cut,
           mode,

@@ -1,17 +1,25 @@
 package isofarm.shrinker;
 
+import isofarm.config.EnumNames;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.Observation;
 import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
 import isofarm.history.step.Step;
+import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
+import isofarm.shrinker.edit.Recording;
 import isofarm.shrinker.edit.Units;
+import java.util.Collections;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
 /**
- * Computes the key that cases with a common cause probably share: the anomaly type and the features
- * that the bug needs, such as {@code lost-update+aborted-bystander}. The cycle's length and the
- * order of the steps are not part of it, because one bug produces many of those.
+ * Computes the key that cases with a common cause probably share: a {@link Symptom} and the
+ * features that it needs, such as {@code write-overlap+uncommitted-bystander}. The anomaly type,
+ * the cycle's length and the order of the steps are not part of it, because one bug produces many
+ * of those. A case without a symptom has its anomaly type in the symptom's position.
  */
 final class Grouping {
   private static final int MAXIMUM_NAME_LENGTH = 24;
@@ -21,24 +29,64 @@ final class Grouping {
 
   private static final int SEVERAL = 31;
 
+  private static final List<String> WITNESS_FEATURES = List.of("bystander", "delete", "scan");
+
   private Grouping() {}
 
   static String computeGroupKey(NormalForm form) {
+    for (Recording symptom : form.symptoms()) {
+      SortedSet<String> features = listSymptomFeatures(symptom);
+      if (!features.isEmpty()) {
+        return formatKey(form, symptom.anomaly(), features);
+      }
+    }
+    // A symptom that needs nothing may be normal on this target, so the whole case describes the
+    // bug, except for the features that most bugs need to make some cycle provable.
+    SortedSet<String> features = listFeatures(form.recording());
+    boolean dependsOnNames = form.dependsOnKeys() || form.dependsOnValues();
+    String normalName = EnumNames.formatName(Symptom.Kind.MISSED_LOCK_WAIT);
+    if (!form.symptoms().isEmpty()
+        && !form.symptoms().get(0).anomaly().anomaly().equals(normalName)) {
+      features.removeAll(WITNESS_FEATURES);
+      return formatKey(form, form.symptoms().get(0).anomaly(), features);
+    }
+    if (features.isEmpty()
+        && !dependsOnNames
+        && form.recording().anomaly().proof().cycle().size() > 2) {
+      features.add(hasReadOnlyMember(form.recording()) ? "read-only-member" : "long-cycle");
+    }
+    return formatKey(form, form.recording().anomaly(), features);
+  }
+
+  /** Returns what {@code symptom}, a recording of {@link SymptomMatcher}, needs. */
+  static SortedSet<String> listSymptomFeatures(Recording symptom) {
+    SortedSet<String> features = listFeatures(symptom);
+    // A long recording is not reduced to its symptom, and in a lock queue any operation will do.
+    if (Collections.disjoint(
+        features, List.of("long-transaction", "many-bystanders", "lock-wait"))) {
+      addOperationFeatures(symptom, features);
+    }
+    return features;
+  }
+
+  private static String formatKey(NormalForm form, Anomaly anomaly, SortedSet<String> features) {
+    StringBuilder key = new StringBuilder(anomaly.anomaly());
+    features.forEach(feature -> key.append('+').append(feature));
+    return key + (form.dependsOnKeys() ? "+key" : "") + (form.dependsOnValues() ? "+value" : "");
+  }
+
+  private static SortedSet<String> listFeatures(Recording recording) {
     SortedSet<String> features = new TreeSet<>();
-    List<Step> steps = form.recording().schedule().getSteps();
+    List<Step> steps = recording.schedule().getSteps();
     for (int index = 0; index < steps.size(); index++) {
       addStepFeatures(steps, index, features);
     }
-    addTriggerFeatures(new Units(form.recording()), features);
-    if (form.dependsOnKeys()) {
-      features.add("key");
+    addTriggerFeatures(new Units(recording), features);
+    if (features.contains("lock-wait")) {
+      // Any of these can build the lock queue.
+      features.removeAll(List.of("locking-read", "scan", "delete"));
     }
-    if (form.dependsOnValues()) {
-      features.add("value");
-    }
-    StringBuilder key = new StringBuilder(form.recording().anomaly().anomaly());
-    features.forEach(feature -> key.append('+').append(feature));
-    return key.toString();
+    return features;
   }
 
   private static void addStepFeatures(List<Step> steps, int index, SortedSet<String> features) {
@@ -75,6 +123,30 @@ final class Grouping {
     if (units.listUncitedProofOperations().size() >= FEW) {
       features.add("long-transaction");
     }
+  }
+
+  /** Names each further operation that the two transactions of {@code symptom} need. */
+  private static void addOperationFeatures(Recording symptom, SortedSet<String> features) {
+    Observation write = symptom.anomaly().proof().observations().get(0);
+    List<Step> steps = symptom.schedule().getSteps();
+    int writerSession = steps.get((int) write.transaction()).session();
+    for (int id : new Units(symptom).listUncitedProofOperations()) {
+      Step step = steps.get(symptom.schedule().findIndex(id));
+      Request request = step.request();
+      features.add(
+          (step.session() == writerSession ? "writer-" : "peer-")
+              + (request.verb().isRead() ? "reads-" : "writes-")
+              + (request.coversKey(write.key()) ? "key" : "other-key"));
+    }
+  }
+
+  private static boolean hasReadOnlyMember(Recording recording) {
+    Transactions transactions = Transactions.splitSteps(recording.schedule().getSteps());
+    return recording.anomaly().proof().listCoreTransactions().stream()
+        .map(transactions::getTransaction)
+        .anyMatch(
+            member ->
+                member.operations().stream().allMatch(each -> each.request().verb().isRead()));
   }
 
   /** Task names come from the target, and a key must be short printable text. */

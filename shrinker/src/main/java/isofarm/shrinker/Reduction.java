@@ -42,7 +42,7 @@ final class Reduction {
   private final ConsistencyModel model;
   private final ReplayMode mode;
   private final GainListener listener;
-  private AnomalyMatcher matcher;
+  private ReplayMatcher matcher;
   private Recording current;
   private int attemptCount = 1;
 
@@ -62,9 +62,14 @@ final class Reduction {
 
   /** Returns an independent reduction from the current recording that reports no gains. */
   Reduction forkReduction(Criterion criterion) {
-    Reduction fork = new Reduction(runner, model, current, mode, unusedReduction -> {});
+    return forkReduction(current, new AnomalyMatcher(model, current, criterion));
+  }
+
+  /** Returns an independent reduction of {@code start} that reports no gains. */
+  Reduction forkReduction(Recording start, ReplayMatcher forkMatcher) {
+    Reduction fork = new Reduction(runner, model, start, mode, unusedReduction -> {});
     fork.attemptCount = attemptCount;
-    fork.setCriterion(criterion);
+    fork.matcher = forkMatcher;
     return fork;
   }
 

@@ -12,7 +12,7 @@ final class RepeatPolicy {
   private static final double[] FLOORS = {0.05, 0.1, 0.25, 0.5, 0.9, 0.99, 0.999};
 
   /** The largest operation counts for the floors 0.5, 0.9 and 0.99. */
-  private static final int[] OPERATION_LIMITS = {16, 64, 1000};
+  private static final int[] OPERATION_LIMITS = {16, 64, 128};
 
   private static final int SHORT_FLOOR_INDEX = 3;
 

@@ -7,7 +7,6 @@ import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
-import isofarm.shrinker.edit.Rewrites;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -126,12 +125,7 @@ final class ReplyEnumeration {
     }
     List<List<String>> results = new ArrayList<>(List.of(List.of()));
     List<String> keys =
-        listWrites()
-            .map(Request::first)
-            .filter(key -> Rewrites.accessesKey(scan, key))
-            .distinct()
-            .sorted()
-            .toList();
+        listWrites().map(Request::first).filter(scan::coversKey).distinct().sorted().toList();
     for (String key : keys) {
       for (List<String> rows : List.copyOf(results)) {
         for (String value : listValues(key)) {

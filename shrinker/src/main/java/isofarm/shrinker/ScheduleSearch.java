@@ -3,11 +3,11 @@ package isofarm.shrinker;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.ReplayCounts;
-import isofarm.history.step.Transactions;
 import isofarm.scheduler.replay.ReplayMode;
 import isofarm.shrinker.AnomalyMatcher.Criterion;
 import isofarm.shrinker.ShrinkProgress.Stage;
 import isofarm.shrinker.edit.Cuts;
+import isofarm.shrinker.edit.IndexedHistory;
 import isofarm.shrinker.edit.Recording;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -28,6 +28,9 @@ final class ScheduleSearch {
 
   /** An accelerated gain is verified once it has at most this share of the last checkpoint. */
   private static final double CHECKPOINT_RATIO = 0.75;
+
+  /** A miss becomes a feature of the group key, so each candidate gets at least two attempts. */
+  private static final double NORMALIZING_RATE = 0.9;
 
   private final TrialRunner runner;
   private final ConsistencyModel model;
@@ -85,11 +88,11 @@ final class ScheduleSearch {
     }
   }
 
-  NormalForm normalizeCase(Recording recording, ReplayCounts series) throws InterruptedException {
+  NormalForm normalizeCase(Recording recording, CaseSeries series) throws InterruptedException {
     // The misses of a flaky case may be a property of the process, which a reused one would fix.
-    ReplayMode normalizingMode = series.hits() < series.runs() ? ReplayMode.FRESH : mode;
+    ReplayMode normalizingMode = series.isPassed() ? mode : ReplayMode.FRESH;
     Reduction reduction = new Reduction(runner, model, recording, normalizingMode, unused -> {});
-    reduction.expectRate(RepeatPolicy.computeRate(series));
+    reduction.expectRate(Math.min(NORMALIZING_RATE, RepeatPolicy.computeRate(series.getCounts())));
     return NormalForm.normalizeCase(reduction);
   }
 
@@ -105,7 +108,7 @@ final class ScheduleSearch {
       AnomalyMatcher matcher = new AnomalyMatcher(model, recording, Criterion.OWN_TYPE);
       Optional<CutSearch.Hit> hit =
           new CutSearch(runner, matcher, EnumSet.of(mode, ReplayMode.FRESH), CUT_ATTEMPTS)
-              .searchCuts(new Cuts(recording, Transactions.splitSteps(source.steps())));
+              .searchCuts(new Cuts(new IndexedHistory(source.steps()), source.anomaly().proof()));
       if (hit.isPresent()) {
         if (hit.get().mode() == ReplayMode.FRESH) {
           checkpoints.saveCheckpoint(hit.get().recording());

@@ -1,24 +1,33 @@
 package isofarm.shrinker;
 
 import isofarm.config.ConsistencyModel;
+import isofarm.config.EnumNames;
+import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Observation;
+import isofarm.history.step.Step;
 import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
 import isofarm.scheduler.replay.ReplayMode;
 import isofarm.shrinker.AnomalyMatcher.Criterion;
 import isofarm.shrinker.edit.Cuts;
+import isofarm.shrinker.edit.IndexedHistory;
 import isofarm.shrinker.edit.Recording;
 import isofarm.shrinker.edit.Units;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reduces one sighting with accelerated replays and names its shape. */
 final class ShapeSearch {
   /** A shape, and the recording that it describes if a cut reproduced. */
-  record Shape(String name, @Nullable Recording reduced) {}
+  record Shape(String group, String variant, @Nullable Recording reduced) {
+    String getName() {
+      return group + "|" + variant;
+    }
+  }
 
   /** Thrown by the runner's cost listener to end the search. */
   static final class BudgetExceededException extends RuntimeException {
@@ -27,44 +36,72 @@ final class ShapeSearch {
 
   private static final int CUT_ATTEMPTS = 3;
 
-  /** The shapes per anomaly type among which sightings without a normal form are spread. */
-  private static final int NOVEL_BUCKET_COUNT = 4;
+  /** The shapes per family among which sightings without a normal form are spread. */
+  private static final int NOVEL_BUCKET_COUNT = 2;
 
-  /** A variant is the first of these that the reduced schedule has; rarer verbs come first. */
+  /**
+   * A variant is the first of these that the symptom, or else the proof, has; rarer verbs come
+   * first.
+   */
   private static final List<Verb> VARIANT_VERBS =
-      List.of(Verb.DELETE, Verb.GETFORUPDATE, Verb.SCAN, Verb.PUT);
+      List.of(Verb.DELETE, Verb.GETFORUPDATE, Verb.SCAN);
+
+  /** The reproduction rate of a removal that the second reduction of a new shape assumes. */
+  private static final double RECHECK_RATE = 0.7;
 
   private final TrialRunner runner;
   private final ConsistencyModel model;
+  private final Predicate<String> isKnownShape;
   private @Nullable Reduction reduction;
+  private @Nullable Shape latestShape;
 
-  ShapeSearch(TrialRunner runner, ConsistencyModel model) {
+  ShapeSearch(TrialRunner runner, ConsistencyModel model, Predicate<String> isKnownShape) {
+    this.isKnownShape = isKnownShape;
     this.runner = runner;
     this.model = model;
   }
 
   /** {@code featureHash} separates sightings about which the replays tell nothing. */
-  Shape findShape(Recording sighting, Transactions transactions, int featureHash)
+  Shape findShape(IndexedHistory history, Anomaly anomaly, int featureHash)
       throws InterruptedException {
     try {
-      AnomalyMatcher matcher = new AnomalyMatcher(model, sighting, Criterion.OWN_TYPE);
+      AnomalyMatcher matcher =
+          new AnomalyMatcher(
+              model, new Recording(history.getSchedule(), anomaly), Criterion.OWN_TYPE);
       Optional<CutSearch.Hit> hit =
           new CutSearch(runner, matcher, EnumSet.of(ReplayMode.ACCELERATED), CUT_ATTEMPTS)
-              .searchCuts(new Cuts(sighting, transactions));
+              .searchCuts(new Cuts(history, anomaly.proof()));
       if (hit.isPresent()) {
         reduction =
             new Reduction(
                 runner, model, hit.get().recording(), ReplayMode.ACCELERATED, unused -> {});
-        return reduceToShape(reduction);
+        latestShape = reduceToShape(reduction);
+        if (!isKnownShape.test(latestShape.getName())) {
+          // One disturbed replay leaves a needless step, and a false shape costs a whole shrink.
+          reduction.expectRate(RECHECK_RATE);
+          reduction.calibrateAttempts();
+          latestShape = reduceToShape(reduction);
+        }
       }
     } catch (BudgetExceededException e) {
       // The sighting is novel, since nothing shows that it is a known bug.
     }
+    if (latestShape != null) {
+      return latestShape;
+    }
     return new Shape(
-        sighting.anomaly().anomaly()
-            + (reduction == null ? "+unreproduced|" : "+unreduced|")
-            + Math.floorMod(featureHash, NOVEL_BUCKET_COUNT),
+        nameFamily(history.getSchedule().getSteps(), history.getTransactions(), anomaly)
+            + (reduction == null ? "+unreproduced" : "+unreduced"),
+        Integer.toString(Math.floorMod(featureHash, NOVEL_BUCKET_COUNT)),
         reduction == null ? null : reduction.getCurrent());
+  }
+
+  /** Returns the first symptom of a sighting that is not reduced, or else its anomaly type. */
+  static String nameFamily(List<Step> steps, Transactions transactions, Anomaly anomaly) {
+    return SightingFeatures.listSymptoms(steps, transactions, anomaly).stream()
+        .map(symptom -> EnumNames.formatName(symptom.kind()))
+        .findFirst()
+        .orElse(anomaly.anomaly());
   }
 
   private static Shape reduceToShape(Reduction reduction) throws InterruptedException {
@@ -77,10 +114,15 @@ final class ShapeSearch {
         debugger.removeUncitedUnits();
       }
     }
+    Recording beforeSimplifying = reduction.getCurrent();
     new Simplifier(reduction).simplifyInterleaving();
+    if (!reduction.getCurrent().equals(beforeSimplifying)) {
+      debugger.removeUncitedUnits();
+    }
     NormalForm form = NormalForm.normalizeCase(reduction);
     return new Shape(
-        Grouping.computeGroupKey(form) + "|" + nameVariant(reduction.getCurrent(), form),
+        Grouping.computeGroupKey(form),
+        nameVariant(reduction.getCurrent(), form),
         reduction.getCurrent());
   }
 
@@ -96,10 +138,21 @@ final class ShapeSearch {
           .max(Comparator.naturalOrder())
           .orElse("");
     }
-    return VARIANT_VERBS.stream()
-        .filter(verb -> evidence.stream().anyMatch(observation -> observation.verb() == verb))
-        .findFirst()
-        .orElse(Verb.APPEND)
-        .name();
+    List<Verb> verbs =
+        NormalForm.listSymptoms(reduced).stream()
+            .findFirst()
+            .filter(symptom -> symptom.kind() != Symptom.Kind.MISSED_LOCK_WAIT)
+            .map(
+                symptom ->
+                    List.of(symptom.write().request().verb(), symptom.access().request().verb()))
+            .orElse(evidence.stream().map(Observation::verb).toList());
+    for (Verb verb : VARIANT_VERBS) {
+      if (verbs.contains(verb)) {
+        return verb.name();
+      }
+    }
+    return reduced.anomaly().proof().cycle().size() > 2
+        ? "long-cycle"
+        : reduced.anomaly().anomaly();
   }
 }

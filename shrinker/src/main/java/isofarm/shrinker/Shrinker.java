@@ -27,6 +27,9 @@ public final class Shrinker {
 
   private static final int MAXIMUM_FALLBACK_STEPS = 5000;
 
+  /** A longer case needs accumulated state, which the other schedules of a pack would disturb. */
+  private static final int MAXIMUM_PACKED_STEPS = 100;
+
   private final ConsistencyModel model;
   private final ShrinkListener listener;
   private final ProgressTracker progress;
@@ -76,7 +79,7 @@ public final class Shrinker {
       Recording recording = series.getTypicalRecording();
       Minimality minimality =
           RepeatPolicy.chooseMinimality(
-              recording.toCounterexample().countOperations(), series.getCounts());
+              recording.toCounterexample().countOperations(), series.getUndivergedCounts());
       AbsenceCheck.Result removals = checkRemovals(recording, minimality);
       if (removals.reproduction() == null) {
         return createResult(series, removals.isDiverged() ? null : minimality);
@@ -129,6 +132,8 @@ public final class Shrinker {
   private AbsenceCheck.Result checkRemovals(Recording recording, Minimality minimality)
       throws InterruptedException {
     progress.enterStage(Stage.CHECKING_MINIMALITY);
+    AnomalyMatcher matcher = new AnomalyMatcher(model, recording, Criterion.TYPE);
+    int repeatCount = RepeatPolicy.countRepeats(minimality);
     Iterator<Schedule> removals =
         new Units(recording)
             .listAllUnits()
@@ -137,11 +142,18 @@ public final class Shrinker {
             .filter(
                 each -> !ReplyEnumeration.isImpossible(each.getSteps(), model, recording.anomaly()))
             .iterator();
-    return AbsenceCheck.checkAbsence(
-        runner,
-        new AnomalyMatcher(model, recording, Criterion.TYPE),
-        removals,
-        RepeatPolicy.countRepeats(minimality));
+    if (recording.schedule().countSteps() <= MAXIMUM_PACKED_STEPS) {
+      List<Schedule> listed = new ArrayList<>();
+      removals.forEachRemaining(listed::add);
+      PackedAbsenceCheck.Result packed =
+          PackedAbsenceCheck.checkAbsence(
+              runner, matcher, recording.schedule(), listed, repeatCount);
+      if (packed.reproduction() != null) {
+        return new AbsenceCheck.Result(packed.reproduction(), false, 1, 1, 0);
+      }
+      removals = packed.undecided().iterator();
+    }
+    return AbsenceCheck.checkAbsence(runner, matcher, removals, repeatCount);
   }
 
   private ShrinkResult createResult(CaseSeries series, @Nullable Minimality minimality)
@@ -155,7 +167,7 @@ public final class Shrinker {
         series.getCounts(),
         minimality,
         series.getTargetLog(),
-        Grouping.computeGroupKey(search.normalizeCase(recording, series.getCounts())),
+        Grouping.computeGroupKey(search.normalizeCase(recording, series)),
         smallestConfirmed,
         runner.getCost());
   }

@@ -38,11 +38,11 @@ final class Simplifier {
     this.reduction = reduction;
   }
 
-  /** Removes races, pause points, sessions and context switches. */
+  /** Removes races, lock waits, pause points, sessions and context switches. */
   void simplifyInterleaving() throws InterruptedException {
     applyRewrite(Rewrites.removeRaces(reduction.getSchedule()));
     applyRewrite(Rewrites.resetForms(reduction.getSchedule()));
-    removeYields();
+    removeWaits();
     if (!applyRewrite(
         Reordering.compactSessions(Reordering.serializeBystanders(reduction.getCurrent())))) {
       applyRewrite(Reordering.compactSessions(reduction.getSchedule()));
@@ -51,6 +51,12 @@ final class Simplifier {
       // Each merge removes at least one context switch.
     }
     applyRewrite(Reordering.renumberSessions(reduction.getSchedule()));
+  }
+
+  /** Removes the lock waits and pause points that only fix the order of statements. */
+  void removeWaits() throws InterruptedException {
+    applyRewrite(Reordering.releaseAtReplies(reduction.getSchedule()));
+    removeYields();
   }
 
   /** Shortens the keys and values on which the bug does not depend. */

@@ -9,17 +9,17 @@ import isofarm.scheduler.replay.Replayer;
 import isofarm.shrinker.ShapeSearch.BudgetExceededException;
 import isofarm.shrinker.ShapeSearch.Shape;
 import isofarm.shrinker.TriageResult.Offer;
+import isofarm.shrinker.edit.IndexedHistory;
 import isofarm.shrinker.edit.Recording;
-import isofarm.shrinker.edit.Schedule;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.SortedSet;
+import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**
@@ -28,23 +28,36 @@ import java.util.function.LongSupplier;
  */
 public final class Triage {
   /**
-   * A started sighting may use this many statements after the budget has elapsed. Ending the search
-   * makes it novel, so a common bug must normally be reduced within this allowance.
+   * A started sighting may go on after the budget until it has used this many statements. Ending
+   * the search makes it novel, so a common bug must normally be reduced within this allowance.
    */
   private static final int STATEMENT_ALLOWANCE = 5000;
 
-  /** Signatures of long cycles are the only features that are not few. */
-  private static final int MAXIMUM_FEATURE_COUNT = 100_000;
+  /** No sighting gets more time than this, so that a slow target's findings are not held back. */
+  private static final Duration SIGHTING_TIMEOUT = Duration.ofMinutes(2);
 
-  private record Sighting(Anomaly anomaly, SortedSet<String> features) {}
+  /** After this time, offers go to the {@link OfferListener} instead of waiting for the budget. */
+  private static final Duration OFFER_DELAY_LIMIT = Duration.ofSeconds(5);
 
-  private record RankedSighting(Sighting sighting, int index, double rarity) {}
+  /** Receives offers during a long triage. They are not repeated in the result. */
+  public interface OfferListener {
+    void acceptOffers(List<Offer> offers) throws InterruptedException;
+  }
+
+  /** Sightings that a known shape explains get one part in this many of each budget. */
+  private static final int BUDGET_PER_EXPLAINED_BUDGET = 5;
+
+  /** {@code stepCount}, the size of the proof's transactions, estimates the cost of a triage. */
+  private record Sighting(Anomaly anomaly, long[] features, int featureHash, int stepCount) {}
+
+  private record RankedSighting(Sighting sighting, int index, double priority) {}
 
   private final ConsistencyModel model;
   private final LongSupplier nanoClock;
+  private final NoveltyModel novelty = new NoveltyModel();
 
-  /** For each feature, the number of triaged sightings that had it. */
-  private final Object2IntOpenHashMap<String> featureCounts = new Object2IntOpenHashMap<>();
+  /** The time left for explained sightings. A debt is paid from later budgets. */
+  private long explainedCreditNanos;
 
   /** Creates a triage that reads the time in nanoseconds from {@code nanoClock}. */
   public Triage(ConsistencyModel model, LongSupplier nanoClock) {
@@ -53,83 +66,120 @@ public final class Triage {
   }
 
   /**
-   * Triages at least one of {@code sightings}, and more until {@code budget} has elapsed, those
-   * with the rarest features first. Their proofs refer to {@code steps}.
+   * Triages {@code sightings} by descending novelty per statement until {@code budget} has elapsed,
+   * and at least one that no known shape explains. Their proofs refer to {@code steps}.
    */
   public TriageResult triageSightings(
-      List<Step> steps, List<Anomaly> sightings, Replayer replayer, Duration budget)
+      List<Step> steps,
+      List<Anomaly> sightings,
+      Replayer replayer,
+      Duration budget,
+      OfferListener listener)
       throws InterruptedException {
     if (sightings.isEmpty()) {
       return new TriageResult(List.of(), 0);
     }
-    long deadline = nanoClock.getAsLong() + budget.toNanos();
-    Transactions transactions = Transactions.splitSteps(steps);
-    Schedule schedule = Schedule.fromSteps(steps);
+    IndexedHistory history = new IndexedHistory(steps);
+    Transactions transactions = history.getTransactions();
     Queue<RankedSighting> queue = rankSightings(steps, transactions, sightings);
+    long deadline = nanoClock.getAsLong() + budget.toNanos();
+    long offerDeadline = nanoClock.getAsLong() + OFFER_DELAY_LIMIT.toNanos();
+    explainedCreditNanos =
+        Math.min(0, explainedCreditNanos) + budget.toNanos() / BUDGET_PER_EXPLAINED_BUDGET;
     Map<String, Offer> offers = new LinkedHashMap<>();
-    do {
-      Sighting sighting = removeRarest(queue);
-      countFeatures(sighting);
+    int triagedCount = 0;
+    while (!queue.isEmpty() && (triagedCount == 0 || !isElapsed(deadline))) {
+      Sighting sighting = removeMostNovel(queue);
+      boolean isExplained = novelty.isExplained(sighting.features());
+      if (isExplained && explainedCreditNanos <= 0) {
+        continue;
+      }
+      long startNanos = nanoClock.getAsLong();
       Shape shape =
-          new ShapeSearch(new TrialRunner(replayer, cost -> enforceBudget(cost, deadline)), model)
-              .findShape(
-                  new Recording(schedule, sighting.anomaly()),
-                  transactions,
-                  sighting.features().hashCode());
-      Offer known = offers.get(shape.name());
-      offers.put(
-          shape.name(),
-          known == null
-              ? createOffer(steps, transactions, sighting.anomaly(), shape)
-              : new Offer(
-                  known.prefix(), known.shape(), known.reduced(), known.sightingCount() + 1));
-    } while (!queue.isEmpty() && !isElapsed(deadline));
-    return new TriageResult(List.copyOf(offers.values()), queue.size());
+          new ShapeSearch(
+                  new TrialRunner(replayer, cost -> enforceBudget(cost, startNanos, deadline)),
+                  model,
+                  novelty::hasShape)
+              .findShape(history, sighting.anomaly(), sighting.featureHash());
+      if (isExplained && novelty.hasShape(shape.getName())) {
+        explainedCreditNanos -= nanoClock.getAsLong() - startNanos;
+      }
+      novelty.addSighting(sighting.features(), shape.group(), shape.getName());
+      triagedCount++;
+      offers.merge(
+          shape.getName(),
+          createOffer(steps, transactions, sighting.anomaly(), shape),
+          Triage::mergeOffers);
+      if (isElapsed(offerDeadline)) {
+        listener.acceptOffers(List.copyOf(offers.values()));
+        offers.clear();
+        offerDeadline = nanoClock.getAsLong() + OFFER_DELAY_LIMIT.toNanos();
+      }
+    }
+    return new TriageResult(List.copyOf(offers.values()), sightings.size() - triagedCount);
+  }
+
+  /**
+   * Returns an offer of the most novel of {@code sightings}, unless a known shape explains it. This
+   * needs no replay, and is for a long run during which no second instance can start.
+   */
+  public Optional<Offer> offerWithoutReplay(List<Step> steps, List<Anomaly> sightings) {
+    Transactions transactions = Transactions.splitSteps(steps);
+    return Optional.ofNullable(rankSightings(steps, transactions, sightings).peek())
+        .map(RankedSighting::sighting)
+        .filter(sighting -> !novelty.isExplained(sighting.features()))
+        .map(
+            sighting ->
+                createOffer(
+                    steps,
+                    transactions,
+                    sighting.anomaly(),
+                    new Shape(
+                        ShapeSearch.nameFamily(steps, transactions, sighting.anomaly())
+                            + "+untriaged",
+                        "",
+                        null)));
   }
 
   private Queue<RankedSighting> rankSightings(
       List<Step> steps, Transactions transactions, List<Anomaly> anomalies) {
     Queue<RankedSighting> queue =
         new PriorityQueue<>(
-            Comparator.comparingDouble(RankedSighting::rarity)
+            Comparator.comparingDouble(RankedSighting::priority)
                 .reversed()
                 .thenComparingInt(RankedSighting::index));
     for (Anomaly anomaly : anomalies) {
+      Set<String> features = SightingFeatures.listFeatures(steps, transactions, anomaly);
+      int stepCount =
+          anomaly.proof().listTransactions().stream()
+              .mapToInt(id -> transactions.getTransaction(id).stepIndexes().size())
+              .sum();
       Sighting sighting =
-          new Sighting(anomaly, SightingFeatures.listFeatures(steps, transactions, anomaly));
-      queue.add(new RankedSighting(sighting, queue.size(), computeRarity(sighting)));
+          new Sighting(anomaly, novelty.encodeFeatures(features), features.hashCode(), stepCount);
+      queue.add(new RankedSighting(sighting, queue.size(), computePriority(sighting)));
     }
     return queue;
   }
 
-  /** Rarity only falls as sightings are triaged, so stale ranks are refreshed on removal. */
-  private Sighting removeRarest(Queue<RankedSighting> queue) {
+  /** Priorities only fall as sightings are triaged, so stale ranks are refreshed on removal. */
+  private Sighting removeMostNovel(Queue<RankedSighting> queue) {
     while (true) {
       RankedSighting head = queue.remove();
-      double rarity = computeRarity(head.sighting());
-      if (rarity >= head.rarity()) {
+      double priority = computePriority(head.sighting());
+      if (priority >= head.priority()) {
         return head.sighting();
       }
-      queue.add(new RankedSighting(head.sighting(), head.index(), rarity));
+      queue.add(new RankedSighting(head.sighting(), head.index(), priority));
     }
   }
 
-  /** The squares let one rare feature outweigh several moderately common ones. */
-  private double computeRarity(Sighting sighting) {
-    return sighting.features().stream()
-        .mapToDouble(feature -> Math.pow(1 + featureCounts.getInt(feature), -2))
-        .sum();
+  private double computePriority(Sighting sighting) {
+    return novelty.computeNovelty(sighting.features()) / sighting.stepCount();
   }
 
-  private void countFeatures(Sighting sighting) {
-    if (featureCounts.size() > MAXIMUM_FEATURE_COUNT) {
-      featureCounts.clear();
-    }
-    sighting.features().forEach(feature -> featureCounts.addTo(feature, 1));
-  }
-
-  private void enforceBudget(ReplayCost cost, long deadline) {
-    if (cost.statementCount() > STATEMENT_ALLOWANCE && isElapsed(deadline)) {
+  private void enforceBudget(ReplayCost cost, long startNanos, long deadline) {
+    if ((cost.statementCount() > STATEMENT_ALLOWANCE && isElapsed(deadline))
+        || isElapsed(startNanos + SIGHTING_TIMEOUT.toNanos())) {
       throw new BudgetExceededException();
     }
   }
@@ -143,10 +193,19 @@ public final class Triage {
     Recording reduced = shape.reduced();
     return new Offer(
         new Counterexample(
-            List.copyOf(steps.subList(0, transactions.findLastProofStep(anomaly.proof()) + 1)),
-            anomaly),
-        shape.name(),
+            steps.subList(0, transactions.findLastProofStep(anomaly.proof()) + 1), anomaly),
+        shape.getName(),
         reduced == null ? null : reduced.toCounterexample(),
         1);
+  }
+
+  /** Of two sightings of one shape, the one with the smaller reduction is offered. */
+  private static Offer mergeOffers(Offer first, Offer second) {
+    Offer best = second.countReducedOperations() < first.countReducedOperations() ? second : first;
+    return new Offer(
+        best.prefix(),
+        best.shape(),
+        best.reduced(),
+        first.sightingCount() + second.sightingCount());
   }
 }

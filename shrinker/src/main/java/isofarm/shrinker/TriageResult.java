@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The sightings of one run after triage.
  *
- * @param offers one for each distinct shape, rarest features first
+ * @param offers one for each distinct shape, most novel first
  * @param skippedCount the sightings that the budget did not cover
  */
 public record TriageResult(List<Offer> offers, int skippedCount) {
@@ -21,5 +21,10 @@ public record TriageResult(List<Offer> offers, int skippedCount) {
    * @param sightingCount the triaged sightings of the run that have this shape
    */
   public record Offer(
-      Counterexample prefix, String shape, @Nullable Counterexample reduced, int sightingCount) {}
+      Counterexample prefix, String shape, @Nullable Counterexample reduced, int sightingCount) {
+    /** Returns the size of {@code reduced}, or 0 if there is none. */
+    public int countReducedOperations() {
+      return reduced == null ? 0 : reduced.countOperations();
+    }
+  }
 }

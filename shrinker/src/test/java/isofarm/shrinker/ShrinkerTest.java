@@ -12,6 +12,7 @@ import isofarm.history.finding.Finding;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.Minimality;
 import isofarm.history.finding.ReplayCounts;
+import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.scheduler.replay.Replayer;
 import isofarm.shrinker.ShrinkResult.Shrunk;
@@ -77,7 +78,7 @@ class ShrinkerTest {
     assertThat(result.label()).isEqualTo(Label.CONFIRMED);
     assertThat(result.replays()).isEqualTo(new ReplayCounts(20, 20));
     assertThat(result.minimality()).isEqualTo(new Minimality(0.5, 1e-6));
-    assertThat(result.groupKey()).isEqualTo("lost-update");
+    assertThat(result.groupKey()).isEqualTo("write-overlap+peer-reads-key");
     assertThat(result.targetLog()).isEqualTo("in-memory log");
     assertThat(result.cost().freshReplayCount()).isEqualTo(21);
   }
@@ -92,7 +93,7 @@ class ShrinkerTest {
 
     assertMinimalFailure(build, result);
     assertThat(result.counterexample().countOperations()).isEqualTo(5);
-    assertThat(result.groupKey()).isEqualTo("lost-update+uncommitted-bystander");
+    assertThat(result.groupKey()).isEqualTo("write-overlap+uncommitted-bystander");
   }
 
   @ParameterizedTest
@@ -121,8 +122,8 @@ class ShrinkerTest {
 
     assertMinimalFailure(build, result);
     assertThat(result.counterexample().countOperations()).isEqualTo(259);
-    assertThat(result.minimality()).isEqualTo(new Minimality(0.99, 1e-6));
-    assertThat(result.groupKey()).isEqualTo("lost-update+many-bystanders");
+    assertThat(result.minimality()).isEqualTo(new Minimality(0.999, 1e-6));
+    assertThat(result.groupKey()).isEqualTo("write-overlap+many-bystanders");
   }
 
   @ParameterizedTest
@@ -141,6 +142,63 @@ class ShrinkerTest {
   }
 
   @Test
+  void removalsOfAShortCaseShareTheirProcessStarts() throws Exception {
+    InMemoryBuild build = InMemoryBuild.withBugs(Bug.SCAN_PAGE_REFRESH);
+    String script =
+        "1 PUT a 1; 1 PUT b 2; 1 PUT c 3; 1 PUT d 4; 1 COMMIT; 2 GET y; 3 PUT e 5; 3 PUT y 6;"
+            + "3 COMMIT; 2 SCAN a f; 2 COMMIT";
+
+    Shrunk result = shrinkFinding(build.recordFinding(script), build);
+
+    assertMinimalFailure(build, result);
+    assertThat(result.minimality()).isEqualTo(new Minimality(0.5, 1e-6));
+    assertThat(result.cost().freshReplayCount()).isBetween(41L, 45L);
+  }
+
+  @Test
+  void removalThatFailsInHalfOfTheProcessesIsFound() throws Exception {
+    Finding finding =
+        InMemoryBuild.withBugs(Bug.ABORT_ERASES_STAMP).recordFinding(ABORT_ERASES_STAMP);
+    for (int seed = 0; seed < 20; seed++) {
+      InMemoryBuild build =
+          InMemoryBuild.withBugs(Bug.ABORT_ERASES_STAMP, Bug.PROCESS_COIN_TOSS).setSeed(seed);
+
+      Shrunk result = shrinkFinding(finding, build);
+
+      assertThat(result.counterexample().countOperations()).as("seed %d", seed).isEqualTo(4);
+      assertThat(result.label()).isEqualTo(Label.FLAKY);
+    }
+  }
+
+  @Test
+  void anomalyTypesOfOneBugShareAGroup() throws Exception {
+    InMemoryBuild build = InMemoryBuild.withBugs(Bug.PAIR_COMMON);
+    String lostUpdate = "1 GET x; 2 GET x; 2 PUT x 1; 2 COMMIT; 1 PUT y 2; 1 PUT x 3; 1 COMMIT";
+    String readSkew =
+        "1 GET z; 2 PUT z 1; 2 APPEND x 2,; 2 COMMIT; 1 PUT y 3; 1 APPEND x 4,; 1 COMMIT;"
+            + "3 GET x; 3 COMMIT";
+
+    Shrunk first = shrinkFinding(build.recordFinding(lostUpdate), build);
+    Shrunk second = shrinkFinding(build.recordFinding(readSkew), build);
+
+    assertThat(second.counterexample().anomaly().anomaly()).isEqualTo("read-skew");
+    assertThat(first.groupKey()).isEqualTo("write-overlap+peer-writes-other-key");
+    assertThat(second.groupKey()).isEqualTo(first.groupKey());
+  }
+
+  @Test
+  void lockWaitThatOnlyOrdersStatementsIsRemoved() throws Exception {
+    InMemoryBuild build = InMemoryBuild.withBugs(Bug.EARLY_LOCK_RELEASE);
+    String script = "1 GET x; 2 GET x; 2 PUT x 1; 1 PUT x 2; 2 COMMIT; 1 COMMIT";
+
+    Finding finding = build.recordFinding(script);
+    Shrunk result = shrinkFinding(finding, build);
+
+    assertThat(finding.counterexample().steps()).anyMatch(Step::isBlocked);
+    assertThat(result.counterexample().steps()).noneMatch(Step::isBlocked);
+  }
+
+  @Test
   void keyThatTheBugNeedsIsKept() throws Exception {
     InMemoryBuild build = InMemoryBuild.withBugs(Bug.LAST_SHARD_UNCHECKED);
 
@@ -148,7 +206,7 @@ class ShrinkerTest {
         shrinkFinding(build.recordFinding(LOST_UPDATE.replace("account", "k47")), build);
 
     assertMinimalFailure(build, result);
-    assertThat(result.groupKey()).isEqualTo("lost-update+key");
+    assertThat(result.groupKey()).isEqualTo("write-overlap+key");
   }
 
   @Test

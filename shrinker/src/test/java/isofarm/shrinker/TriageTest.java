@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class TriageTest {
@@ -32,10 +33,11 @@ class TriageTest {
 
   private final InMemoryBuild build = InMemoryBuild.withBugs(Bug.PAIR_COMMON, Bug.PAIR_RARE);
 
-  /** The clock advances by one nanosecond for each replay. */
-  private final AtomicLong replayCount = new AtomicLong();
+  private final List<Offer> earlyOffers = new ArrayList<>();
+  private long nanosPerReplay = 1;
+  private final AtomicLong clockNanos = new AtomicLong();
 
-  private final Triage triage = new Triage(build.getModel(), replayCount::get);
+  private final Triage triage = new Triage(build.getModel(), clockNanos::get);
 
   private static String repeatScript(String script, int count) {
     return IntStream.range(0, count)
@@ -55,12 +57,16 @@ class TriageTest {
         new SynchronousReplayer(
             (schedule, mode) -> {
               assertThat(mode).isEqualTo(ReplayMode.ACCELERATED);
-              replayCount.incrementAndGet();
+              clockNanos.addAndGet(nanosPerReplay);
               return replayer.replaySchedule(schedule, mode).join();
             });
-    TriageResult result = triage.triageSightings(steps, sightings, counting, budget);
+    TriageResult result =
+        triage.triageSightings(steps, sightings, counting, budget, earlyOffers::addAll);
     assertThat(
-            result.skippedCount() + result.offers().stream().mapToInt(Offer::sightingCount).sum())
+            result.skippedCount()
+                + Stream.concat(earlyOffers.stream(), result.offers().stream())
+                    .mapToInt(Offer::sightingCount)
+                    .sum())
         .isEqualTo(sightings.size());
     return result;
   }
@@ -96,13 +102,49 @@ class TriageTest {
   }
 
   @Test
+  void explainedSightingsGetAFifthOfTheBudgetAndRepayAnOverrun() throws Exception {
+    triageScript(repeatScript(COMMON, 6), build, build, UNLIMITED);
+    clockNanos.set(0);
+
+    int skippedCount = 0;
+    for (int run = 0; run < 100; run++) {
+      skippedCount +=
+          triageScript(repeatScript(COMMON, 5), build, build, Duration.ofNanos(10)).skippedCount();
+    }
+
+    assertThat(clockNanos.get()).isBetween(200L, 260L);
+    assertThat(skippedCount).isLessThan(500);
+  }
+
+  @Test
+  void slowTargetOffersEachSightingAtOnceAndWithinTheTimeout() throws Exception {
+    nanosPerReplay = Duration.ofSeconds(30).toNanos();
+
+    TriageResult result = triageScript(COMMON + RARE, build, build, UNLIMITED);
+
+    assertThat(result.offers()).isEmpty();
+    assertThat(earlyOffers).hasSize(2).allMatch(offer -> offer.shape().contains("+unreduced|"));
+    assertThat(Duration.ofNanos(clockNanos.get())).isEqualTo(Duration.ofMinutes(4));
+  }
+
+  @Test
+  void sightingIsOfferedWithoutReplayUntilAShapeExplainsIt() throws Exception {
+    List<Step> steps = build.recordSteps(Scripts.parseScript(COMMON, build.getIsolation()));
+
+    assertThat(triage.offerWithoutReplay(steps, build.findAnomalies(steps)).map(Offer::shape))
+        .hasValue("write-overlap+untriaged|");
+    triageScript(COMMON, build, build, UNLIMITED);
+    assertThat(triage.offerWithoutReplay(steps, build.findAnomalies(steps))).isEmpty();
+  }
+
+  @Test
   void cutIsWidenedToATransactionOutsideTheProof() throws Exception {
     InMemoryBuild wide = InMemoryBuild.withBugs(Bug.LAST_COMMIT_ONLY);
     String script = LOST_UPDATE.replace("2 COMMIT;", "2 COMMIT; " + createFiller("during", 5));
 
     Offer offer = triageScript(script, wide, wide, UNLIMITED).offers().get(0);
 
-    assertThat(offer.shape()).startsWith("lost-update+bystander|");
+    assertThat(offer.shape()).startsWith("write-overlap+bystander|");
     assertThat(offer.reduced().countTransactions()).isEqualTo(3);
   }
 
@@ -116,7 +158,7 @@ class TriageTest {
 
     assertThat(offers)
         .allMatch(offer -> offer.reduced() == null && offer.shape().contains("+unreproduced|"));
-    assertThat(offers.stream().map(Offer::shape).distinct()).hasSizeBetween(2, 4);
+    assertThat(offers.stream().map(Offer::shape).distinct()).hasSize(2);
   }
 
   @Test

@@ -55,7 +55,8 @@ public interface Instance extends AutoCloseable {
   void checkHealth() throws InterruptedException;
 
   /**
-   * Ends all transactions and removes all keys, after which every session number is unused again.
+   * Ends all transactions and removes all keys, after which every session number is unused again. A
+   * RESP target without RESET keeps its keys, and later requests go to a new key range.
    *
    * @return false if that is unsupported or unsafe now; the instance must then be closed
    */

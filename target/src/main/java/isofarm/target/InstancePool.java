@@ -98,14 +98,15 @@ public final class InstancePool implements AutoCloseable {
 
   /** Gives back a working instance, which {@link #acquireResetInstance} may return later. */
   public synchronized void releaseInstance(Instance instance) {
-    if (isClosed
-        || limit.hasWaiters()
-        || !instance.getInfo().features().contains(Feature.RESET)
-        || usedInstances.size() >= Math.max(1, spareCount)) {
+    if (isClosed || limit.hasWaiters()) {
       discardInstance(instance);
-    } else {
-      usedInstances.push(instance);
+      return;
     }
+    // The oldest goes, so that no property of one process affects every accelerated replay.
+    if (usedInstances.size() >= Math.max(1, spareCount)) {
+      discardInstance(usedInstances.removeLast());
+    }
+    usedInstances.push(instance);
   }
 
   /** Stops {@code instance} in the background. */

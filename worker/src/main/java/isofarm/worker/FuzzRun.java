@@ -39,8 +39,17 @@ final class FuzzRun implements RunListener {
   /** A run triages at its end, and also this often while it lasts. */
   private static final Duration TRIAGE_INTERVAL = Duration.ofSeconds(3);
 
-  /** Triage gets this share of the time spent fuzzing, so that a flood cannot stop the search. */
-  private static final int FUZZ_TIME_PER_TRIAGE_TIME = 4;
+  /**
+   * Triage may take as long as the fuzzing before it, but at least this long, so that the first
+   * short runs of a cold process cover each bug that floods. It uses a fifth of that on known bugs.
+   */
+  private static final Duration MINIMUM_TRIAGE_BUDGET = Duration.ofSeconds(2);
+
+  /**
+   * With {@code max_instances}, triage must wait for the end of the run. A run that lasts this long
+   * offers its sightings without triage, so that other slots can shrink them meanwhile.
+   */
+  private static final Duration UNTRIAGED_OFFER_DELAY = Duration.ofSeconds(30);
 
   private final SlotInstances instances;
   private final Outbox outbox;
@@ -55,6 +64,9 @@ final class FuzzRun implements RunListener {
 
   private int triagedCount;
 
+  /** The number of leading {@link #untriaged} sightings that were considered for such an offer. */
+  private int examinedCount;
+
   /** When the oldest untriaged anomaly was reported. */
   private Instant sightedAt = Instant.EPOCH;
 
@@ -66,7 +78,7 @@ final class FuzzRun implements RunListener {
   }
 
   /** Runs the seed. The future completes once its sightings are settled. */
-  CompletableFuture<TaskResult> runSeed() throws IOException, InterruptedException {
+  CompletableFuture<TaskResult> runSeed() throws InterruptedException {
     RunResult run = executeRun();
     steps = run.steps();
     triageSightings();
@@ -119,39 +131,62 @@ final class FuzzRun implements RunListener {
       sightedAt = Instant.now();
     }
     untriaged.addAll(anomalies);
-
-    boolean hasSpareInstance = instances.getCampaign().target().maxInstances() == null;
-    if (hasSpareInstance && System.nanoTime() - lastTriageNanos > TRIAGE_INTERVAL.toNanos()) {
-      try {
-        triageSightings();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-      }
-    }
   }
 
   @Override
   public boolean acceptProgress(RunStatistics statistics) {
     held.recordProgress();
+    try {
+      offerDuringRun();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
     return !held.isEnding() && System.nanoTime() - startNanos < task.timeLimit().toNanos();
   }
 
-  private void triageSightings() throws IOException, InterruptedException {
+  private void offerDuringRun() throws InterruptedException {
+    long waitedNanos = System.nanoTime() - lastTriageNanos;
+    if (instances.getCampaign().target().maxInstances() == null) {
+      if (waitedNanos > TRIAGE_INTERVAL.toNanos()) {
+        triageSightings();
+      }
+    } else if (waitedNanos > UNTRIAGED_OFFER_DELAY.toNanos() && examinedCount < untriaged.size()) {
+      List<Anomaly> unexamined = untriaged.subList(examinedCount, untriaged.size());
+      sendOffers(instances.triage().offerWithoutReplay(steps, unexamined).stream().toList());
+      examinedCount = untriaged.size();
+    }
+  }
+
+  private void triageSightings() throws InterruptedException {
     if (untriaged.isEmpty()) {
       return;
     }
     long triageStartNanos = System.nanoTime();
     Duration budget =
-        Duration.ofNanos((triageStartNanos - lastTriageNanos) / FUZZ_TIME_PER_TRIAGE_TIME);
+        Duration.ofNanos(
+            Math.max(MINIMUM_TRIAGE_BUDGET.toNanos(), triageStartNanos - lastTriageNanos));
     TriageResult triaged =
         instances
             .triage()
-            .triageSightings(steps, List.copyOf(untriaged), instances.replayer(), budget);
-    triagedCount += untriaged.size() - triaged.skippedCount();
+            .triageSightings(
+                steps, List.copyOf(untriaged), instances.replayer(), budget, this::sendOffers);
+    int count = untriaged.size() - triaged.skippedCount();
+    triagedCount += count;
     untriaged.clear();
+    sendOffers(triaged.offers());
+    lastTriageNanos = System.nanoTime();
+    LOGGER.debug(
+        "seed {}: triaged {} sightings in {} ms",
+        task.seed(),
+        count,
+        (lastTriageNanos - triageStartNanos) / 1_000_000);
+  }
+
+  private void sendOffers(List<TriageResult.Offer> offers) throws InterruptedException {
     held.recordProgress();
+    if (offers.isEmpty()) {
+      return;
+    }
     Campaign campaign = instances.getCampaign();
     RunOrigin origin =
         new RunOrigin(
@@ -162,23 +197,20 @@ final class FuzzRun implements RunListener {
             campaign.isolation(),
             campaign.model());
     List<Sighting> sightings =
-        triaged.offers().stream()
+        offers.stream()
             .map(
                 offer ->
                     new Sighting(
-                        new Shape(offer.shape(), offer.reduced() != null),
+                        new Shape(
+                            offer.shape(), offer.reduced() != null, offer.countReducedOperations()),
                         task.seed(),
                         sightedAt,
                         () -> FindingFormat.encodeFinding(new Finding(origin, offer.prefix()))))
             .toList();
-    if (!sightings.isEmpty()) {
+    try {
       deliveries.add(outbox.sendSightings(task.campaignId(), sightings));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    lastTriageNanos = System.nanoTime();
-    LOGGER.debug(
-        "seed {}: offered {} shapes in {} ms",
-        task.seed(),
-        sightings.size(),
-        (lastTriageNanos - triageStartNanos) / 1_000_000);
   }
 }

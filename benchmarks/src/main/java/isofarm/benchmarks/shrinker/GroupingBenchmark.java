@@ -22,14 +22,15 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /**
- * Fuzzes and triages on one slot, shrinks the first finding of each shape, and attributes each case
- * by replaying it with one bug on at a time.
+ * Fuzzes and triages on one slot, shrinks the smallest finding of each shape, and attributes each
+ * case by replaying it with one bug on at a time.
  */
 @Command(name = "shrink-groups", description = "Count the shapes and groups of each bug.")
 public final class GroupingBenchmark implements Callable<Integer> {
@@ -51,9 +52,17 @@ public final class GroupingBenchmark implements Callable<Integer> {
   @Option(names = "--max-operations", description = "Skip bugs with larger cases (default: 100).")
   private int maximumOperations = 100;
 
+  @Option(names = "--shapes-only", description = "List the shapes, and shrink none of them.")
+  private boolean listsShapesOnly;
+
+  @Option(names = "--noise", description = "An option of the stand-in, as --name=value.")
+  private List<String> noise = new ArrayList<>();
+
   /** The counts of one build's fuzzing phase. */
   private static final class Flood {
     final Map<String, Finding> findings = new LinkedHashMap<>();
+    final Map<String, TriageResult.Offer> offers = new TreeMap<>();
+    final Map<String, Integer> sightingCounts = new TreeMap<>();
     long triagedCount;
     long skippedCount;
     long triageNanos;
@@ -110,12 +119,16 @@ public final class GroupingBenchmark implements Callable<Integer> {
   }
 
   private List<Row> measureBuild(StandinBuild build) throws IOException, InterruptedException {
-    try (LocalTarget target = build.openTarget(1)) {
+    try (LocalTarget target = build.withNoise(noise.toArray(String[]::new)).openTarget(1)) {
       Flood flood = fuzzAndTriage(build, target);
       List<Row> rows =
           build.bugs().stream()
               .map(bug -> new Row(bug.getOptionName(), flood, new TreeSet<>()))
               .toList();
+      if (listsShapesOnly) {
+        System.err.println(build.bugs() + describeShapes(flood));
+        return rows;
+      }
       for (Map.Entry<String, Finding> entry : flood.findings.entrySet()) {
         Finding finding = entry.getValue();
         ShrinkResult result =
@@ -135,6 +148,18 @@ public final class GroupingBenchmark implements Callable<Integer> {
       }
       return rows;
     }
+  }
+
+  private static String describeShapes(Flood flood) {
+    return flood.offers.values().stream()
+        .map(
+            offer ->
+                "\n  "
+                    + flood.sightingCounts.get(offer.shape())
+                    + " "
+                    + offer.shape()
+                    + (offer.reduced() == null ? "" : Results.formatSteps(offer.reduced().steps())))
+        .collect(joining());
   }
 
   private static List<Row> attributeCase(StandinBuild build, List<Row> rows, CaseAudit audit)
@@ -160,17 +185,25 @@ public final class GroupingBenchmark implements Callable<Integer> {
       long runStart = System.nanoTime();
       RunResult run = build.runSeed(target, guide, seed, RunListener.NONE);
       long triageStart = System.nanoTime();
+      List<TriageResult.Offer> offers = new ArrayList<>();
       TriageResult result =
           triage.triageSightings(
               run.steps(),
               run.anomalies(),
               target.getReplayer(),
-              Duration.ofNanos(triageStart - runStart));
+              Duration.ofNanos(triageStart - runStart),
+              offers::addAll);
+      offers.addAll(result.offers());
       flood.triageNanos += System.nanoTime() - triageStart;
       flood.skippedCount += result.skippedCount();
-      for (TriageResult.Offer offer : result.offers()) {
+      for (TriageResult.Offer offer : offers) {
         flood.triagedCount += offer.sightingCount();
-        flood.findings.putIfAbsent(offer.shape(), build.createFinding(seed, offer.prefix()));
+        flood.sightingCounts.merge(offer.shape(), offer.sightingCount(), Integer::sum);
+        TriageResult.Offer known = flood.offers.get(offer.shape());
+        if (known == null || offer.countReducedOperations() < known.countReducedOperations()) {
+          flood.offers.put(offer.shape(), offer);
+          flood.findings.put(offer.shape(), build.createFinding(seed, offer.prefix()));
+        }
       }
     }
     return flood;

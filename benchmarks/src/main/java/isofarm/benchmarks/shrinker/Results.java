@@ -34,9 +34,14 @@ final class Results {
         + shrunk.counterexample().countOperations()
         + " operations; "
         + cost
-        + (steps.size() > MAXIMUM_SHOWN_STEPS
-            ? ""
-            : steps.stream().map(Results::formatStep).collect(joining("; ", "\n    ", "")));
+        + formatSteps(steps);
+  }
+
+  /** Returns a second line with {@code steps}, or nothing if they are too many. */
+  static String formatSteps(List<Step> steps) {
+    return steps.size() > MAXIMUM_SHOWN_STEPS
+        ? ""
+        : steps.stream().map(Results::formatStep).collect(joining("; ", "\n    ", ""));
   }
 
   private static String formatStep(Step step) {
@@ -44,7 +49,7 @@ final class Results {
     String request = words.get(0).equals("BEGIN") ? "BEGIN" : String.join(" ", words);
     return step.session()
         + " "
-        + request.substring(0, Math.min(request.length(), 48)).replaceAll("[^ -~]", "?");
+        + request.substring(0, Math.min(request.length(), 24)).replaceAll("[^ -~]", "?");
   }
 
   static <T> double computeMedian(List<T> samples, ToDoubleFunction<T> measure) {

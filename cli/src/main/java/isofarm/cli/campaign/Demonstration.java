@@ -20,10 +20,11 @@ public final class Demonstration {
         name: demonstration
         target:
           command: [%s, standin, --port, "{port}", --data-dir, "{data_dir}",
-                    --engine, serializable, --bug, "lost-update,read-skew,write-skew"]
+                    --engine, serializable, --bug, "lost-update,read-skew,write-skew",
+                    --features, "append,waits,reset"]
         isolation: serializable
         duration: 5s
-        drain_timeout: 40s
+        drain_timeout: 35s
         """
             .formatted(Json.MAPPER.writeValueAsString(Installation.getLauncher().toString()));
     return Files.writeString(Files.createDirectories(directory).resolve("campaign.yaml"), text);

@@ -52,22 +52,34 @@ final class FindingRules {
   /**
    * Returns how many findings of a shape are requested and shrunk. Each finding that gave no
    * reliable case raises the quota, and so does each further group that an unreduced shape turned
-   * out to contain.
+   * out to contain, and each sighting that triage reduced further than all before it.
    */
   static int computeQuota(FarmState state, CampaignRecord campaign, Shape shape) {
     int unreliableCount = 0;
     Set<String> groupIds = new HashSet<>();
+    int smallerCount = 0;
+    int smallestSize = 0;
     for (FindingRecord finding : listFindings(state, campaign, shape)) {
+      int size = finding.upload.shape().operationCount();
+      if (smallestSize == 0 || isSmaller(size, smallestSize)) {
+        smallerCount += smallestSize == 0 ? 0 : 1;
+        smallestSize = size;
+      }
       if (finding.publishedCase != null && finding.publishedCase.label() != Label.FLAKY) {
         groupIds.add(finding.groupId);
       } else if (!finding.isShrinkUnfinished() && finding.state != FindingState.DUPLICATE) {
         unreliableCount++;
       }
     }
+    smallerCount += isSmaller(shape.operationCount(), smallestSize) ? 1 : 0;
     return shape.reduced()
-        ? Math.min(MAX_REDUCED_QUOTA, REDUCED_QUOTA + unreliableCount)
+        ? Math.min(MAX_REDUCED_QUOTA, REDUCED_QUOTA + unreliableCount) + smallerCount
         : Math.min(
             MAX_UNREDUCED_QUOTA, UNREDUCED_QUOTA * Math.max(1, groupIds.size()) + unreliableCount);
+  }
+
+  private static boolean isSmaller(int operationCount, int otherCount) {
+    return operationCount > 0 && operationCount < otherCount;
   }
 
   static List<FindingRecord> listFindings(FarmState state, CampaignRecord campaign, Shape shape) {

@@ -95,7 +95,7 @@ class FindingRulesTest {
   }
 
   @Test
-  void floodLeavesHalfOfTheSlotsFuzzingAndRareSignatureGoesFirst() {
+  void floodLeavesHalfOfTheSlotsFuzzingAndRareGroupGoesFirst() {
     for (int index = 0; index < 100; index++) {
       farm.addFinding(campaignId, "common|" + index);
     }
@@ -103,6 +103,18 @@ class FindingRulesTest {
 
     String rare = farm.addFinding(campaignId, new Shape("rare|0", true), "rare signature");
     assertThat(((Task.Shrink) farm.leaseTask("a")).findingId()).isEqualTo(rare);
+  }
+
+  @Test
+  void findingThatWasReducedFurtherIsAlsoShrunkAndGoesFirst() {
+    String large = farm.addFinding(campaignId, new Shape("x|0", true, 7), "signature");
+    String small = farm.addFinding(campaignId, new Shape("x|0", true, 4), "signature");
+    farm.addFinding(campaignId, new Shape("x|0", true, 4), "signature");
+
+    assertThat(farm.leaseTasks("a", 3))
+        .filteredOn(Task.Shrink.class::isInstance)
+        .extracting(task -> ((Task.Shrink) task).findingId())
+        .containsExactly(small, large);
   }
 
   @Test

@@ -6,15 +6,14 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Statement;
 import isofarm.history.step.Transaction;
 import isofarm.history.step.Transactions;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The parts of a history that are tried as the start of a shrink, from the proof outward. A cut
@@ -27,9 +26,8 @@ public final class Cuts {
 
   private static final int FIRST_WINDOW_EXTENSION = 64;
 
-  private final Schedule schedule;
+  private final IndexedHistory history;
   private final Proof proof;
-  private final List<Transaction> transactions;
   private final List<Transaction> proofTransactions;
 
   /** The span of the cycle's transactions; a witness can be much later or earlier. */
@@ -37,10 +35,10 @@ public final class Cuts {
 
   private final int windowEnd;
 
-  public Cuts(Recording recording, Transactions split) {
-    schedule = recording.schedule();
-    proof = recording.anomaly().proof();
-    transactions = split.listTransactions();
+  public Cuts(IndexedHistory history, Proof proof) {
+    this.history = history;
+    this.proof = proof;
+    Transactions split = history.getTransactions();
     proofTransactions = proof.listTransactions().stream().map(split::getTransaction).toList();
     List<Transaction> core =
         proof.listCoreTransactions().stream().map(split::getTransaction).toList();
@@ -48,42 +46,31 @@ public final class Cuts {
     windowEnd = core.stream().mapToInt(Transaction::endIndex).max().orElseThrow();
   }
 
-  /** Returns the cycle's transactions and their witnesses. */
-  public Schedule cutToProof() {
-    return cutSchedule(transaction -> false, schedule.countSteps());
-  }
-
-  /** Returns the wider cuts without duplicates; the last is the whole schedule. */
-  public List<Schedule> listWiderCuts() {
+  /**
+   * Returns the cuts, narrowest first; successive ones can be equal. The first is the cycle's
+   * transactions and their witnesses, and the last is the whole schedule.
+   */
+  public List<Supplier<Schedule>> listCuts() {
     NavigableSet<String> proofKeys = new TreeSet<>();
     proof.listEvidence().stream().map(Observation::key).forEach(proofKeys::add);
-    NavigableSet<String> accessedKeys = new TreeSet<>(proofKeys);
-    proofTransactions.stream()
-        .flatMap(transaction -> transaction.operations().stream())
-        .forEach(operation -> accessedKeys.add(operation.request().first()));
-    IntSet writers = findLastWriters(accessedKeys);
-    Predicate<Transaction> isWriter = transaction -> writers.contains(transaction.id());
     Predicate<Transaction> sharesKey = transaction -> accessesAnyKey(transaction, proofKeys);
 
-    List<Schedule> cuts = new ArrayList<>(List.of(cutToProof()));
-    addCut(cuts, cutSchedule(isWriter, windowStart));
-    addCut(cuts, cutSchedule(isWriter.or(overlapsWindow(0).and(sharesKey)), windowStart));
-    addCut(cuts, cutSchedule(isWriter.or(overlapsWindow(0)), windowStart));
-    addCut(cuts, cutSchedule(sharesKey.or(overlapsWindow(0)), windowStart));
-    for (int extension = FIRST_WINDOW_EXTENSION;
-        extension < windowStart / 2;
-        extension *= WINDOW_GROWTH) {
-      addCut(cuts, cutSchedule(isWriter.or(overlapsWindow(extension)), windowStart - extension));
-    }
-    addCut(cuts, cutSchedule(overlapsWindow(windowStart), 0));
-    addCut(cuts, schedule);
-    return cuts.subList(1, cuts.size());
-  }
-
-  private static void addCut(List<Schedule> cuts, Schedule cut) {
-    if (cuts.stream().noneMatch(cut::hasSameRequests)) {
-      cuts.add(cut);
-    }
+    List<Supplier<Schedule>> cuts = new ArrayList<>();
+    cuts.add(() -> history.selectTransactions(proofTransactions.stream(), 0, -1));
+    cuts.add(() -> cutHistory(transaction -> false, windowStart));
+    cuts.add(() -> cutHistory(overlapsWindow(0).and(sharesKey), windowStart));
+    cuts.add(() -> cutHistory(overlapsWindow(0), windowStart));
+    cuts.add(() -> cutHistory(overlapsWindow(0).or(sharesKey), windowStart));
+    IntStream.iterate(
+            FIRST_WINDOW_EXTENSION,
+            extension -> extension < windowStart / 2,
+            extension -> extension * WINDOW_GROWTH)
+        .forEach(
+            extension ->
+                cuts.add(() -> cutHistory(overlapsWindow(extension), windowStart - extension)));
+    cuts.add(() -> cutHistory(overlapsWindow(windowStart), 0));
+    cuts.add(history::getSchedule);
+    return cuts;
   }
 
   private Predicate<Transaction> overlapsWindow(int extension) {
@@ -91,29 +78,22 @@ public final class Cuts {
         transaction.endIndex() >= windowStart - extension && transaction.id() <= windowEnd;
   }
 
-  /** Returns the BEGIN indexes of the last committed writer of each key before the window. */
-  private IntSet findLastWriters(NavigableSet<String> keys) {
-    Map<String, Transaction> lastWriters = new HashMap<>();
-    for (Transaction transaction : transactions) {
-      if (!transaction.isCommitted() || transaction.endIndex() >= windowStart) {
-        continue;
-      }
-      for (Statement operation : transaction.operations()) {
-        Request request = operation.request();
-        if (request.verb().isWrite() && keys.contains(request.first())) {
-          lastWriters.merge(
-              request.first(), transaction, (a, b) -> a.endIndex() > b.endIndex() ? a : b);
-        }
-      }
-    }
-    return IntOpenHashSet.toSet(lastWriters.values().stream().mapToInt(Transaction::id));
+  /** Returns the last committed writer before the window of each key that the proof accesses. */
+  private Stream<Transaction> streamLastWriters() {
+    return Stream.concat(
+            proof.listEvidence().stream().map(Observation::key),
+            proofTransactions.stream()
+                .flatMap(transaction -> transaction.operations().stream())
+                .map(operation -> operation.request().first()))
+        .distinct()
+        .flatMap(key -> history.findLastWriter(key, windowStart).stream());
   }
 
   private boolean accessesAnyKey(Transaction transaction, NavigableSet<String> keys) {
     for (Statement operation : transaction.operations()) {
       Request request = operation.request();
       String ceiling = keys.ceiling(request.first());
-      if (ceiling != null && Rewrites.accessesKey(request, ceiling)) {
+      if (ceiling != null && request.coversKey(ceiling)) {
         return true;
       }
     }
@@ -121,19 +101,15 @@ public final class Cuts {
   }
 
   /**
-   * Keeps the proof's transactions, the {@code isKept} ones, and the maintenance steps from index
-   * {@code maintenanceStart} to the end of the window.
+   * Keeps the proof's transactions, the last writers, the {@code isKept} transactions, and the
+   * maintenance steps from index {@code maintenanceStart} to the end of the window.
    */
-  private Schedule cutSchedule(Predicate<Transaction> isKept, int maintenanceStart) {
-    IntSet keptBegins =
-        IntOpenHashSet.toSet(transactions.stream().filter(isKept).mapToInt(Transaction::id));
-    proofTransactions.forEach(transaction -> keptBegins.add(transaction.id()));
-    return schedule.removeUnitsAt(
-        index ->
-            switch (schedule.getVerb(index)) {
-              case BEGIN -> !keptBegins.contains(index);
-              case MAINTAIN -> index < maintenanceStart || index > windowEnd;
-              default -> false;
-            });
+  private Schedule cutHistory(Predicate<Transaction> isKept, int maintenanceStart) {
+    return history.selectTransactions(
+        Stream.concat(
+            Stream.concat(proofTransactions.stream(), streamLastWriters()),
+            history.getTransactions().listTransactions().stream().filter(isKept)),
+        maintenanceStart,
+        windowEnd);
   }
 }

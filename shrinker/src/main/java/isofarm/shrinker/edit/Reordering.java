@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
 /** Edits that change the interleaving or the sessions and keep the statements. */
@@ -117,10 +118,25 @@ public final class Reordering {
         }
       }
     }
+    return sortSteps(schedule, index -> positions[index]);
+  }
+
+  /** Releases each blocked step after the step during which its reply arrived. */
+  public static Schedule releaseAtReplies(Schedule schedule) {
+    List<Step> steps = schedule.getSteps();
+    return sortSteps(
+            schedule,
+            index ->
+                2 * (index + steps.get(index).delay()) + (steps.get(index).isBlocked() ? 1 : 0))
+        .mapSteps(step -> new Step(step.session(), step.request(), step.reply(), 0));
+  }
+
+  /** Sorts stably by the position that {@code getPosition} gives each index. */
+  private static Schedule sortSteps(Schedule schedule, ToIntFunction<Integer> getPosition) {
     return schedule.selectSteps(
-        IntStream.range(0, positions.length)
+        IntStream.range(0, schedule.countSteps())
             .boxed()
-            .sorted(Comparator.comparingInt(index -> positions[index]))
+            .sorted(Comparator.comparingInt(getPosition))
             .mapToInt(Integer::intValue)
             .toArray());
   }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** Edits that replace statements with simpler ones. */
 public final class Rewrites {
@@ -92,12 +93,22 @@ public final class Rewrites {
         });
   }
 
+  /** Inserts a read of an unused key before the step at {@code index}, in the same session. */
+  public static Schedule insertUnrelatedRead(Schedule schedule, int index) {
+    List<Step> steps = new ArrayList<>(schedule.getSteps());
+    IntList ids = IntArrayList.toList(IntStream.range(0, steps.size()).map(schedule::getId));
+    Request read = new Request(Verb.GET, "unrelated", "");
+    steps.add(index, new Step(steps.get(index).session(), read, Reply.NIL, 0));
+    ids.add(index, schedule.findUnusedId());
+    return new Schedule(steps, ids.toIntArray());
+  }
+
   private static List<Request> listPointReads(Request read, List<Request> requests) {
     if (read.verb() != Verb.SCAN) {
       return List.of(new Request(Verb.GET, read.first(), ""));
     }
     return requests.stream()
-        .filter(request -> request.verb().isWrite() && accessesKey(read, request.first()))
+        .filter(request -> request.verb().isWrite() && read.coversKey(request.first()))
         .map(Request::first)
         .distinct()
         .sorted()
@@ -111,13 +122,6 @@ public final class Rewrites {
     return isList
         ? new Request(Verb.APPEND, key, value + Request.ELEMENT_TERMINATOR)
         : new Request(Verb.PUT, key, value);
-  }
-
-  /** Returns whether the data statement {@code operation} reads or writes {@code key}. */
-  public static boolean accessesKey(Request operation, String key) {
-    return operation.verb() == Verb.SCAN
-        ? operation.first().compareTo(key) <= 0 && key.compareTo(operation.second()) < 0
-        : operation.first().equals(key);
   }
 
   /** Replaces each step by a list of steps, which get new identifiers after the first. */

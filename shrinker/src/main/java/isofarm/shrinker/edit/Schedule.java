@@ -49,6 +49,11 @@ public final class Schedule {
     return ids[index];
   }
 
+  /** Returns the index of the step with identifier {@code id}, or -1. */
+  public int findIndex(int id) {
+    return IntArrayList.wrap(ids).indexOf(id);
+  }
+
   public IntSet collectIds() {
     return new IntOpenHashSet(ids);
   }
@@ -110,11 +115,7 @@ public final class Schedule {
    * transaction, and any other statement for itself and its RESUME steps.
    */
   public Schedule removeUnits(IntSet unitIds) {
-    return removeUnitsAt(index -> unitIds.contains(ids[index]));
-  }
-
-  /** Like {@link #removeUnits}, for the units whose first step's index is {@code isRemoved}. */
-  Schedule removeUnitsAt(IntPredicate isRemoved) {
+    IntPredicate isRemoved = index -> unitIds.contains(ids[index]);
     IntSet inRemovedTransaction = new IntOpenHashSet();
     IntSet inRemovedStatement = new IntOpenHashSet();
     IntSet usedSessions = new IntOpenHashSet();

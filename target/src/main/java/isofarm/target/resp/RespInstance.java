@@ -1,5 +1,6 @@
 package isofarm.target.resp;
 
+import isofarm.history.step.KeyPrefix;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class RespInstance implements Instance, RawCommandSupport {
   private static final List<String> SESSION = List.of("SESSION");
 
+  /** Bounds the data that accumulates in an instance without RESET. */
+  private static final int MAX_KEY_RANGE_COUNT = 1000;
+
   private final RespClient client;
   private final ControlConnection control;
   private final TargetInfo info;
@@ -37,6 +41,11 @@ final class RespInstance implements Instance, RawCommandSupport {
 
   /** Set once a commit may take effect at any later time, even after RESET. */
   private boolean hasUnknownCommit;
+
+  /** Stands in for RESET on a target that lacks it. */
+  private KeyPrefix keyPrefix = KeyPrefix.NONE;
+
+  private int keyRangeCount;
 
   private record Session(int number, RespConnection connection, SessionState state) {}
 
@@ -75,7 +84,8 @@ final class RespInstance implements Instance, RawCommandSupport {
     }
     session.state().acceptRequest(request);
     outstandingSessions.add(session);
-    client.sendRequest(session.connection(), request.listWords(), statementTimeout);
+    client.sendRequest(
+        session.connection(), keyPrefix.addToRequest(request).listWords(), statementTimeout);
   }
 
   private @Nullable Session findSession(int sessionNumber) {
@@ -132,7 +142,7 @@ final class RespInstance implements Instance, RawCommandSupport {
         Reply reply = session.connection().takeReply();
         ReplyShapes.checkReply(session.state().getStatementVerb(), reply);
         updateState(session, reply);
-        consumer.acceptReply(session.number(), reply);
+        consumer.acceptReply(session.number(), keyPrefix.removeFromReply(reply));
         hasDelivered = true;
       }
     }
@@ -182,9 +192,10 @@ final class RespInstance implements Instance, RawCommandSupport {
 
   @Override
   public boolean resetData() throws InterruptedException {
-    if (!info.features().contains(Feature.RESET)
-        || hasUnknownCommit
-        || !outstandingSessions.isEmpty()) {
+    boolean hasReset = info.features().contains(Feature.RESET);
+    boolean isReusable =
+        hasReset ? !hasUnknownCommit : process != null && keyRangeCount < MAX_KEY_RANGE_COUNT;
+    if (!isReusable || !outstandingSessions.isEmpty()) {
       return false;
     }
     for (int sessionNumber = 0; sessionNumber < sessions.size(); sessionNumber++) {
@@ -193,7 +204,11 @@ final class RespInstance implements Instance, RawCommandSupport {
         return false;
       }
     }
-    return control.resetData();
+    if (hasReset) {
+      return control.resetData();
+    }
+    keyPrefix = KeyPrefix.forRange(++keyRangeCount);
+    return true;
   }
 
   /** Ends the session's transaction, and keeps its connection if that equals a new one. */

@@ -1,0 +1,39 @@
+package isofarm.history.step;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Moves a schedule to a key range of its own, so that it finds no keys on a used instance. Key
+ * order and scan results are preserved; key lengths and hashes are not.
+ */
+public record KeyPrefix(String text) {
+  public static final KeyPrefix NONE = new KeyPrefix("");
+
+  /** Returns the prefix of range {@code index}. No such prefix starts with another. */
+  public static KeyPrefix forRange(int index) {
+    return new KeyPrefix("_" + Integer.toString(index, Character.MAX_RADIX) + "_");
+  }
+
+  public Request addToRequest(Request request) {
+    if (text.isEmpty() || !request.verb().isOperation()) {
+      return request;
+    }
+    String second = request.verb() == Verb.SCAN ? text + request.second() : request.second();
+    return new Request(request.verb(), text + request.first(), second, request.form());
+  }
+
+  /** A scanned key without the prefix is outside the scanned range, and is left as it is. */
+  public Reply removeFromReply(Reply reply) {
+    if (text.isEmpty() || !(reply instanceof Reply.Rows rows)) {
+      return reply;
+    }
+    List<String> keysAndValues = new ArrayList<>(rows.keysAndValues());
+    for (int index = 0; index < keysAndValues.size(); index += 2) {
+      if (keysAndValues.get(index).startsWith(text)) {
+        keysAndValues.set(index, keysAndValues.get(index).substring(text.length()));
+      }
+    }
+    return new Reply.Rows(keysAndValues);
+  }
+}

@@ -1,0 +1,36 @@
+package isofarm.shrinker;
+
+import isofarm.history.step.Statement;
+import isofarm.history.step.Transaction;
+
+/**
+ * A conflict of two transactions on one key that snapshot isolation or two-phase locking would have
+ * prevented. One bug gives anomalies of many types and cycles of many lengths, but usually one kind
+ * of symptom. A symptom is no proof, since each mechanism legally shows those of the other. It only
+ * guides triage and grouping.
+ *
+ * @param write a write of {@code writer} to the key
+ * @param access the operation of {@code peer} that conflicts with it
+ */
+record Symptom(Kind kind, Transaction writer, Statement write, Transaction peer, Statement access) {
+  /** The kinds that are legal on fewer databases come first. */
+  enum Kind {
+    /** The peer read the write before the writer sent COMMIT, or it never committed. */
+    DIRTY_READ,
+    /** The peer began after the writer committed, and read an older version. */
+    STALE_READ,
+    /** The peer read the write, although its first operation preceded the writer's end. */
+    LATE_READ,
+    /**
+     * Both wrote the key and committed, although the peer's first operation preceded the writer's
+     * end.
+     */
+    WRITE_OVERLAP,
+    /** Both operations completed before either transaction sent its last statement. */
+    MISSED_LOCK_WAIT
+  }
+
+  String getKey() {
+    return write.request().first();
+  }
+}

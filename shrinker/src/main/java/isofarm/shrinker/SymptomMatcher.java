@@ -1,0 +1,78 @@
+package isofarm.shrinker;
+
+import isofarm.config.EnumNames;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.Observation;
+import isofarm.history.proof.Proof;
+import isofarm.history.step.Statement;
+import isofarm.history.step.Transaction;
+import isofarm.history.step.Transactions;
+import isofarm.scheduler.replay.Replay;
+import isofarm.shrinker.edit.Recording;
+import isofarm.shrinker.edit.Schedule;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Accepts a replay that still shows one {@link Symptom}, with or without an anomaly. Its recordings
+ * cite the write, the access and the peer's first operation in place of a proof, so that a
+ * reduction may remove everything else. They are never stored or published.
+ */
+final class SymptomMatcher implements ReplayMatcher {
+  private final Symptom.Kind kind;
+  private final Anomaly anomaly;
+  private final int writeId;
+  private final int peerId;
+
+  SymptomMatcher(Recording recording, Symptom symptom) {
+    kind = symptom.kind();
+    anomaly = recording.anomaly();
+    writeId = recording.schedule().getId(symptom.write().stepIndex());
+    peerId = recording.schedule().getId(symptom.peer().id());
+  }
+
+  @Override
+  public Optional<Recording> matchReplay(Schedule schedule, Replay replay) {
+    return matchRecording(schedule.mapReplay(replay));
+  }
+
+  Optional<Recording> matchRecording(Schedule recorded) {
+    int writeIndex = recorded.findIndex(writeId);
+    int peerIndex = recorded.findIndex(peerId);
+    if (writeIndex < 0 || peerIndex < 0) {
+      return Optional.empty();
+    }
+    Transactions transactions = Transactions.splitSteps(recorded.getSteps());
+    Transaction writer = transactions.findTransactionOfStep(writeIndex);
+    Transaction peer = transactions.findTransaction(peerIndex);
+    if (writer == null || peer == null) {
+      return Optional.empty();
+    }
+    SymptomFinder finder = new SymptomFinder(recorded.getSteps(), transactions);
+    return writer.operations().stream()
+        .filter(write -> write.stepIndex() == writeIndex)
+        .findFirst()
+        .flatMap(write -> finder.findSymptom(kind, writer, write, peer))
+        .map(symptom -> new Recording(recorded, citeSymptom(symptom)));
+  }
+
+  private Anomaly citeSymptom(Symptom symptom) {
+    String name = EnumNames.formatName(kind);
+    List<Observation> cited =
+        List.of(
+            citeOperation(symptom.writer(), symptom.write()),
+            citeOperation(symptom.peer(), symptom.access()),
+            citeOperation(symptom.peer(), symptom.peer().operations().get(0)));
+    return new Anomaly(
+        name, name, name, anomaly.weakestViolatedModel(), new Proof(List.of(), cited));
+  }
+
+  private static Observation citeOperation(Transaction transaction, Statement operation) {
+    return new Observation(
+        transaction.id(),
+        transaction.operations().indexOf(operation),
+        operation.request().verb(),
+        operation.request().first(),
+        null);
+  }
+}
