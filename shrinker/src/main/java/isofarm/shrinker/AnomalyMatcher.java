@@ -33,6 +33,9 @@ final class AnomalyMatcher implements ReplayMatcher {
 
   private static final Reply UNKNOWN_OUTCOME = new Reply.Failure("UNKNOWN");
 
+  /** A case of up to this many steps must show its anomaly in a check of its whole history. */
+  private static final int UNMASKED_STEP_LIMIT = 100;
+
   private final ConsistencyModel model;
   private final Anomaly reference;
   private final IntSet ownTransactionIds;
@@ -51,7 +54,10 @@ final class AnomalyMatcher implements ReplayMatcher {
     Schedule recorded = schedule.mapReplay(replay);
     List<Anomaly> anomalies = Checker.checkSteps(replay.steps(), model).anomalies();
     Optional<Recording> match = chooseMatch(recorded, anomalies);
-    if (match.isPresent() || anomalies.isEmpty()) {
+    if (match.isPresent()
+        || anomalies.isEmpty()
+        || reference.proof().cycle().isEmpty()
+        || recorded.countSteps() <= UNMASKED_STEP_LIMIT) {
       return match;
     }
     return chooseMatch(recorded, checkOwnTransactions(recorded));

@@ -35,16 +35,16 @@ record NormalForm(
   /** Normalizes the current recording of {@code source}, which it does not change. */
   static NormalForm normalizeCase(Reduction source) throws InterruptedException {
     Reduction reduction = source.forkReduction(Criterion.OWN_TRANSACTIONS);
-    replaceVerbs(reduction);
     Schedule shortValues = Renaming.renameValues(reduction.getSchedule(), write -> true);
     boolean dependsOnValues =
         !shortValues.hasSameRequests(reduction.getSchedule())
             && reduction.testPersistently(shortValues).isEmpty();
-    return new NormalForm(
-        reduction.getCurrent(),
-        !new Simplifier(reduction).areKeysIrrelevant(key -> true),
-        dependsOnValues,
-        reduceSymptoms(reduction));
+    boolean dependsOnKeys = !new Simplifier(reduction).areKeysIrrelevant(key -> true);
+    List<Recording> symptoms = reduceSymptoms(reduction);
+    if (symptoms.stream().allMatch(symptom -> Grouping.listSymptomFeatures(symptom).isEmpty())) {
+      replaceVerbs(reduction, REPLACEABLE_VERBS);
+    }
+    return new NormalForm(reduction.getCurrent(), dependsOnKeys, dependsOnValues, symptoms);
   }
 
   /**
@@ -58,9 +58,10 @@ record NormalForm(
         : finder.listCycleSymptoms(recording.anomaly());
   }
 
-  private static void replaceVerbs(Reduction reduction) throws InterruptedException {
+  private static void replaceVerbs(Reduction reduction, List<Verb> verbs)
+      throws InterruptedException {
     Recording original = reduction.getCurrent();
-    for (Verb verb : REPLACEABLE_VERBS) {
+    for (Verb verb : verbs) {
       Schedule replaced = Rewrites.replaceVerb(reduction.getSchedule(), verb);
       if (replaced.hasSameRequests(reduction.getSchedule())) {
         continue;
@@ -108,6 +109,7 @@ record NormalForm(
     Reduction reduction =
         source.forkReduction(matcher.matchRecording(schedule).orElseThrow(), matcher);
     if (schedule.countSteps() <= MAXIMUM_SYMPTOM_STEPS) {
+      List<Verb> verbs = listReplaceableVerbs(reduction, symptom);
       // With another read to take the peer's snapshot, its first operation stays only if the bug
       // needs that operation.
       Optional<Recording> withRead =
@@ -117,9 +119,27 @@ record NormalForm(
       if (withRead.isPresent()) {
         reduction.adoptRecording(withRead.get());
       }
-      replaceVerbs(reduction);
       reduceAgain(reduction);
+      replaceVerbs(reduction, verbs);
     }
     return reduction.getCurrent();
+  }
+
+  /**
+   * Leaves out the verb of the symptom's read if the whole case needs it. With fewer steps around
+   * it, the replacement could reach another bug.
+   */
+  private static List<Verb> listReplaceableVerbs(Reduction reduction, Symptom symptom)
+      throws InterruptedException {
+    List<Verb> verbs = new ArrayList<>(REPLACEABLE_VERBS);
+    Verb verb = symptom.access().request().verb();
+    if (verb.isRead()
+        && verbs.contains(verb)
+        && reduction
+            .testPersistently(Rewrites.replaceVerb(reduction.getSchedule(), verb))
+            .isEmpty()) {
+      verbs.remove(verb);
+    }
+    return verbs;
   }
 }

@@ -199,6 +199,20 @@ class ShrinkerTest {
   }
 
   @Test
+  void caseKeepsTheTypeThatTheCheckerGivesItsWholeHistory() throws Exception {
+    InMemoryBuild build = InMemoryBuild.withBugs(Bug.LOCKING_READ_LATEST);
+    // Two blind writes have no provable order. Without the first, the anomaly is a cycle instead.
+    Finding finding =
+        build.recordFinding(
+            "2 PUT x 1; 2 COMMIT; 1 GET x; 2 PUT x 2; 2 COMMIT; 1 GETFORUPDATE x; 1 COMMIT");
+
+    Shrunk result = shrinkFinding(finding, build);
+
+    assertThat(finding.counterexample().anomaly().anomaly()).isEqualTo("changed-reread");
+    assertMinimalFailure(build, result);
+  }
+
+  @Test
   void keyThatTheBugNeedsIsKept() throws Exception {
     InMemoryBuild build = InMemoryBuild.withBugs(Bug.LAST_SHARD_UNCHECKED);
 

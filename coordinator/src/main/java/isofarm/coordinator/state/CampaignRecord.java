@@ -56,7 +56,7 @@ final class CampaignRecord {
 
   final NavigableMap<String, ShapeRecord> shapes = new TreeMap<>();
 
-  final NavigableMap<String, Integer> startedShrinksBySignature = new TreeMap<>();
+  final NavigableMap<String, Integer> startedShrinksByType = new TreeMap<>();
   final NavigableMap<String, Integer> startedShrinksByGroup = new TreeMap<>();
 
   /** When {@link ShrinkOrder} next sorts the queued shrinks. */

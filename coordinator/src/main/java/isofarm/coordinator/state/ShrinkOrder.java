@@ -12,8 +12,8 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * The order of a campaign's queued shrinks: first the signatures and then the groups with no shrink
- * yet, and within those the rare shapes.
+ * The order of a campaign's queued shrinks: first the predicted groups and then the anomaly types
+ * with no shrink yet, and within those the small shapes, which are the cheapest, and the rare ones.
  *
  * <p>Every started shrink changes the ranks of others, and a flood queues thousands. A lease
  * therefore ranks only both ends of the queue: the head, which a periodic sort fills, and the tail,
@@ -28,23 +28,31 @@ final class ShrinkOrder {
 
   private static final Comparator<Rank> ORDER =
       Comparator.comparing((Rank rank) -> !rank.isNovel())
+          .thenComparing(rank -> rank.typeCount() > 0)
           .thenComparingInt(Rank::groupCount)
-          .thenComparingInt(Rank::signatureCount)
+          .thenComparingInt(Rank::getExpectedSize)
           .thenComparingLong(Rank::offerCount)
           .thenComparingInt(Rank::queueIndex);
 
   private ShrinkOrder() {}
 
-  /** A queued shrink, with the numbers of started shrinks of its signature and predicted group. */
+  /**
+   * A queued shrink, with the numbers of started shrinks of its anomaly type and predicted group.
+   */
   record Rank(
-      int queueIndex, FindingRecord finding, int signatureCount, int groupCount, long offerCount) {
+      int queueIndex, FindingRecord finding, int typeCount, int groupCount, long offerCount) {
     boolean isNovel() {
-      return signatureCount == 0;
+      return groupCount == 0;
+    }
+
+    int getExpectedSize() {
+      int operationCount = finding.upload.shape().operationCount();
+      return operationCount == 0 ? Integer.MAX_VALUE : operationCount;
     }
   }
 
   static void countStartedShrink(CampaignRecord campaign, FindingRecord finding) {
-    campaign.startedShrinksBySignature.merge(finding.upload.signature(), 1, Integer::sum);
+    campaign.startedShrinksByType.merge(finding.upload.anomaly(), 1, Integer::sum);
     campaign.startedShrinksByGroup.merge(finding.getPredictedGroup(), 1, Integer::sum);
   }
 
@@ -71,7 +79,7 @@ final class ShrinkOrder {
     }
     campaign.nextSortMillis =
         state.getNow() + Math.max(MIN_SORT_INTERVAL_MILLIS, queue.size() / JOBS_PER_INTERVAL_MILLI);
-    Map<String, Integer> signatureTurns = new HashMap<>();
+    Map<String, Integer> typeTurns = new HashMap<>();
     Map<String, Integer> groupTurns = new HashMap<>();
     List<Rank> ranks = new ArrayList<>();
     for (Rank rank :
@@ -84,7 +92,7 @@ final class ShrinkOrder {
           new Rank(
               rank.queueIndex(),
               finding,
-              rank.signatureCount() + takeTurn(signatureTurns, finding.upload.signature()),
+              rank.typeCount() + takeTurn(typeTurns, finding.upload.anomaly()),
               rank.groupCount() + takeTurn(groupTurns, finding.getPredictedGroup()),
               rank.offerCount()));
     }
@@ -107,7 +115,7 @@ final class ShrinkOrder {
     return new Rank(
         queueIndex,
         finding,
-        campaign.startedShrinksBySignature.getOrDefault(finding.upload.signature(), 0) - ownCount,
+        campaign.startedShrinksByType.getOrDefault(finding.upload.anomaly(), 0) - ownCount,
         campaign.startedShrinksByGroup.getOrDefault(finding.getPredictedGroup(), 0) - ownCount,
         campaign.getShape(finding).offerCount);
   }

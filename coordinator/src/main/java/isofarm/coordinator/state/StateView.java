@@ -106,7 +106,7 @@ public final class StateView {
         state.listActiveCampaigns().stream()
             .mapToInt(campaign -> campaign.jobs.countLeasedReplays())
             .sum();
-    double share = listNextSeeds().isEmpty() ? 1 : TaskSelection.NOVEL_SHRINK_SHARE;
+    double share = listNextSeeds().isEmpty() ? 1 : TaskSelection.computeReplayShare(state);
     return Math.max(0, (int) (share * state.liveSlotCount) - busyCount);
   }
 

@@ -1,6 +1,7 @@
 package isofarm.coordinator.state;
 
 import isofarm.api.campaign.CampaignState;
+import isofarm.api.work.Task;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -17,10 +18,14 @@ import java.util.stream.IntStream;
  * of findings cannot stop the search.
  */
 final class TaskSelection {
-  private static final double SHRINK_SHARE = 0.5;
+  /** The share for further shapes of a known group, which seldom are another bug. */
+  private static final double SHRINK_SHARE = 0.25;
 
-  /** The share for a finding whose signature has not been shrunk yet. */
-  static final double NOVEL_SHRINK_SHARE = 0.75;
+  /** The share for a finding whose predicted group has not been shrunk yet. */
+  private static final double NOVEL_SHRINK_SHARE = 0.75;
+
+  /** The share up to which slots help with trials while the first shrink of some group runs. */
+  private static final double NOVEL_HELPER_SHARE = 0.5;
 
   private static final double CONFIRM_SHARE = 0.125;
 
@@ -45,6 +50,20 @@ final class TaskSelection {
         .filter(campaign -> !isBackingOff(state, campaign, workerId))
         .flatMap(campaign -> selectInCampaign(state, campaign, slotCount, isEligible).stream())
         .findFirst();
+  }
+
+  /** Returns the share of the slots for replay tasks and their trials while a campaign fuzzes. */
+  static double computeReplayShare(FarmState state) {
+    for (Lease lease : state.leases.values()) {
+      if (lease.getTask() instanceof Task.Shrink shrink) {
+        String group = state.getFinding(shrink.findingId()).getPredictedGroup();
+        if (state.getCampaign(shrink.campaignId()).startedShrinksByGroup.getOrDefault(group, 0)
+            <= 1) {
+          return NOVEL_HELPER_SHARE;
+        }
+      }
+    }
+    return SHRINK_SHARE;
   }
 
   private static Optional<Choice> selectInCampaign(

@@ -95,11 +95,11 @@ class FindingRulesTest {
   }
 
   @Test
-  void floodLeavesHalfOfTheSlotsFuzzingAndRareGroupGoesFirst() {
+  void floodLeavesThreeQuartersOfTheSlotsFuzzingAndRareGroupGoesFirst() {
     for (int index = 0; index < 100; index++) {
       farm.addFinding(campaignId, "common|" + index);
     }
-    assertThat(farm.leaseTasks("a", 7)).filteredOn(Task.Shrink.class::isInstance).hasSize(4);
+    assertThat(farm.leaseTasks("a", 7)).filteredOn(Task.Shrink.class::isInstance).hasSize(2);
 
     String rare = farm.addFinding(campaignId, new Shape("rare|0", true), "rare signature");
     assertThat(((Task.Shrink) farm.leaseTask("a")).findingId()).isEqualTo(rare);
@@ -119,6 +119,7 @@ class FindingRulesTest {
 
   @Test
   void predictedGroupWithoutShrinkGoesBeforeVariants() {
+    farm.slotCount = 16;
     String first = farm.addFinding(campaignId, "x|0");
     String variant = farm.addFinding(campaignId, "x|1");
     String other = farm.addFinding(campaignId, "y|0");
@@ -165,7 +166,7 @@ class FindingRulesTest {
   }
 
   @Test
-  void longShrinkQueueStartsNovelSignaturesFirstAndAlternatesGroups() {
+  void longShrinkQueueStartsNovelGroupsFirstAndAlternatesGroups() {
     FarmDriver flooded = new FarmDriver();
     flooded.slotCount = 400;
     String id = flooded.submitCampaign(Duration.ofHours(1));
@@ -183,8 +184,7 @@ class FindingRulesTest {
         flooded.leaseTasks("a", 11).stream()
             .map(task -> groupsByFinding.get(((Task.Shrink) task).findingId()))
             .toList();
-    assertThat(startedGroups.subList(0, 2)).contains("rare");
-    assertThat(startedGroups.subList(0, 6)).doesNotHaveDuplicates();
+    assertThat(startedGroups.subList(0, 6)).doesNotHaveDuplicates().contains("rare");
     assertThat(startedGroups.subList(6, 11)).doesNotHaveDuplicates();
 
     String arrival = flooded.addFinding(id, new Shape("late|1", true), "late");
