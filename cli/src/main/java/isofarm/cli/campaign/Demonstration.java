@@ -24,7 +24,7 @@ public final class Demonstration {
                     --features, "append,waits,reset"]
         isolation: serializable
         duration: 5s
-        drain_timeout: 35s
+        drain_timeout: 30s
         """
             .formatted(Json.MAPPER.writeValueAsString(Installation.getLauncher().toString()));
     return Files.writeString(Files.createDirectories(directory).resolve("campaign.yaml"), text);
