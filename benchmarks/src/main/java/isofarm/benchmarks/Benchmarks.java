@@ -1,6 +1,8 @@
 package isofarm.benchmarks;
 
 import isofarm.benchmarks.coordinator.CoordinatorBenchmark;
+import isofarm.benchmarks.databases.AnomalyTableBenchmark;
+import isofarm.benchmarks.databases.SqlSpeedBenchmark;
 import isofarm.benchmarks.execution.OneCoreBenchmark;
 import isofarm.benchmarks.fault.CheckRecordCommand;
 import isofarm.benchmarks.fault.ObserveCommand;
@@ -45,6 +47,9 @@ public final class Benchmarks {
     commandLine.addSubcommand(new GroupingBenchmark());
     commandLine.addSubcommand(new LargeHistoryBenchmark());
     commandLine.addSubcommand(new ParallelBenchmark());
+    // Real databases.
+    commandLine.addSubcommand(new AnomalyTableBenchmark());
+    commandLine.addSubcommand(new SqlSpeedBenchmark());
     // Replication.
     commandLine.addSubcommand(new ReplicationBenchmark());
     // Coordinator.

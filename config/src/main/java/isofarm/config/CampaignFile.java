@@ -10,7 +10,6 @@ import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** Reads a campaign file. */
 public final class CampaignFile {
@@ -65,7 +64,8 @@ public final class CampaignFile {
         isolation,
         root.findValue("model", ConsistencyModel::parseName)
             .orElse(PromisedModels.getPromisedModel(target, isolation)),
-        readSearchSettings(root, PromisedModels.listUnsoundFeatures(target, isolation)),
+        readSearchSettings(root)
+            .withDisabledFeatures(PromisedModels.listUnsoundFeatures(target, isolation)),
         root.findValue("duration", Durations::parseDuration).orElse(defaultDuration),
         root.findValue("drain_timeout", Durations::parseDuration)
             .orElse(Campaign.DEFAULT_DRAIN_TIMEOUT),
@@ -73,7 +73,7 @@ public final class CampaignFile {
         root.findValue("webhook", ScalarParsers::parseWebhook).orElse(null));
   }
 
-  private static SearchSettings readSearchSettings(YamlSection root, List<String> unsoundFeatures) {
+  private static SearchSettings readSearchSettings(YamlSection root) {
     SearchSettings defaults = SearchSettings.DEFAULT;
     return new SearchSettings(
         root.findValue("sessions", SessionRange::parseRange).orElse(defaults.sessions()),
@@ -81,11 +81,7 @@ public final class CampaignFile {
             .orElse(defaults.strategy()),
         root.findValue("race_share", ScalarParsers::parseShare).orElse(defaults.raceShare()),
         root.findValue("operations", ScalarParsers::parseCount).orElse(null),
-        Stream.concat(
-                root.readList("disabled_features", ScalarParsers::parseFeature).stream(),
-                unsoundFeatures.stream())
-            .distinct()
-            .toList(),
+        root.readList("disabled_features", ScalarParsers::parseFeature),
         root.readList("client_command", word -> word));
   }
 }

@@ -1,6 +1,7 @@
 package isofarm.config;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,4 +24,11 @@ public record SearchSettings(
     List<String> clientCommand) {
   public static final SearchSettings DEFAULT =
       new SearchSettings(SessionRange.DEFAULT, "portfolio", 0, null, List.of(), List.of());
+
+  /** Returns these settings with {@code features} disabled as well. */
+  public SearchSettings withDisabledFeatures(List<String> features) {
+    List<String> union =
+        Stream.concat(disabledFeatures.stream(), features.stream()).distinct().toList();
+    return new SearchSettings(sessions, strategy, raceShare, operations, union, clientCommand);
+  }
 }

@@ -12,11 +12,11 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Runs jobs on threads that are each pinned to a core, which their targets inherit. */
-final class PinnedPool {
+public final class PinnedPool {
   private PinnedPool() {}
 
   /** Returns the results of {@code jobs}, in any order, using the highest-numbered cores. */
-  static <T> List<T> runJobs(List<Callable<T>> jobs, int threadCount)
+  public static <T> List<T> runJobs(List<Callable<T>> jobs, int threadCount)
       throws InterruptedException, ExecutionException {
     List<Integer> cores = CpuAffinity.listAllowedCores();
     List<T> results = Collections.synchronizedList(new ArrayList<>());
