@@ -6,12 +6,16 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
 
+import isofarm.config.Protocol;
+import isofarm.config.SqlSchema;
 import isofarm.history.finding.Case;
 import java.util.List;
 import java.util.TreeMap;
 
 /** Renders a PostgreSQL case in the input format of src/test/isolation/isolationtester. */
 final class IsolationSpec {
+  private static final SqlSchema SCHEMA = SqlSchema.forProtocol(Protocol.POSTGRESQL);
+
   private IsolationSpec() {}
 
   static String renderSpec(Case exportedCase) {
@@ -20,6 +24,8 @@ final class IsolationSpec {
             .filter(statement -> statement.sql() != null)
             .toList();
     StringBuilder text = new StringBuilder(Comments.describeCase(exportedCase, "#"));
+    text.append("\nsetup ").append(formatBlock(SCHEMA.createTable()));
+    text.append("teardown ").append(formatBlock("DROP TABLE " + SqlSchema.TABLE));
     statements.stream()
         .collect(groupingBy(SqlStatement::session, TreeMap::new, toList()))
         .forEach((session, steps) -> appendSession(text, session, steps));
@@ -30,6 +36,7 @@ final class IsolationSpec {
 
   private static void appendSession(StringBuilder text, int session, List<SqlStatement> steps) {
     text.append("\nsession \"s").append(session).append("\"\n");
+    text.append("setup ").append(formatBlock(SqlStatement.joinSql(SCHEMA.sessionSetup())));
     for (SqlStatement step : steps) {
       text.append("# ").append(step.annotation()).append('\n');
       text.append("step \"")
@@ -39,8 +46,8 @@ final class IsolationSpec {
     }
   }
 
-  /** A block ends at its first closing brace, which can occur only inside a string literal. */
+  /** A block ends at its first closing brace, which can occur only inside a bytea literal. */
   private static String formatBlock(String sql) {
-    return "{ " + terminateSql(sql).replace("}", "' || chr(125) || '") + " }\n";
+    return "{ " + terminateSql(sql).replace("}", "\\175") + " }\n";
   }
 }

@@ -1,12 +1,15 @@
 package isofarm.report.export;
 
+import isofarm.config.SqlSchema;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.report.timeline.Timeline;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,23 +20,47 @@ import org.jspecify.annotations.Nullable;
  * @param annotation the recorded request and result, on one line
  */
 record SqlStatement(int session, String name, @Nullable String sql, String annotation) {
+  private static final Reply DEADLOCK_VICTIM = new Reply.Failure(SqlSchema.DEADLOCK_VICTIM_REPLY);
+
+  /** Only this session's timer expires, so PostgreSQL aborts the recorded victim. */
+  private static final String VICTIM_PREFIX = "SET LOCAL deadlock_timeout = '10ms'; ";
+
+  /** Returns the statements in release order, followed by a ROLLBACK of each open transaction. */
   static List<SqlStatement> listStatements(Counterexample counterexample) {
     Timeline timeline = Timeline.layOutUnfolded(counterexample);
     List<SqlStatement> statements = new ArrayList<>();
+    // In the order of their latest statements, so that a holder ends before its waiters.
+    Set<Integer> openSessions = new LinkedHashSet<>();
     for (Timeline.Event event : timeline.listEvents()) {
       Step step = counterexample.steps().get(event.stepNumber() - 1);
-      String name = "s" + event.session() + "_" + event.stepNumber();
+      int session = event.session();
+      String name = "s" + session + "_" + event.stepNumber();
       String sql = event.kind() == Timeline.Kind.WOKEN ? null : step.sql();
-      statements.add(new SqlStatement(event.session(), name, sql, timeline.describeEvent(event)));
-      // The adapter rolls back after an error without a step of its own.
-      if (event.isFailure()
-          && Reply.isAborted(step.reply())
-          && step.request().verb() != Verb.COMMIT) {
+      if (sql != null && step.reply().equals(DEADLOCK_VICTIM)) {
+        sql = VICTIM_PREFIX + sql;
+      }
+      statements.add(new SqlStatement(session, name, sql, timeline.describeEvent(event)));
+      Verb verb = step.request().verb();
+      boolean staysOpen = verb == Verb.BEGIN || verb.isOperation();
+      openSessions.remove(session);
+      if (staysOpen && event.isFailure() && !step.reply().equals(Reply.CLOSED)) {
+        // The adapter rolls back after an error without a step of its own.
         statements.add(
-            new SqlStatement(event.session(), name + "_rollback", "ROLLBACK", "after the error"));
+            new SqlStatement(session, name + "_rollback", "ROLLBACK", "after the error"));
+      } else if (staysOpen) {
+        openSessions.add(session);
       }
     }
+    for (int session : openSessions) {
+      statements.add(
+          new SqlStatement(session, "s" + session + "_end", "ROLLBACK", "after the case"));
+    }
     return statements;
+  }
+
+  /** Returns {@code statements} as one line. */
+  static String joinSql(List<String> statements) {
+    return terminateSql(String.join("; ", statements));
   }
 
   static String terminateSql(String sql) {

@@ -14,8 +14,8 @@ import isofarm.target.sql.server.PostgresqlCommands;
 import isofarm.target.sql.server.ServerCommands;
 
 /** The parts that make up the adapter for one SQL protocol. */
-record SqlDatabase(Protocol protocol, Dialect dialect, ServerCommands commands) {
-  static SqlDatabase forProtocol(Protocol protocol) {
+public record SqlDatabase(Protocol protocol, Dialect dialect, ServerCommands commands) {
+  public static SqlDatabase forProtocol(Protocol protocol) {
     return switch (protocol) {
       case POSTGRESQL ->
           new SqlDatabase(protocol, new PostgresqlDialect(), new PostgresqlCommands());

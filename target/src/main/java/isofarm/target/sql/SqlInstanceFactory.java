@@ -37,12 +37,7 @@ public final class SqlInstanceFactory implements InstanceFactory {
 
   private Instance connectToProcess(TargetProcess process)
       throws IOException, InterruptedException {
-    Endpoint endpoint =
-        new Endpoint(
-            process.getAddress(),
-            database.commands().getDatabaseName(),
-            ServerCommands.USER,
-            servers.getPassword());
+    Endpoint endpoint = servers.getEndpoint(process);
     try {
       ControlConnection control =
           new ControlConnection(database.dialect(), endpoint, process, statementTimeout);

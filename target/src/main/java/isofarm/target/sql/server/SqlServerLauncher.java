@@ -11,6 +11,7 @@ import isofarm.target.process.DirectoryInitializer;
 import isofarm.target.process.ProcessLauncher;
 import isofarm.target.process.ServerConnector;
 import isofarm.target.process.TargetProcess;
+import isofarm.target.sql.dialect.Endpoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,9 +44,10 @@ public final class SqlServerLauncher {
     this.launcher = launcher;
   }
 
-  /** Returns the password of {@link ServerCommands#USER}. */
-  public String getPassword() {
-    return password;
+  /** Returns the address and the superuser of a server that this launcher started. */
+  public Endpoint getEndpoint(TargetProcess process) {
+    return new Endpoint(
+        process.getAddress(), commands.getDatabaseName(), ServerCommands.USER, password);
   }
 
   /** Starts a fresh server, and returns the result of {@code connector} once it is ready. */
