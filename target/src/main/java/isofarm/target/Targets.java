@@ -4,6 +4,7 @@ import isofarm.config.Protocol;
 import isofarm.config.TargetSpec;
 import isofarm.target.process.ProcessLauncher;
 import isofarm.target.resp.RespInstanceFactory;
+import isofarm.target.sql.AttachedSqlServer;
 import isofarm.target.sql.SqlInstanceFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -48,13 +49,8 @@ public final class Targets {
         spec.protocol() == Protocol.RESP
             ? () ->
                 RespInstanceFactory.attachInstance(address, ATTACHED_STATEMENT_TIMEOUT, resetsData)
-            : () ->
-                SqlInstanceFactory.attachInstance(
-                    spec.protocol(),
-                    address,
-                    System.getenv(),
-                    ATTACHED_STATEMENT_TIMEOUT,
-                    resetsData);
+            : new AttachedSqlServer(
+                spec.protocol(), address, ATTACHED_STATEMENT_TIMEOUT, resetsData);
     return new Target(spec, factory, () -> {});
   }
 }

@@ -154,7 +154,7 @@ public final class ProcessLauncher implements AutoCloseable {
     return spec;
   }
 
-  boolean keepsData() {
+  public boolean keepsData() {
     return keepsData;
   }
 

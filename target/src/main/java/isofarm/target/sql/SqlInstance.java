@@ -53,8 +53,27 @@ final class SqlInstance implements Instance {
   /** Set once a session has ended unexpectedly: its transaction may outlive a reset. */
   private boolean hasLostSession;
 
-  /** Takes over {@code control} and {@code process}, which is null for an attached server. */
-  SqlInstance(
+  private boolean isClosed;
+
+  /** Creates the table and takes over {@code process}, which is null for an attached server. */
+  static SqlInstance openInstance(
+      SqlDatabase database,
+      Endpoint endpoint,
+      @Nullable TargetProcess process,
+      Duration statementTimeout)
+      throws SQLException, InterruptedException {
+    ControlConnection control =
+        new ControlConnection(database.dialect(), endpoint, process, statementTimeout);
+    try {
+      control.executeSql("CREATE TABLE", database.getSchema().createTable());
+      return new SqlInstance(database, endpoint, control, process, statementTimeout);
+    } catch (SQLException | InterruptedException | RuntimeException e) {
+      control.close();
+      throw e;
+    }
+  }
+
+  private SqlInstance(
       SqlDatabase database,
       Endpoint endpoint,
       ControlConnection control,
@@ -198,9 +217,13 @@ final class SqlInstance implements Instance {
     control.checkHealth();
   }
 
+  boolean hasRows() throws InterruptedException {
+    return control.hasRows();
+  }
+
   @Override
   public boolean resetData() throws InterruptedException {
-    if (hasLostSession || !outstandingSessions.isEmpty()) {
+    if (isClosed || hasLostSession || !outstandingSessions.isEmpty()) {
       return false;
     }
     sessions.values().removeIf(session -> session.state.isClosed());
@@ -235,7 +258,11 @@ final class SqlInstance implements Instance {
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
     if (process == null) {
       terminateOutstandingSessions();
     }

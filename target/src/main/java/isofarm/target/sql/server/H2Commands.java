@@ -20,7 +20,8 @@ public final class H2Commands implements ServerCommands {
       ProgramFinder programs, Path template, Path accountFile, Map<String, String> settings) {
     StringBuilder url = new StringBuilder("jdbc:h2:" + template.resolve(getDatabaseName()));
     settings.forEach((name, value) -> url.append(';').append(name).append('=').append(value));
-    List<String> command = buildJavaCommand(programs, "org.h2.tools.RunScript");
+    List<String> command =
+        buildJavaCommand(programs, "-XX:ArchiveClassesAtExit=", "org.h2.tools.RunScript");
     command.addAll(
         List.of("-url", url.toString(), "-user", USER, "-script", accountFile.toString()));
     return List.of(command);
@@ -29,22 +30,30 @@ public final class H2Commands implements ServerCommands {
   @Override
   public List<String> buildServerCommand(
       ProgramFinder programs, Path accountFile, Map<String, String> settings) {
-    List<String> command = buildJavaCommand(programs, "org.h2.tools.Server");
+    List<String> command =
+        buildJavaCommand(programs, "-XX:SharedArchiveFile=", "org.h2.tools.Server");
     command.addAll(List.of("-tcp", "-tcpPort", "{port}", "-baseDir", "{data_dir}"));
     return command;
   }
 
-  private static List<String> buildJavaCommand(ProgramFinder programs, String mainClass) {
-    return new ArrayList<>(
-        List.of(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-XX:+UseSerialGC",
-            "-XX:TieredStopAtLevel=1",
-            "-XX:-UsePerfData",
-            "-Dh2.bindAddress=127.0.0.1",
-            "-cp",
-            programs.findInBinDirectory("h2*.jar").orElseGet(H2Commands::findDriverJar).toString(),
-            mainClass));
+  /** Initialization leaves a class data archive in the template, which shortens each start. */
+  private static List<String> buildJavaCommand(
+      ProgramFinder programs, String archiveOption, String mainClass) {
+    Path jar = programs.findInBinDirectory("h2*.jar").orElseGet(H2Commands::findDriverJar);
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:+UseSerialGC",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:-UsePerfData",
+                "-Dh2.bindAddress=127.0.0.1"));
+    // A runtime without its own base archive refuses to write one on top.
+    if (System.getProperty("java.vm.info", "").contains("sharing")) {
+      command.add(archiveOption + "classes.jsa");
+    }
+    command.addAll(List.of("-cp", jar.toString(), mainClass));
+    return command;
   }
 
   private static Path findDriverJar() {

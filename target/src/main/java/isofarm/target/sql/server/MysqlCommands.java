@@ -3,9 +3,24 @@ package isofarm.target.sql.server;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Initializes and starts MySQL. */
 public final class MysqlCommands extends InnodbCommands {
+  /** The server allocates these performance_schema buffers, 190 MB in all, at each start. */
+  private static final List<String> UNUSED_STATISTICS =
+      List.of(
+          "digests",
+          "error",
+          "accounts",
+          "users",
+          "hosts",
+          "events-statements-history",
+          "events-statements-history-long",
+          "events-waits-history-long",
+          "events-stages-history-long",
+          "events-transactions-history-long");
+
   @Override
   String getServerProgramName() {
     return "mysqld";
@@ -13,12 +28,16 @@ public final class MysqlCommands extends InnodbCommands {
 
   @Override
   List<String> listVendorOptions() {
-    return List.of(
-        "--innodb-redo-log-capacity=8M",
-        "--innodb-flush-method=nosync",
-        "--skip-log-bin",
-        "--loose-mysqlx=0",
-        "--tls-version=");
+    return Stream.concat(
+            Stream.of(
+                "--innodb-redo-log-capacity=8M",
+                "--innodb-flush-method=nosync",
+                "--skip-log-bin",
+                "--loose-mysqlx=0",
+                "--tls-version="),
+            UNUSED_STATISTICS.stream()
+                .map(name -> "--loose-performance-schema-" + name + "-size=0"))
+        .toList();
   }
 
   @Override

@@ -7,9 +7,13 @@ import java.util.Map;
 
 /** Initializes and starts PostgreSQL. */
 public final class PostgresqlCommands implements ServerCommands {
-  /** On SIGTERM the server waits for its clients to leave, so the signal is turned into SIGQUIT. */
-  private static final List<String> IMMEDIATE_SHUTDOWN =
-      List.of("sh", "-c", "trap 'kill -QUIT $!' TERM; \"$@\" & wait $!", "sh");
+  /** The template databases are two thirds of the files that each start would copy. */
+  private static final String DROP_TEMPLATES =
+      """
+      UPDATE pg_database SET datistemplate = false
+      DROP DATABASE template0
+      DROP DATABASE template1
+      """;
 
   private static final List<String> SETTINGS =
       List.of(
@@ -26,6 +30,12 @@ public final class PostgresqlCommands implements ServerCommands {
   @Override
   public String getDatabaseName() {
     return "postgres";
+  }
+
+  /** SIGTERM waits for the clients to leave, and SIGKILL leaks shared memory. */
+  @Override
+  public String getStopSignal(boolean keepsData) {
+    return keepsData ? "INT" : "QUIT";
   }
 
   @Override
@@ -48,14 +58,29 @@ public final class PostgresqlCommands implements ServerCommands {
             "--no-sync",
             "--no-locale",
             "--encoding=UTF8",
-            "--wal-segsize=1"));
+            "--wal-segsize=1"),
+        List.of(
+            "sh",
+            "-c",
+            "echo \"$0\" | \"$@\"",
+            DROP_TEMPLATES,
+            programs.findProgram("postgres"),
+            "--single",
+            "-F",
+            "-D",
+            template.toString(),
+            // The closing checkpoint then removes the WAL segments that initdb left.
+            "--min_wal_size=2MB",
+            "--max_wal_size=2MB",
+            getDatabaseName()));
   }
 
   @Override
   public List<String> buildServerCommand(
       ProgramFinder programs, Path accountFile, Map<String, String> settings) {
-    List<String> command = new ArrayList<>(IMMEDIATE_SHUTDOWN);
-    command.addAll(List.of(programs.findProgram("postgres"), "-D", "{data_dir}", "-p", "{port}"));
+    List<String> command =
+        new ArrayList<>(
+            List.of(programs.findProgram("postgres"), "-D", "{data_dir}", "-p", "{port}"));
     SETTINGS.forEach(setting -> command.add("--" + setting));
     settings.forEach((name, value) -> command.add("--" + name + "=" + value));
     return command;

@@ -4,7 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 
-/** The command lines of one SQL database. Implementations are stateless. */
+/** The command lines of one SQL database. Each runs in the directory that holds the data. */
 public interface ServerCommands {
   /** The superuser of every started server. */
   String USER = "isofarm";
@@ -12,6 +12,15 @@ public interface ServerCommands {
   /** Returns the database in which the table is created. */
   default String getDatabaseName() {
     return "isofarm";
+  }
+
+  /**
+   * Returns the name of the signal that stops the server soonest.
+   *
+   * @param keepsData whether the data directory must hold every commit afterwards
+   */
+  default String getStopSignal(boolean keepsData) {
+    return keepsData ? "TERM" : "KILL";
   }
 
   /** Returns the content of the file through which {@link #USER} gets {@code password}. */

@@ -15,7 +15,6 @@ import isofarm.target.sql.dialect.Endpoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -98,14 +97,21 @@ public final class SqlServerLauncher {
       runInitCommand(account.wrapCommand(prependDirectoryChange(directory.toString(), command)));
     }
     return new Template(
-        directory, account.wrapCommand(prependDirectoryChange("{data_dir}", serverCommand)));
+        directory,
+        account.wrapCommand(
+            prependDirectoryChange("{data_dir}", prependSignalTranslation(serverCommand))));
+  }
+
+  /** Turns the SIGTERM that stops every target into the signal that suits this server. */
+  private List<String> prependSignalTranslation(List<String> command) {
+    String script = "trap 'kill -$0 $!' TERM; \"$@\" & wait $!";
+    String signal = commands.getStopSignal(launcher.keepsData());
+    return Stream.concat(Stream.of("sh", "-c", script, signal), command.stream()).toList();
   }
 
   /** The server's account may be unable to enter the campaign's directory. */
   private static List<String> prependDirectoryChange(String directory, List<String> command) {
-    List<String> result = new ArrayList<>(List.of("env", "--chdir=" + directory));
-    result.addAll(command);
-    return result;
+    return Stream.concat(Stream.of("env", "--chdir=" + directory), command.stream()).toList();
   }
 
   private void runInitCommand(List<String> command) throws IOException, InterruptedException {

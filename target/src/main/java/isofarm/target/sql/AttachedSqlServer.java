@@ -1,0 +1,72 @@
+package isofarm.target.sql;
+
+import isofarm.config.InconclusiveException;
+import isofarm.config.Protocol;
+import isofarm.config.SqlSchema;
+import isofarm.target.Instance;
+import isofarm.target.InstanceFactory;
+import isofarm.target.sql.dialect.Endpoint;
+import isofarm.target.sql.server.ServerCommands;
+import java.net.InetSocketAddress;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Connects to a SQL server that the user started, and creates the table unless it exists. */
+public final class AttachedSqlServer implements InstanceFactory {
+  private final SqlDatabase database;
+  private final Endpoint endpoint;
+  private final Duration statementTimeout;
+  private final boolean resetsData;
+  private @Nullable SqlInstance latestInstance;
+
+  /**
+   * Creates a factory for the account that the environment names.
+   *
+   * @param resetsData whether each instance removes the table's rows; otherwise it must have none
+   */
+  public AttachedSqlServer(
+      Protocol protocol, InetSocketAddress address, Duration statementTimeout, boolean resetsData) {
+    database = SqlDatabase.forProtocol(protocol);
+    Map<String, String> environment = System.getenv();
+    endpoint =
+        new Endpoint(
+            address,
+            environment.getOrDefault("ISOFARM_SQL_DATABASE", database.commands().getDatabaseName()),
+            environment.getOrDefault("ISOFARM_SQL_USER", ServerCommands.USER),
+            environment.getOrDefault("ISOFARM_SQL_PASSWORD", ""));
+    this.statementTimeout = statementTimeout;
+    this.resetsData = resetsData;
+  }
+
+  /** Closes the previous instance, whose open transactions would block TRUNCATE. */
+  @Override
+  public synchronized Instance startInstance() throws InterruptedException {
+    if (latestInstance != null) {
+      latestInstance.close();
+    }
+    SqlInstance instance = connectInstance();
+    latestInstance = instance;
+    if (resetsData ? instance.resetData() : !instance.hasRows()) {
+      return instance;
+    }
+    instance.close();
+    throw new InconclusiveException(
+        "table " + SqlSchema.TABLE + " of " + endpoint + " has rows; --reset removes them");
+  }
+
+  private SqlInstance connectInstance() throws InterruptedException {
+    try {
+      return SqlInstance.openInstance(database, endpoint, null, statementTimeout);
+    } catch (SQLException e) {
+      throw new InconclusiveException(
+          "cannot attach to "
+              + endpoint
+              + ": "
+              + SqlErrors.describeError(e)
+              + " (ISOFARM_SQL_DATABASE, ISOFARM_SQL_USER and ISOFARM_SQL_PASSWORD name the account)",
+          e);
+    }
+  }
+}
