@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
@@ -31,12 +32,20 @@ public final class IsofarmProcess implements AutoCloseable {
   private final Path stderr;
 
   IsofarmProcess(Path launcher, Path directory, Object... arguments) throws IOException {
+    this(Map.of(), launcher, directory, arguments);
+  }
+
+  private IsofarmProcess(
+      Map<String, String> environment, Path launcher, Path directory, Object... arguments)
+      throws IOException {
     stdout = Files.createTempFile(directory, "stdout", ".txt");
     stderr = Files.createTempFile(directory, "stderr", ".txt");
     List<String> command =
         Stream.concat(Stream.of(launcher), Arrays.stream(arguments)).map(Object::toString).toList();
+    ProcessBuilder builder = new ProcessBuilder(command);
+    builder.environment().putAll(environment);
     process =
-        new ProcessBuilder(command)
+        builder
             .directory(directory.toFile())
             .redirectOutput(stdout.toFile())
             .redirectError(stderr.toFile())
@@ -51,7 +60,13 @@ public final class IsofarmProcess implements AutoCloseable {
 
   public static Result runIsofarm(Path directory, Object... arguments)
       throws IOException, InterruptedException {
-    try (IsofarmProcess isofarm = startIsofarm(directory, arguments)) {
+    return runWithEnvironment(directory, Map.of(), arguments);
+  }
+
+  public static Result runWithEnvironment(
+      Path directory, Map<String, String> environment, Object... arguments)
+      throws IOException, InterruptedException {
+    try (IsofarmProcess isofarm = new IsofarmProcess(environment, LAUNCHER, directory, arguments)) {
       return isofarm.waitForExit();
     }
   }

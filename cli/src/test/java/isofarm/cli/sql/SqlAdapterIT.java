@@ -1,0 +1,220 @@
+package isofarm.cli.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import isofarm.scheduler.replay.Traces;
+import isofarm.target.Instance;
+import isofarm.target.Target;
+import isofarm.target.TargetFailureException;
+import isofarm.target.Targets;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * The target protocol's semantics on each real server. Tests share an instance, reset each time.
+ */
+@ParameterizedClass
+@EnumSource(names = {"POSTGRESQL", "MYSQL", "MARIADB", "H2"})
+class SqlAdapterIT {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final Request BEGIN = new Request(Verb.BEGIN, "read-committed", "");
+
+  /** Only its owner can enter it, which matters when the tests run as root. */
+  @TempDir static Path directory;
+
+  private static Target target;
+  private static Instance instance;
+
+  @Parameter SqlExample example;
+
+  @BeforeEach
+  void prepareInstance() throws InterruptedException {
+    if (target == null) {
+      target = Targets.openTarget(example.requireCampaign().target(), directory);
+      instance = target.startInstance();
+    }
+    assertThat(instance.resetData()).isTrue();
+  }
+
+  @AfterParameterizedClassInvocation
+  static void closeTarget() {
+    if (target != null) {
+      instance.close();
+      target.close();
+      target = null;
+    }
+  }
+
+  @Test
+  void keysAndValuesAreByteStringsInBytewiseOrder() throws InterruptedException {
+    String everyByte =
+        IntStream.range(0, 256).mapToObj(Character::toString).collect(Collectors.joining());
+    List<String> keys =
+        List.of(
+            "",
+            everyByte,
+            "$value",
+            "'; DROP TABLE isofarm_kv; --",
+            "A",
+            "\\",
+            "a",
+            "a\0",
+            "a ",
+            "{d '?'}",
+            "\u00c3\u00a9");
+    List<String> expectedRows = new ArrayList<>();
+    callRequest(1, BEGIN);
+    for (String key : keys) {
+      assertThat(callRequest(1, new Request(Verb.PUT, key, key))).isEqualTo(Reply.OK);
+      expectedRows.addAll(List.of(key, key));
+    }
+    assertThat(callRequest(1, new Request(Verb.SCAN, "", "\u00ff")))
+        .isEqualTo(new Reply.Rows(expectedRows));
+    String largeValue = everyByte.repeat(256);
+    callRequest(1, new Request(Verb.PUT, "large", largeValue));
+    assertThat(readKey(1, "large")).isEqualTo(new Reply.Value(largeValue));
+  }
+
+  @Test
+  void everyWriteFormInsertsAndUpdates() throws InterruptedException {
+    assertThat(instance.getInfo().writeFormCount()).isGreaterThan(1);
+    callRequest(1, BEGIN);
+    for (int form = 0; form < instance.getInfo().writeFormCount(); form++) {
+      for (String value : List.of("1,", "2,", "2,")) {
+        callRequest(1, new Request(Verb.PUT, "register" + form, value, form));
+        callRequest(1, new Request(Verb.APPEND, "list" + form, value, form));
+        assertThat(readKey(1, "register" + form)).isEqualTo(new Reply.Value(value));
+      }
+      assertThat(readKey(1, "list" + form)).isEqualTo(new Reply.Value("1,2,2,"));
+    }
+  }
+
+  @Test
+  void deadlockAlwaysAbortsTheSameVictim() throws InterruptedException {
+    List<Step> first = Schedules.runSchedule(instance, Schedules.DEADLOCK);
+    assertThat(first.get(8).isBlocked()).isTrue();
+    assertThat(first.get(9).reply()).matches(Reply::isAborted);
+    assertThat(first.get(12).reply()).isEqualTo(new Reply.Rows(List.of("x", "3", "y", "5")));
+    for (int run = 0; run < 20; run++) {
+      assertThat(instance.resetData()).isTrue();
+      List<Step> steps = Schedules.runSchedule(instance, Schedules.DEADLOCK);
+      assertThat(Traces.areEqual(first, steps)).as("%s", steps).isTrue();
+    }
+  }
+
+  /** Update-then-insert either waits and updates, or fails on the duplicate key. */
+  @Test
+  void concurrentInsertIsNeverLostOrPartlyCommitted() throws InterruptedException {
+    callRequest(1, BEGIN);
+    callRequest(2, BEGIN);
+    callRequest(2, new Request(Verb.PUT, "other", "1"));
+    callRequest(1, new Request(Verb.APPEND, "k", "2,"));
+    sendBlockedRequest(2, new Request(Verb.APPEND, "k", "3,", 1));
+    instance.sendRequest(1, Request.COMMIT);
+    Reply[] replies = new Reply[3];
+    while (replies[1] == null || replies[2] == null) {
+      assertThat(
+              instance.pollReplies(TIMEOUT.toNanos(), (session, reply) -> replies[session] = reply))
+          .isTrue();
+    }
+    boolean isAborted = Reply.isAborted(replies[2]);
+    assertThat(callRequest(2, Request.COMMIT))
+        .isEqualTo(isAborted ? new Reply.Failure("ERR COMMIT outside a transaction") : Reply.OK);
+    callRequest(1, BEGIN);
+    assertThat(callRequest(1, new Request(Verb.SCAN, "a", "z")))
+        .isEqualTo(
+            new Reply.Rows(isAborted ? List.of("k", "2,") : List.of("k", "2,3,", "other", "1")));
+  }
+
+  @Test
+  void closingBlockedSessionReleasesItsLocks() throws InterruptedException {
+    callRequest(1, BEGIN);
+    callRequest(2, BEGIN);
+    callRequest(1, new Request(Verb.PUT, "x", "1"));
+    callRequest(2, new Request(Verb.PUT, "y", "2"));
+    sendBlockedRequest(2, new Request(Verb.PUT, "x", "3"));
+    instance.closeSession(2);
+    callRequest(3, BEGIN);
+    assertThat(callRequest(3, new Request(Verb.APPEND, "y", "4,"))).isEqualTo(Reply.OK);
+    assertThat(readKey(3, "y")).isEqualTo(new Reply.Value("4,"));
+  }
+
+  @Test
+  void invalidRequestsAreRefusedWithoutEffect() throws InterruptedException {
+    for (Request request :
+        List.of(
+            new Request(Verb.PUT, "k", "1"),
+            Request.COMMIT,
+            Request.YIELDS_ON,
+            new Request(Verb.BEGIN, "serializable; DROP TABLE isofarm_kv", ""),
+            new Request(Verb.MAINTAIN, "DROP TABLE isofarm_kv", ""))) {
+      assertThat(callRequest(1, request).toString()).contains("ERR ");
+    }
+    callRequest(1, BEGIN);
+    assertThat(callRequest(1, BEGIN))
+        .isEqualTo(new Reply.Failure("ERR BEGIN inside a transaction"));
+    assertThat(readKey(1, "k")).isEqualTo(Reply.NIL);
+  }
+
+  @Test
+  void serverCrashLeavesCommitUnknownAndIsReported() throws IOException, InterruptedException {
+    callRequest(1, BEGIN);
+    callRequest(1, new Request(Verb.PUT, "k", "1"));
+    long pid =
+        Long.parseLong(Files.readString(instance.getDataDirectory().resolveSibling("pid")).strip());
+    ProcessHandle root = ProcessHandle.of(pid).orElseThrow();
+    root.descendants().toList().forEach(ProcessHandle::destroyForcibly);
+    root.onExit().join();
+    try {
+      assertThat(callRequest(1, Request.COMMIT)).isEqualTo(Reply.CLOSED);
+      assertThatThrownBy(instance::checkHealth)
+          .isInstanceOf(TargetFailureException.class)
+          .hasMessage("the target exited with code 137 (signal 9)");
+      assertThat(instance.resetData()).isFalse();
+    } finally {
+      instance.close();
+      instance = target.startInstance();
+    }
+    callRequest(1, BEGIN);
+    assertThat(readKey(1, "k")).isEqualTo(Reply.NIL);
+  }
+
+  private static Reply readKey(int session, String key) throws InterruptedException {
+    return callRequest(session, new Request(Verb.GET, key, ""));
+  }
+
+  private static Reply callRequest(int session, Request request) throws InterruptedException {
+    instance.sendRequest(session, request);
+    List<Reply> replies = new ArrayList<>();
+    instance.pollReplies(TIMEOUT.toNanos(), (number, reply) -> replies.add(reply));
+    assertThat(replies).hasSize(1);
+    return replies.get(0);
+  }
+
+  private static void sendBlockedRequest(int session, Request request) throws InterruptedException {
+    instance.sendRequest(session, request);
+    await()
+        .pollInSameThread()
+        .atMost(TIMEOUT)
+        .until(() -> instance.probeWaits().isWaiting(session));
+  }
+}
