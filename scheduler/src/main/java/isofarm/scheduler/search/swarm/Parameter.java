@@ -13,13 +13,13 @@ import org.jspecify.annotations.Nullable;
  */
 public enum Parameter {
   /** The index of the round's strategy among those of the portfolio. */
-  STRATEGY(0, 72, 1, 10, 2, 3, 3, 8, 4, 7, 5, 0),
+  STRATEGY(0, 77, 1, 9, 2, 2, 3, 6, 4, 6, 5, 0),
   /** The number of transactions in a generated dependency cycle. */
-  CYCLE_LENGTH(2, 54, 3, 34, 4, 9, 5, 2, 6, 1),
+  CYCLE_LENGTH(2, 60, 3, 30, 4, 7, 5, 2, 6, 1),
   /** The number of random transactions added around a cycle. */
-  BYSTANDERS(0, 50, 1, 30, 2, 14, 4, 6),
+  BYSTANDERS(0, 36, 1, 42, 2, 17, 4, 5),
   /** The percentage of bystanders that make one access to a key of the cycle. */
-  TARGETED_BYSTANDERS(0, 35, 100, 65),
+  TARGETED_BYSTANDERS(0, 25, 100, 75),
 
   /** The percentage of cycles that must have consecutive rw edges, if the model forbids those. */
   PIVOTS(0, 40, 100, 60),
@@ -27,8 +27,8 @@ public enum Parameter {
   /** The percentage of cycles whose interleaving must not be serial. */
   CONCURRENT_CYCLES(0, 12, 100, 88),
 
-  /** The percentage of rw edges whose read follows the writer's commit, where that is feasible. */
-  LATE_READS(0, 50, 100, 50),
+  /** The percentage of cycles in which the read of one rw edge follows the writer's commit. */
+  LATE_READS(0, 55, 100, 45),
 
   /** The most replicas of a cycle's last transaction. */
   FAN_OUT(0, 660, 1, 120, 3, 130, 8, 60, 17, 22, 33, 8),
@@ -37,7 +37,7 @@ public enum Parameter {
   OVERLAP(0, 35, 20, 20, 100, 25, 600, 20),
 
   /** Whether the rounds of an epoch share their keys. */
-  HOT_KEYS(0, 82, 1, 18),
+  HOT_KEYS(0, 85, 1, 15),
 
   /** Whether many short transactions contend for a few keys at once. */
   DENSE(0, 92, 1, 8),
@@ -67,7 +67,7 @@ public enum Parameter {
   /** The percentage of transactions that end in ROLLBACK. */
   ROLLBACKS(0, 65, 15, 25, 35, 10),
   /** The percentage of writes that no read of their key precedes, where that stays observable. */
-  BLIND_WRITES(0, 20, 50, 25, 100, 55),
+  BLIND_WRITES(0, 15, 50, 23, 100, 62),
   /**
    * The percentage of those writes that stay blind on a register with an earlier version. Their
    * position in the version order is unknown, but they still act on the target.
@@ -80,9 +80,9 @@ public enum Parameter {
   /** The percentage of accesses that are followed by another access to the same key. */
   REPEATS(0, 70, 25, 22, 60, 8),
   /** The percentage of absent keys that are written before the round. */
-  PRELOAD(0, 50, 50, 15, 100, 35),
+  PRELOAD(0, 64, 50, 14, 100, 22),
   /** Whether the round uses new keys (0), the previous round's (1) or much older ones (2). */
-  KEY_REUSE(0, 44, 1, 51, 2, 5),
+  KEY_REUSE(0, 54, 1, 41, 2, 5),
   /** The ordinal of the spelling of new keys. */
   SPELLING(0, 44, 1, 17, 2, 14, 3, 4, 4, 5, 5, 6, 6, 6, 7, 4),
   /** The size in bytes to which some values are padded. */
@@ -96,7 +96,7 @@ public enum Parameter {
   /** The most transactions that stay open and idle during the round. */
   IDLE_TRANSACTIONS(0, 970, 2, 12, 5, 8, 9, 4, 17, 4, 33, 2),
   /** The percentage of rounds that start a transaction which outlives them. */
-  LONG_LIVED(0, 84, 100, 16),
+  LONG_LIVED(0, 88, 100, 12),
   /** Whether a transaction takes the most recently used session instead of a random one. */
   SESSION_REUSE(0, 40, 1, 60),
   /** Whether the writes of a round mix statement forms instead of sharing one. */

@@ -142,13 +142,7 @@ public final class AuxiliaryPrograms {
    * written keys and ends with a write or a second read, by which time the pause may be over.
    */
   public static Program createPauseProbe(RoundContext round, Program paused) {
-    List<Key> keys =
-        paused.statements().stream()
-            .filter(statement -> statement.request().verb().isWrite())
-            .map(Statement::key)
-            .filter(Objects::nonNull)
-            .distinct()
-            .collect(Collectors.toCollection(ArrayList::new));
+    List<Key> keys = paused.listWrittenKeys();
     if (keys.isEmpty() || round.random.drawChance(25)) {
       keys.add(round.drawKey());
     }

@@ -1,5 +1,6 @@
 package isofarm.scheduler.search.workload;
 
+import java.util.Collections;
 import isofarm.history.proof.EdgeType;
 import isofarm.scheduler.search.swarm.Parameter;
 import isofarm.scheduler.search.swarm.SeededRandom;
@@ -20,7 +21,7 @@ import java.util.List;
  */
 public final class CycleTransactions {
   /** How often a transaction's two accesses take the order that needs a snapshot to succeed. */
-  private static final int REVERSED_ACCESS_PERCENT = 30;
+  private static final int REVERSED_ACCESS_PERCENT = 15;
 
   private static final int BYSTANDER_ROLLBACK_PERCENT = 30;
   private static final int EMPTY_BYSTANDER_PERCENT = 8;
@@ -32,6 +33,12 @@ public final class CycleTransactions {
 
   /** Serves the rw edges first. Otherwise a third of the short cycles run serially. */
   private final boolean isConcurrent;
+
+  /**
+   * The rw edge whose read follows the writer's commit, or -1. A target finds that conflict by
+   * another path than one whose write comes second.
+   */
+  private final int lateEdge;
 
   private final List<Program> programs = new ArrayList<>();
 
@@ -46,6 +53,7 @@ public final class CycleTransactions {
     random = round.random;
     length = shape.edges().size();
     isConcurrent = round.drawChance(Parameter.CONCURRENT_CYCLES);
+    lateEdge = round.drawChance(Parameter.LATE_READS) ? shape.edges().indexOf(EdgeType.RW) : -1;
     sourceAccesses = new int[length];
     destinationAccesses = new int[length];
   }
@@ -89,7 +97,7 @@ public final class CycleTransactions {
     int extraCount = random.drawInteger(0, round.settings.getValue(Parameter.EXTRA_OPERATIONS));
     int leadingCount = random.drawInteger(0, extraCount);
     addExtraAccesses(transaction, leadingCount, mayWrite);
-    boolean isOutgoingFirst = !random.drawChance(writesOutgoing ? 50 : REVERSED_ACCESS_PERCENT);
+    boolean isOutgoingFirst = outgoing != lateEdge && !random.drawChance(writesOutgoing ? 50 : REVERSED_ACCESS_PERCENT);
     if (isOutgoingFirst) {
       sourceAccesses[outgoing] = transaction.addAccess(getKey(outgoing), writesOutgoing);
     }
@@ -117,9 +125,7 @@ public final class CycleTransactions {
     Event source = new Event(edge, sourceAccesses[edge]);
     Event destination = new Event(next, destinationAccesses[edge]);
     if (shape.edges().get(edge) == EdgeType.RW) {
-      // A read after the writer's commit finds the conflict by another path than a write does.
-      if (round.drawChance(Parameter.LATE_READS)
-          && source.statement() > 1
+      if (edge == lateEdge
           && order.addConstraint(new Event(edge, 1), locateEnd(next))
           && order.addConstraint(locateEnd(next), source)) {
         return;
@@ -147,14 +153,15 @@ public final class CycleTransactions {
    * after the first member ends, when it can overwrite or discard the record of a conflict.
    */
   private Program createTargetedBystander(int rankCount) {
+    Program firstToEnd = Collections.min(programs.subList(0, length), Comparator.comparingDouble(Program::getEndRank));
     TransactionBuilder transaction = new TransactionBuilder(round);
     if (!random.drawChance(EMPTY_BYSTANDER_PERCENT)) {
-      transaction.addAccess(drawCycleKey(), random.drawChance(70));
+      List<Key> writtenKeys = firstToEnd.listWrittenKeys();
+      Key key = !writtenKeys.isEmpty() && random.drawChance(70) ? random.drawElement(writtenKeys) : drawCycleKey();
+      transaction.addAccess(key, random.drawChance(70));
     }
     Program program = transaction.buildProgram(!random.drawChance(BYSTANDER_ROLLBACK_PERCENT));
-    double firstEnd =
-        programs.subList(0, length).stream().mapToDouble(Program::getEndRank).min().orElseThrow();
-    double start = random.drawChance(60) ? firstEnd + 0.5 : random.drawIndex(rankCount) - 0.5;
+    double start = random.drawChance(65) ? firstToEnd.getEndRank() + 0.5 : random.drawIndex(rankCount) - 0.5;
     List<Statement> statements = program.statements();
     statements.replaceAll(statement -> statement.withRank(start));
     if (random.drawChance(30)) {

@@ -1,5 +1,6 @@
 package isofarm.scheduler.search.workload;
 
+import java.util.Objects;
 import isofarm.history.step.Request;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -38,20 +39,12 @@ final class FanOut {
 
   /** Prefers a written key, on which replicas would otherwise conflict with each other. */
   private static Key chooseKey(RoundContext round, Program program) {
-    boolean prefersWrite = round.random.drawChance(70);
-    List<Key> candidates = new ArrayList<>();
-    List<Key> writtenKeys = new ArrayList<>();
-    for (Statement statement : program.statements()) {
-      Key key = statement.key();
-      if (key != null && round.keys.contains(key)) {
-        candidates.add(key);
-        if (statement.request().verb().isWrite()) {
-          writtenKeys.add(key);
-        }
-      }
+    List<Key> keys = program.listWrittenKeys();
+    keys.retainAll(round.keys);
+    if (keys.isEmpty() || round.random.drawChance(30)) {
+      keys = program.statements().stream().map(Statement::key).filter(Objects::nonNull).filter(round.keys::contains).toList();
     }
-    return round.random.drawElement(
-        prefersWrite && !writtenKeys.isEmpty() ? writtenKeys : candidates);
+    return round.random.drawElement(keys);
   }
 
   private static void widenAccesses(

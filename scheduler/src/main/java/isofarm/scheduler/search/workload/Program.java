@@ -1,5 +1,8 @@
 package isofarm.scheduler.search.workload;
 
+import java.util.Objects;
+import java.util.ArrayList;
+import java.util.stream.Collectors;
 import java.util.List;
 
 /**
@@ -8,6 +11,16 @@ import java.util.List;
  * @param yielding whether the session should stop at the target's pause points
  */
 public record Program(List<Statement> statements, boolean yielding) {
+  /** Returns a new list of the distinct keys that the statements write. */
+  List<Key> listWrittenKeys() {
+    return statements.stream()
+        .filter(statement -> statement.request().verb().isWrite())
+        .map(Statement::key)
+        .filter(Objects::nonNull)
+        .distinct()
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+
   double getEndRank() {
     return statements.get(statements.size() - 1).rank();
   }
