@@ -6,8 +6,6 @@ import isofarm.scheduler.search.swarm.Parameter;
 import isofarm.target.Feature;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Generates the programs that run before, between and after a round's transactions. */

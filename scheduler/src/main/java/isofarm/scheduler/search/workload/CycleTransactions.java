@@ -1,12 +1,12 @@
 package isofarm.scheduler.search.workload;
 
-import java.util.Collections;
 import isofarm.history.proof.EdgeType;
 import isofarm.scheduler.search.swarm.Parameter;
 import isofarm.scheduler.search.swarm.SeededRandom;
 import isofarm.scheduler.search.workload.PartialOrder.Event;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
@@ -97,7 +97,8 @@ public final class CycleTransactions {
     int extraCount = random.drawInteger(0, round.settings.getValue(Parameter.EXTRA_OPERATIONS));
     int leadingCount = random.drawInteger(0, extraCount);
     addExtraAccesses(transaction, leadingCount, mayWrite);
-    boolean isOutgoingFirst = outgoing != lateEdge && !random.drawChance(writesOutgoing ? 50 : REVERSED_ACCESS_PERCENT);
+    boolean isOutgoingFirst =
+        outgoing != lateEdge && !random.drawChance(writesOutgoing ? 50 : REVERSED_ACCESS_PERCENT);
     if (isOutgoingFirst) {
       sourceAccesses[outgoing] = transaction.addAccess(getKey(outgoing), writesOutgoing);
     }
@@ -153,15 +154,21 @@ public final class CycleTransactions {
    * after the first member ends, when it can overwrite or discard the record of a conflict.
    */
   private Program createTargetedBystander(int rankCount) {
-    Program firstToEnd = Collections.min(programs.subList(0, length), Comparator.comparingDouble(Program::getEndRank));
+    Program firstToEnd =
+        Collections.min(
+            programs.subList(0, length), Comparator.comparingDouble(Program::getEndRank));
     TransactionBuilder transaction = new TransactionBuilder(round);
     if (!random.drawChance(EMPTY_BYSTANDER_PERCENT)) {
       List<Key> writtenKeys = firstToEnd.listWrittenKeys();
-      Key key = !writtenKeys.isEmpty() && random.drawChance(70) ? random.drawElement(writtenKeys) : drawCycleKey();
+      Key key =
+          !writtenKeys.isEmpty() && random.drawChance(70)
+              ? random.drawElement(writtenKeys)
+              : drawCycleKey();
       transaction.addAccess(key, random.drawChance(70));
     }
     Program program = transaction.buildProgram(!random.drawChance(BYSTANDER_ROLLBACK_PERCENT));
-    double start = random.drawChance(65) ? firstToEnd.getEndRank() + 0.5 : random.drawIndex(rankCount) - 0.5;
+    double start =
+        random.drawChance(65) ? firstToEnd.getEndRank() + 0.5 : random.drawIndex(rankCount) - 0.5;
     List<Statement> statements = program.statements();
     statements.replaceAll(statement -> statement.withRank(start));
     if (random.drawChance(30)) {

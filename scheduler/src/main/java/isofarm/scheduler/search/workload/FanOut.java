@@ -1,11 +1,11 @@
 package isofarm.scheduler.search.workload;
 
-import java.util.Objects;
 import isofarm.history.step.Request;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Replicates the member of a cycle that ends last, which is the one that the target must stop. Each
@@ -42,7 +42,12 @@ final class FanOut {
     List<Key> keys = program.listWrittenKeys();
     keys.retainAll(round.keys);
     if (keys.isEmpty() || round.random.drawChance(30)) {
-      keys = program.statements().stream().map(Statement::key).filter(Objects::nonNull).filter(round.keys::contains).toList();
+      keys =
+          program.statements().stream()
+              .map(Statement::key)
+              .filter(Objects::nonNull)
+              .filter(round.keys::contains)
+              .toList();
     }
     return round.random.drawElement(keys);
   }

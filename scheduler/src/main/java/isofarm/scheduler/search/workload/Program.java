@@ -1,9 +1,9 @@
 package isofarm.scheduler.search.workload;
 
-import java.util.Objects;
 import java.util.ArrayList;
-import java.util.stream.Collectors;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
 
 /**
  * The statements that one session executes in order: transactions or maintenance tasks.
