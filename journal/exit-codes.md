@@ -33,7 +33,7 @@ measurement, and checked afterwards against one short campaign each (3 to 20 s, 
 | stand-in, five configurations over the three engines | 82% to 89% | all |
 | RocksDB TransactionDB | 82% | all |
 | RocksDB OptimisticTransactionDB | 85% | all |
-| SQLite, where every second writer is aborted | 66% | all |
+| SQLite, which aborts a writer while another is open | 66%; 39% in a later 60 s campaign | all |
 
 **Known gap.** Both floors are shares, not amounts. With six campaigns on four slots, one of them completed a
 single seed of 272 transactions in 40 s and exited 0. No absolute floor fits both a target that takes 100 ms a

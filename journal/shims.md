@@ -7,7 +7,7 @@ wait makes schedules unrepeatable, and one that misreports an outcome gives a va
 
 | option | result |
 | --- | --- |
-| no `waits` | not built: every blocked statement would cost a timeout, and 1% to 2% of statements block |
+| no `waits` | not built: every blocked statement would cost a timeout, and 1% to 3% of statements block |
 | `getWaitingTxns` as it is | stale after the holder's commit in 498 of 500 trials of the initial survey, because the waiter clears its own entry |
 | a lock table in the shim | not built: exact and first-in first-out, but RocksDB's own lock manager would never block, so it would go untested |
 | `getWaitingTxns`, less holders that have ended | chosen: 0 stale in the 100 rounds of `SessionTest`, and `doctor` passes |
@@ -47,4 +47,4 @@ out, except in CI.
 
 `BEGIN IMMEDIATE` would run transactions one after another and test nothing. A deferred `BEGIN` in WAL mode lets readers
 overlap a writer, and with no busy timeout no statement blocks, so the shim needs no `waits`. The worry was that 8 to 32
-sessions with one writer would fall below the 10% commit floor. They do not: 66% commit with default settings.
+sessions with one writer would fall below the 10% commit floor. They do not: with default settings 66% committed in a campaign of 12 seeds, and 39% in one of 38 seeds.
