@@ -88,6 +88,7 @@ final class Engine {
         new TreeSet<>(store.versions.subMap(request.first(), request.second()).keySet());
     store.open.forEach(
         t -> t.writes.keySet().stream().filter(request::coversKey).forEach(keys::add));
+    own.scannedRowCount += keys.size();
     List<String> rows = new ArrayList<>();
     keys.forEach(key -> readValue(own, key).ifPresent(value -> rows.addAll(List.of(key, value))));
     return new Reply.Rows(rows);

@@ -32,6 +32,7 @@ final class Transaction {
   Outcome outcome = Outcome.OPEN;
   int snapshotTimestamp = -1;
   int commitTimestamp = Integer.MAX_VALUE;
+  int scannedRowCount;
   boolean hasWaited;
   boolean hasOutgoingConflict;
 

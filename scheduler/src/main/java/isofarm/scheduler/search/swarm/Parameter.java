@@ -107,6 +107,9 @@ public enum Parameter {
   DELETES(Feature.DELETE, 0, 70, 30, 15, 70, 15),
   /** The percentage of reads that scan. */
   SCANS(Feature.SCAN, 0, 58, 40, 20, 100, 22),
+  /** The percentage of scans that also cover the rows of many other rounds. */
+  WIDE_SCANS(0, 88, 70, 12),
+
   /** The percentage of point reads that lock. */
   LOCKING_READS(Feature.LOCK, 0, 76, 35, 16, 80, 8),
   /** The percentage of transaction ends that are followed by maintenance tasks. */

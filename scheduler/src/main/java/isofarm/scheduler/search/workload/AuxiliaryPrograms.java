@@ -81,7 +81,7 @@ public final class AuxiliaryPrograms {
         && keys.stream().allMatch(key -> key.rangePrefix.equals(keys.get(0).rangePrefix))
         && round.random.drawChance(70)) {
       return List.of(
-          new Request(Verb.SCAN, keys.get(0).rangePrefix, keys.get(0).computeRangeEnd()));
+          Workload.createPrefixScan(keys.get(0).rangePrefix));
     }
     return keys.stream().map(key -> new Request(Verb.GET, key.name, "")).toList();
   }

@@ -21,7 +21,12 @@ public final class Key {
 
   /** Returns the least string above every string that starts with {@link #rangePrefix}. */
   String computeRangeEnd() {
-    int lastIndex = rangePrefix.length() - 1;
-    return rangePrefix.substring(0, lastIndex) + (char) (rangePrefix.charAt(lastIndex) + 1);
+    return computeRangeEnd(rangePrefix);
+  }
+
+  /** Returns the least string above every string that starts with {@code prefix}. */
+  static String computeRangeEnd(String prefix) {
+    int lastIndex = prefix.length() - 1;
+    return prefix.substring(0, lastIndex) + (char) (prefix.charAt(lastIndex) + 1);
   }
 }

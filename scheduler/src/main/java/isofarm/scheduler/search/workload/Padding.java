@@ -18,6 +18,7 @@ final class Padding {
   /** Prefixes that sort below, above and among the suffixes of contended keys. */
   private static final List<String> ORDER_PREFIXES = List.of("#", "~", "");
 
+  private static final int WRITE_SET_BYTE_LIMIT = 160_000;
   private static final int OLD_ROW_PERCENT = 30;
 
   private Padding() {}
@@ -41,6 +42,7 @@ final class Padding {
         round.random.drawChance(OLD_ROW_PERCENT)
             ? round.workload.listOldRows(operationCount)
             : List.of();
+    boolean mayPadValues = operationCount * round.settings.getValue(Parameter.VALUE_SIZE) <= WRITE_SET_BYTE_LIMIT;
     List<Statement> padding = new ArrayList<>();
     for (int index = 0; index < operationCount; index++) {
       boolean isWrite = round.random.drawChance(writePercent);
@@ -49,7 +51,7 @@ final class Padding {
               ? oldRows.get(index)
               : round.group.createFillerKey(orderPrefix);
       Request request =
-          isWrite ? round.createValueWrite(key, false) : new Request(Verb.GET, key.name, "");
+          isWrite ? round.createValueWrite(key, mayPadValues) : new Request(Verb.GET, key.name, "");
       padding.add(new Statement(request, key, rank, 0));
     }
     statements.addAll(position, padding);

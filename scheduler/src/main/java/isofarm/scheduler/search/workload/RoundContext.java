@@ -90,6 +90,9 @@ public final class RoundContext {
 
   /** Puts each bound at the end of the range, next to {@code key}, or on another key. */
   private Request createScan(Key key) {
+    if (drawChance(Parameter.WIDE_SCANS)) {
+      return workload.createWideScan(key);
+    }
     String start = random.drawChance(40) ? key.name : key.rangePrefix;
     String end = random.drawChance(35) ? key.name + "!" : key.computeRangeEnd();
     Key neighbor = random.drawElement(keys);

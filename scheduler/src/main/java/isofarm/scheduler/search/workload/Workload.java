@@ -23,6 +23,7 @@ public final class Workload {
   /** Coprime to {@link #PREFIX_COUNT}, so that consecutive ranges are distinct and far apart. */
   private static final long PREFIX_STRIDE = 1_038_061;
 
+  private static final int WIDE_SCAN_RANGE_LIMIT = 72;
   private static final int OLD_ROW_LIMIT = 2_048;
 
   private final TargetInfo target;
@@ -73,6 +74,25 @@ public final class Workload {
 
   Statement getBegin() {
     return begin;
+  }
+
+  /**
+   * Returns a scan that covers {@code key} and the ranges of earlier rounds around it. Their rows
+   * cross the target's page and batch sizes without a statement to load them.
+   */
+  Request createWideScan(Key key) {
+    int digitCount = 0;
+    for (int rangeCount = prefixCount; rangeCount > WIDE_SCAN_RANGE_LIMIT; rangeCount /= RADIX) {
+      digitCount++;
+    }
+    String prefix = key.rangePrefix.substring(0, (key.rangePrefix.startsWith(KeySpelling.HIGH_BYTE_CHARACTER) ? 2 : 0));
+    return digitCount == 0
+        ? new Request(Verb.SCAN, prefix + "0", prefix + "{")
+        : createPrefixScan(key.rangePrefix.substring(0, prefix.length() + digitCount));
+  }
+
+  static Request createPrefixScan(String prefix) {
+    return new Request(Verb.SCAN, prefix, Key.computeRangeEnd(prefix));
   }
 
   /** Records filler keys that a finished round wrote and that nothing writes again. */
