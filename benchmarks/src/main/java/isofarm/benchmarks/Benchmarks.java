@@ -7,7 +7,6 @@ import isofarm.benchmarks.execution.OneCoreBenchmark;
 import isofarm.benchmarks.fault.CheckRecordCommand;
 import isofarm.benchmarks.fault.ObserveCommand;
 import isofarm.benchmarks.replication.ReplicationBenchmark;
-import isofarm.benchmarks.search.AllBugsBenchmark;
 import isofarm.benchmarks.search.SearchBenchmark;
 import isofarm.benchmarks.shrinker.DriftBenchmark;
 import isofarm.benchmarks.shrinker.FloodBenchmark;
@@ -42,7 +41,6 @@ public final class Benchmarks {
     commandLine.addSubcommand(new OneCoreBenchmark());
     // Search.
     commandLine.addSubcommand(new SearchBenchmark());
-    commandLine.addSubcommand(new AllBugsBenchmark());
     // Shrinker.
     commandLine.addSubcommand(new DriftBenchmark());
     commandLine.addSubcommand(new FloodBenchmark());
