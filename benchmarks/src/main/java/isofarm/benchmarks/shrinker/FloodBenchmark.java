@@ -134,7 +134,7 @@ public final class FloodBenchmark implements Callable<Integer> {
       boolean isCoinToss = bug == Bug.COIN_TOSS || bug == Bug.PROCESS_COIN_TOSS;
       int attemptCount = !isCoinToss ? 1 : published.label() == Label.FLAKY ? FLAKY_ATTEMPTS : 0;
       for (int attempt = 0; attempt < attemptCount && !causes.contains(bug); attempt++) {
-        if (audit.failsOn(single)) {
+        if (audit.failsOn(single.buildCommand())) {
           causes.add(bug);
         }
       }
