@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reduces one sighting with accelerated replays and names its shape. */
 final class ShapeSearch {
-  /** A shape, and the recording that it describes if a cut reproduced. */
+  /** A shape, and the recording that it describes if the reduction finished. */
   record Shape(String group, String variant, @Nullable Recording reduced) {
     String getName() {
       return group + "|" + variant;
@@ -93,7 +93,7 @@ final class ShapeSearch {
         nameFamily(history.getSchedule().getSteps(), history.getTransactions(), anomaly)
             + (reduction == null ? "+unreproduced" : "+unreduced"),
         Integer.toString(Math.floorMod(featureHash, NOVEL_BUCKET_COUNT)),
-        reduction == null ? null : reduction.getCurrent());
+        null);
   }
 
   /** Returns the first symptom of a sighting that is not reduced, or else its anomaly type. */

@@ -16,8 +16,8 @@ public record TriageResult(List<Offer> offers, int skippedCount) {
    *
    * @param prefix the run up to the end of the proof
    * @param shape {@code GROUP_KEY|VARIANT}; the first part predicts the case's group
-   * @param reduced the reduced recording, or null if no cut reproduced. It comes from a reused
-   *     instance, so it is not a checkpoint.
+   * @param reduced the reduced recording, or null if no cut reproduced or the time ran out. It
+   *     comes from a reused instance, so it is not a checkpoint.
    * @param sightingCount the triaged sightings of the run that have this shape
    */
   public record Offer(

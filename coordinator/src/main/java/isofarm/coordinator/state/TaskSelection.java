@@ -1,11 +1,16 @@
 package isofarm.coordinator.state;
 
+import static java.util.Objects.requireNonNull;
+
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.work.Task;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -28,6 +33,13 @@ final class TaskSelection {
   private static final double NOVEL_HELPER_SHARE = 0.5;
 
   private static final double CONFIRM_SHARE = 0.125;
+
+  /**
+   * A sighting that triage could not reduce usually needs thousands of fresh replays. Few such
+   * shrinks of one group run at a time, so that the first finishes early with the help of the
+   * slots.
+   */
+  private static final int SLOTS_PER_UNREDUCED_SHRINK = 32;
 
   private TaskSelection() {}
 
@@ -102,9 +114,31 @@ final class TaskSelection {
       return Optional.empty();
     }
     boolean needsNovel = !isWithinShare(campaign, SHRINK_SHARE * slotCount);
-    return ShrinkOrder.findNextShrink(state, campaign, isEligible)
+    Set<String> fullGroups = listFullGroups(state, campaign, slotCount);
+    Predicate<Job> mayStart =
+        job ->
+            !fullGroups.contains(
+                state.getFinding(requireNonNull(job.getFindingId())).getPredictedGroup());
+    return ShrinkOrder.findNextShrink(
+            state, campaign, fullGroups.isEmpty() ? isEligible : isEligible.and(mayStart))
         .filter(rank -> !needsNovel || rank.isNovel())
         .map(rank -> new Choice(campaign, TaskKind.SHRINK, rank.queueIndex()));
+  }
+
+  /** Returns the predicted groups that have as many running unreduced shrinks as they may. */
+  private static Set<String> listFullGroups(
+      FarmState state, CampaignRecord campaign, double slotCount) {
+    Map<String, Integer> runningCounts = new HashMap<>();
+    for (Lease lease : state.listLeases(campaign)) {
+      if (lease.getTask() instanceof Task.Shrink shrink) {
+        FindingRecord finding = state.getFinding(shrink.findingId());
+        if (!finding.upload.shape().reduced()) {
+          runningCounts.merge(finding.getPredictedGroup(), 1, Integer::sum);
+        }
+      }
+    }
+    runningCounts.values().removeIf(count -> count < slotCount / SLOTS_PER_UNREDUCED_SHRINK);
+    return runningCounts.keySet();
   }
 
   /** A share of less than one slot is granted by time instead. */

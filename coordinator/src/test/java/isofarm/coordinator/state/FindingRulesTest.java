@@ -118,6 +118,17 @@ class FindingRulesTest {
   }
 
   @Test
+  void unreducedFindingsOfOneGroupAreShrunkInTurn() {
+    farm.addFinding(campaignId, new Shape("x|0", false), "signature");
+    String second = farm.addFinding(campaignId, new Shape("x|1", false), "signature");
+    Task first = farm.leaseTask("a");
+    assertThat(farm.leaseTask("a")).isInstanceOf(Task.Fuzz.class);
+
+    farm.reportOutcome("a", first, farm.createCase(4, Label.CONFIRMED, "g"));
+    assertThat(((Task.Shrink) farm.leaseTask("a")).findingId()).isEqualTo(second);
+  }
+
+  @Test
   void predictedGroupWithoutShrinkGoesBeforeVariants() {
     farm.slotCount = 16;
     String first = farm.addFinding(campaignId, "x|0");
