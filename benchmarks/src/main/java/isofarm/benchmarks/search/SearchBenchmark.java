@@ -54,7 +54,9 @@ public final class SearchBenchmark implements Callable<Integer> {
   @Option(names = "--sightings", description = "Report the mean cost of this many sightings.")
   private int sightingCount = 1;
 
-  @Option(names = "--shrink", description = "Also time the first finding's confirmed case.")
+  @Option(
+      names = "--shrink",
+      description = "Also shrink the first variant's first finding, for up to 60 s.")
   private boolean shrinks;
 
   @Option(
@@ -76,7 +78,6 @@ public final class SearchBenchmark implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     List<Subject> subjects = listSubjects();
     List<Variant> variants = variantNames.stream().map(Variant::parseVariant).toList();
-    Trial.Goal goal = new Trial.Goal(sightingCount, statementLimit, shrinks, disabledFeatures);
     Path workDirectory = Files.createTempDirectory("search-benchmark");
     List<Callable<TrialResult>> jobs = new ArrayList<>();
     // Variants alternate, so that a change in the machine's load affects them equally.
@@ -84,6 +85,12 @@ public final class SearchBenchmark implements Callable<Integer> {
       for (Subject subject : subjects) {
         for (Variant variant : variants) {
           long seed = firstSeed + offset;
+          Trial.Goal goal =
+              new Trial.Goal(
+                  sightingCount,
+                  statementLimit,
+                  shrinks && variant.equals(variants.get(0)),
+                  disabledFeatures);
           jobs.add(() -> new Trial(subject, variant, seed, goal).runTrial(workDirectory));
         }
       }
@@ -98,10 +105,15 @@ public final class SearchBenchmark implements Callable<Integer> {
     if (subjects.get(0).factory() == null) {
       tables.printTable("Seconds to a proof", "%.2f", TrialResult::proofSeconds);
     }
+    if (sightingCount > 1) {
+      tables.printTable("Coverage patterns", "%,.0f", TrialResult::patternCount);
+    }
     if (shrinks) {
       ResultTables cases =
           new ResultTables(
-              subjects, variants, results.stream().map(TrialResult::toCaseResult).toList());
+              subjects,
+              variants.subList(0, 1),
+              results.stream().map(TrialResult::toCaseResult).toList());
       cases.printTable("Statements to a case", "%,.0f", TrialResult::statementCount);
       cases.printTable("Seconds to a case", "%.1f", TrialResult::proofSeconds);
     }

@@ -24,12 +24,20 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A campaign on one core that ends at a number of sightings or at a limit on statements. */
 final class Trial implements RunListener {
   /** Proofs that end within this many steps of each other count as one sighting. */
   private static final int SIGHTING_SEPARATION = 40;
+
+  private static final int SHRINK_TIMEOUT_SECONDS = 60;
 
   /** When a trial ends, whether it then shrinks its first finding, and what it must not use. */
   record Goal(
@@ -47,6 +55,7 @@ final class Trial implements RunListener {
   private RunStatistics finishedRuns = RunStatistics.ZERO;
   private @Nullable Counterexample firstCounterexample;
   private double proofSeconds;
+  private int patternCount;
 
   Trial(Subject subject, Variant variant, long campaignSeed, Goal goal) {
     this.subject = subject;
@@ -55,7 +64,7 @@ final class Trial implements RunListener {
     this.goal = goal;
   }
 
-  TrialResult runTrial(Path workDirectory) throws InterruptedException {
+  TrialResult runTrial(Path workDirectory) throws InterruptedException, ExecutionException {
     Campaign campaign = variant.configureCampaign(subject.campaign(), goal.disabledFeatures());
     SearchGuide guide = new SearchGuide(campaign);
     // Different bugs get different runs, so that their errors are independent.
@@ -72,15 +81,18 @@ final class Trial implements RunListener {
         }
       }
     }
+    patternCount = guide.summarizeCoverage().patternCount();
     if (sightings.size() < goal.sightingCount()) {
       proofSeconds = measureSeconds();
     }
     return summarizeTrial(goal.shrinks() ? shrinkFirstFinding(campaign, workDirectory) : null);
   }
 
-  /** Returns the cost of publishing the first finding, or null if it gave no 1-minimal case. */
+  /**
+   * Returns the cost of publishing the first finding, or null if it gave no 1-minimal case in time.
+   */
   private TrialResult.@Nullable CaseCost shrinkFirstFinding(Campaign campaign, Path workDirectory)
-      throws InterruptedException {
+      throws InterruptedException, ExecutionException {
     if (firstCounterexample == null) {
       return null;
     }
@@ -92,17 +104,23 @@ final class Trial implements RunListener {
             campaign.target(),
             campaign.isolation(),
             campaign.model());
+    Finding finding = new Finding(origin, firstCounterexample);
+    ExecutorService thread = Executors.newSingleThreadExecutor();
     try (LocalTarget target = new LocalTarget(subject.openTarget(workDirectory), 1, 0)) {
-      ShrinkResult result =
-          Shrinker.shrinkFinding(
-              new Finding(origin, firstCounterexample),
-              null,
-              target.getReplayer(),
-              ShrinkListener.NONE);
+      Callable<ShrinkResult> shrink =
+          () -> Shrinker.shrinkFinding(finding, null, target.getReplayer(), ShrinkListener.NONE);
+      Future<ShrinkResult> future =
+          thread.invokeAll(List.of(shrink), SHRINK_TIMEOUT_SECONDS, TimeUnit.SECONDS).get(0);
+      if (future.isCancelled()) {
+        return null;
+      }
+      ShrinkResult result = future.get();
       return result instanceof ShrinkResult.Shrunk shrunk && shrunk.minimality() != null
           ? new TrialResult.CaseCost(
               finishedRuns.statementCount() + result.cost().statementCount(), measureSeconds())
           : null;
+    } finally {
+      thread.shutdownNow();
     }
   }
 
@@ -150,6 +168,7 @@ final class Trial implements RunListener {
         (double) statementCount / Math.max(1, Math.min(sightings.size(), goal.sightingCount())),
         proofSeconds,
         caseCost,
+        patternCount,
         finishedRuns);
   }
 }

@@ -19,6 +19,7 @@ record TrialResult(
     double statementCount,
     double proofSeconds,
     @Nullable CaseCost caseCost,
+    int patternCount,
     RunStatistics statistics) {
   /** The cost of fuzzing, shrinking and confirming together. */
   record CaseCost(long statementCount, double seconds) {}
@@ -27,7 +28,15 @@ record TrialResult(
   TrialResult toCaseResult() {
     return caseCost == null
         ? new TrialResult(
-            bug, variant, campaignSeed, true, statementCount, proofSeconds, null, statistics)
+            bug,
+            variant,
+            campaignSeed,
+            true,
+            statementCount,
+            proofSeconds,
+            null,
+            patternCount,
+            statistics)
         : new TrialResult(
             bug,
             variant,
@@ -36,6 +45,7 @@ record TrialResult(
             (double) caseCost.statementCount(),
             caseCost.seconds(),
             caseCost,
+            patternCount,
             statistics);
   }
 

@@ -6,9 +6,9 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +84,7 @@ final class Engine {
     if (request.verb() != Verb.SCAN) {
       return readValue(own, request.first()).<Reply>map(Reply.Value::new).orElse(Reply.NIL);
     }
-    SortedSet<String> keys =
+    NavigableSet<String> keys =
         new TreeSet<>(store.versions.subMap(request.first(), request.second()).keySet());
     store.open.forEach(
         t -> t.writes.keySet().stream().filter(request::coversKey).forEach(keys::add));

@@ -67,7 +67,8 @@ public final class Trigger {
     catalog.addForBoth("scanned-rows>100", (t, key) -> t.scannedRowCount > 100);
     catalog.addForBoth(
         "written-bytes>32768",
-        (t, key) -> t.writes.values().stream().mapToInt(value -> value.orElse("").length()).sum() > 32_768);
+        (t, key) ->
+            t.writes.values().stream().mapToInt(value -> value.orElse("").length()).sum() > 32_768);
     catalog.addForBoth("access-index=8", (t, key) -> t.findAccess(key) == 8);
     catalog.addForBoth(
         "least-of-12-keys",

@@ -19,7 +19,7 @@ public final class WeightSteering {
   private static final double PRIOR_SHARE = 40;
 
   private static final double MAXIMUM_NOVELTY_FACTOR = 1.6;
-  private static final double MAXIMUM_SIGHTING_FACTOR = 3;
+  private static final double MAXIMUM_SIGHTING_LIFT = 3;
   private static final int WEIGHT_SCALE = 4;
 
   /** The decayed sums of one kind of credit, and of the steps of the runs that earned any. */
@@ -65,9 +65,11 @@ public final class WeightSteering {
     for (Parameter parameter : LevelShares.STEERED_PARAMETERS) {
       List<Integer> levelWeights = new ArrayList<>();
       for (int defaultWeight : parameter.copyDefaultWeights()) {
+        // Squared, since dividing by the lift only evens out the levels' sightings.
+        double sightingLift = sightings.computeLift(level, 1, MAXIMUM_SIGHTING_LIFT);
         double factor =
             novelty.computeLift(level, 1 / MAXIMUM_NOVELTY_FACTOR, MAXIMUM_NOVELTY_FACTOR)
-                / sightings.computeLift(level, 1, MAXIMUM_SIGHTING_FACTOR);
+                / (sightingLift * sightingLift);
         levelWeights.add((int) Math.ceil(WEIGHT_SCALE * defaultWeight * factor));
         level++;
       }

@@ -13,7 +13,8 @@ import isofarm.scheduler.search.swarm.Settings;
  * @param minimumParkSteps 0 if no round is parked
  */
 record Epoch(int endStep, boolean hasHotKeys, int minimumParkSteps) {
-  static final Epoch NONE = new Epoch(0, false, 0);
+  /** Parking the first rounds of a run would only delay their results. */
+  static final Epoch FIRST = new Epoch(300, false, 0);
 
   private static final int MINIMUM_STEPS = 150;
   private static final int MAXIMUM_STEPS = 6_000;

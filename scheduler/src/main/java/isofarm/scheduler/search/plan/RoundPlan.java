@@ -60,7 +60,7 @@ public final class RoundPlan implements Plan {
 
   private int idleSessionCount;
   private int parkSteps;
-  private Epoch epoch = Epoch.NONE;
+  private Epoch epoch = Epoch.FIRST;
   private @Nullable KeyGroup hotGroup;
 
   public RoundPlan(

@@ -80,8 +80,7 @@ public final class AuxiliaryPrograms {
         && round.workload.hasFeature(Feature.SCAN)
         && keys.stream().allMatch(key -> key.rangePrefix.equals(keys.get(0).rangePrefix))
         && round.random.drawChance(70)) {
-      return List.of(
-          Workload.createPrefixScan(keys.get(0).rangePrefix));
+      return List.of(Workload.createPrefixScan(keys.get(0).rangePrefix));
     }
     return keys.stream().map(key -> new Request(Verb.GET, key.name, "")).toList();
   }

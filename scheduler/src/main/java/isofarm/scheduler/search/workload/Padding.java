@@ -42,7 +42,8 @@ final class Padding {
         round.random.drawChance(OLD_ROW_PERCENT)
             ? round.workload.listOldRows(operationCount)
             : List.of();
-    boolean mayPadValues = operationCount * round.settings.getValue(Parameter.VALUE_SIZE) <= WRITE_SET_BYTE_LIMIT;
+    boolean mayPadValues =
+        operationCount * round.settings.getValue(Parameter.VALUE_SIZE) <= WRITE_SET_BYTE_LIMIT;
     List<Statement> padding = new ArrayList<>();
     for (int index = 0; index < operationCount; index++) {
       boolean isWrite = round.random.drawChance(writePercent);

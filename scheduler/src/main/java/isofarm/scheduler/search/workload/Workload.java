@@ -85,7 +85,9 @@ public final class Workload {
     for (int rangeCount = prefixCount; rangeCount > WIDE_SCAN_RANGE_LIMIT; rangeCount /= RADIX) {
       digitCount++;
     }
-    String prefix = key.rangePrefix.substring(0, (key.rangePrefix.startsWith(KeySpelling.HIGH_BYTE_CHARACTER) ? 2 : 0));
+    String prefix =
+        key.rangePrefix.substring(
+            0, (key.rangePrefix.startsWith(KeySpelling.HIGH_BYTE_CHARACTER) ? 2 : 0));
     return digitCount == 0
         ? new Request(Verb.SCAN, prefix + "0", prefix + "{")
         : createPrefixScan(key.rangePrefix.substring(0, prefix.length() + digitCount));
