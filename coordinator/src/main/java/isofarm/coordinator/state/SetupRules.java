@@ -13,6 +13,11 @@ final class SetupRules {
   /** How long a campaign waits for a worker on which the target might start. */
   private static final long GRACE_MILLIS = 2_000;
 
+  /** A target that fails in each of this many first runs, each time early, is not worth a night. */
+  private static final int MIN_FAILED_RUN_COUNT = 20;
+
+  private static final int MIN_USEFUL_COMMITS_PER_RUN = 5;
+
   private SetupRules() {}
 
   static void recordFailure(FarmState state, Lease lease, TaskResult.Failed failure) {
@@ -36,8 +41,28 @@ final class SetupRules {
     }
   }
 
-  /** Returns the cause if the campaign's target has never run and starts on no live worker. */
+  /** Returns the cause if the campaign's target starts on no live worker, or survives no run. */
   static Optional<TaskResult.Failed> findFatalFailure(FarmState state, CampaignRecord campaign) {
+    return findStartFailure(state, campaign).or(() -> findFailureOfEveryRun(campaign));
+  }
+
+  private static Optional<TaskResult.Failed> findFailureOfEveryRun(CampaignRecord campaign) {
+    CampaignCounters counters = campaign.counters;
+    if (counters.seedCount < MIN_FAILED_RUN_COUNT
+        || counters.crashes.totalCount < counters.seedCount
+        || counters.statistics.committedCount() >= MIN_USEFUL_COMMITS_PER_RUN * counters.seedCount
+        || !campaign.findingIds.isEmpty()) {
+      return Optional.empty();
+    }
+    String cause = counters.crashes.entries.get(0).example().cause();
+    return Optional.of(
+        new TaskResult.Failed(
+            FailureKind.FAILED_SETUP,
+            "all " + counters.seedCount + " runs failed early: " + cause));
+  }
+
+  private static Optional<TaskResult.Failed> findStartFailure(
+      FarmState state, CampaignRecord campaign) {
     boolean hasRun = campaign.counters.seedCount > 0 || !campaign.findingIds.isEmpty();
     if (hasRun
         || state.getNow() - campaign.startMillis < GRACE_MILLIS
@@ -57,12 +82,13 @@ final class SetupRules {
         .findFirst();
   }
 
-  /** Returns the cause if a campaign ends without its target having run. */
+  /** Returns the cause if a campaign ends without a useful run of its target. */
   static Optional<TaskResult.Failed> findFinalFailure(CampaignRecord campaign) {
     return campaign.setupFailures.values().stream()
         .filter(unused -> campaign.counters.seedCount == 0 && campaign.findingIds.isEmpty())
         .map(CampaignRecord.SetupFailure::last)
-        .findFirst();
+        .findFirst()
+        .or(() -> findFailureOfEveryRun(campaign));
   }
 
   private static boolean failsEverywhere(FarmState state, CampaignRecord campaign) {

@@ -14,12 +14,17 @@ import isofarm.api.work.TaskResult;
 import isofarm.config.Campaign;
 import isofarm.config.TargetSpec;
 import isofarm.coordinator.Samples;
+import isofarm.coordinator.command.Outcome;
 import isofarm.history.finding.Label;
+import isofarm.scheduler.search.RunStatistics;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CampaignRulesTest {
   private static final TaskResult.Failed SETUP_FAILURE =
@@ -173,6 +178,26 @@ class CampaignRulesTest {
 
     assertThat(getState(id)).isEqualTo(CampaignState.FAILED);
     assertThat(farm.getSummary(id).failure()).isEqualTo(SETUP_FAILURE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, FAILED", "500, FUZZING"})
+  void targetThatCrashesInEveryRunFailsTheCampaignUnlessItsRunsAreUseful(
+      long commitCount, CampaignState expected) {
+    String id = farm.submitCampaign(Duration.ofHours(8));
+    RunStatistics statistics =
+        new RunStatistics(0, 0, commitCount, commitCount, 0, 0, 0, 0, Map.of());
+    for (int run = 0; run < 20; run++) {
+      farm.advanceSeconds(1, "a");
+      assertThat(getState(id).hasEnded()).isFalse();
+      farm.reportOutcome(
+          "a",
+          farm.leaseTask("a"),
+          new Outcome.Seed("b", statistics, 0, 0, new Outcome.Crash("exited", "", null)));
+    }
+    farm.advanceSeconds(1, "a");
+
+    assertThat(getState(id)).isEqualTo(expected);
   }
 
   @Test

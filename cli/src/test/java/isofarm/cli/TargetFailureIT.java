@@ -1,0 +1,88 @@
+package isofarm.cli;
+
+import static isofarm.cli.IsofarmProcess.runIsofarm;
+import static isofarm.cli.IsofarmProcess.startIsofarm;
+import static isofarm.cli.IsofarmProcess.writeStandinCampaign;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import isofarm.cli.IsofarmProcess.Result;
+import isofarm.config.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Targets that crash during a run. */
+class TargetFailureIT {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  @TempDir Path directory;
+
+  @Test
+  void crashIsReportedAndKeepsTheHistoryAndItsAnomaly() throws Exception {
+    Path campaign =
+        writeStandinCampaign(
+            directory,
+            "--engine snapshot --bug lost-update --statement-delay 1ms",
+            "snapshot-isolation");
+    try (IsofarmProcess fuzz =
+        startIsofarm(
+            directory, "fuzz", campaign, "--seed", 5, "--operations", 500_000, "--out", "out")) {
+      await().atMost(TIMEOUT).ignoreExceptions().until(this::hasFinding);
+      fuzz.getHandle()
+          .children()
+          .filter(child -> child.info().commandLine().orElse("").contains("StandinMain"))
+          .forEach(ProcessHandle::destroyForcibly);
+
+      Result result = fuzz.waitForExit();
+
+      assertThat(result.stderr()).contains("exited with code 137 (signal 9)");
+      assertThat(result.exitCode()).isEqualTo(1);
+      assertThat(
+              runIsofarm(directory, "check", "out/history.jsonl", "--model", "snapshot-isolation")
+                  .stdout())
+          .contains("lost-update");
+    }
+  }
+
+  private boolean hasFinding() throws IOException {
+    try (Stream<Path> files = Files.list(directory.resolve("out"))) {
+      return files.anyMatch(file -> file.toString().endsWith(".finding"));
+    }
+  }
+
+  @Test
+  void buildThatCrashesInEveryRunStopsTheCampaignEarlyWithOneGroupOfFailures() throws Exception {
+    Path campaign =
+        writeStandinCampaign(directory, "--engine serializable --crashes 30", "serializable");
+
+    Result result =
+        runIsofarm(
+            directory,
+            "run",
+            campaign,
+            "--out",
+            "out",
+            "--duration",
+            "8h",
+            "--workers",
+            2,
+            "--slots",
+            1);
+
+    assertThat(result.exitCode()).as(result.stderr()).isEqualTo(3);
+    assertThat(result.stdout()).contains("runs failed early", "exited with code 134");
+    JsonNode report = Json.MAPPER.readTree(directory.resolve("out/report.json").toFile());
+    assertThat(report.get("target_failures")).hasSize(1);
+    assertThat(report.at("/target_failures/0/count").asInt())
+        .isEqualTo(report.at("/totals/seed_count").asInt())
+        .isGreaterThanOrEqualTo(20);
+    assertThat(report.at("/target_failures/0/log").asText()).contains("injected crash");
+    assertThat(directory.resolve("out/failures")).isNotEmptyDirectory();
+  }
+}
