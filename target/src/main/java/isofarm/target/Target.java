@@ -13,10 +13,14 @@ public final class Target implements AutoCloseable {
 
   /** Creates a target that runs {@code cleanup} when it is closed. */
   public Target(TargetSpec spec, InstanceFactory factory, Runnable cleanup) {
+    this(spec, factory, cleanup, new InstanceLimit(spec.maxInstances()));
+  }
+
+  Target(TargetSpec spec, InstanceFactory factory, Runnable cleanup, InstanceLimit instanceLimit) {
     this.spec = spec;
     this.factory = factory;
     this.cleanup = cleanup;
-    instanceLimit = new InstanceLimit(spec.maxInstances());
+    this.instanceLimit = instanceLimit;
   }
 
   public TargetSpec getSpec() {

@@ -51,6 +51,7 @@ public final class Targets {
                 RespInstanceFactory.attachInstance(address, ATTACHED_STATEMENT_TIMEOUT, resetsData)
             : new AttachedSqlServer(
                 spec.protocol(), address, ATTACHED_STATEMENT_TIMEOUT, resetsData);
-    return new Target(spec, factory, () -> {});
+    // With this limit a pool closes an idle instance, and its open transactions, before the next.
+    return new Target(spec, factory, () -> {}, new InstanceLimit(1));
   }
 }
