@@ -32,7 +32,8 @@ class FuzzIT {
     "--engine snapshot, snapshot-isolation",
     "--engine serializable, serializable",
     "--engine locking, serializable",
-    "--engine serializable --features none, serializable"
+    "--engine serializable --features none, serializable",
+    "--engine locking --features none, serializable"
   })
   void correctEngineGivesNoAnomaly(String arguments, String isolation) throws Exception {
     Result result = runFuzz(writeStandinCampaign(directory, arguments, isolation), "out");

@@ -11,7 +11,12 @@ import java.util.concurrent.TimeUnit;
  * slow.
  */
 final class AdaptiveTimeout {
-  private static final long MIN_FLOOR_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  /** The floor halves down to this value. Below it, where guesses can be wrong, it falls slowly. */
+  private static final long SAFE_FLOOR_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  private static final int INITIAL_FLOOR_DECAY_DIVISOR = 32;
+  private static final int CAUTIOUS_FLOOR_DECAY_DIVISOR = 1024;
+  private static final long MIN_FLOOR_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
   private static final long MAX_FLOOR_NANOS = TimeUnit.MILLISECONDS.toNanos(128);
   private static final long MIN_DUE_REPLY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final int LATENCY_FACTOR = 2;
@@ -19,6 +24,7 @@ final class AdaptiveTimeout {
 
   private final long[] peakNanosByVerb = new long[Verb.values().length];
   private long floorNanos = MAX_FLOOR_NANOS;
+  private int floorDecayDivisor = INITIAL_FLOOR_DECAY_DIVISOR;
 
   long getTimeoutNanos(Verb verb) {
     long peakNanos = peakNanosByVerb[verb.ordinal()];
@@ -41,12 +47,24 @@ final class AdaptiveTimeout {
 
   /** Records a statement that timed out and replied right after a transaction ended. */
   void recordBlockedStatement() {
-    floorNanos = Math.max(floorNanos / 2, MIN_FLOOR_NANOS);
+    floorNanos =
+        floorNanos > SAFE_FLOOR_NANOS
+            ? Math.max(floorNanos / 2, SAFE_FLOOR_NANOS)
+            : Math.max(floorNanos - floorNanos / floorDecayDivisor, MIN_FLOOR_NANOS);
+  }
+
+  /** Records a blocked statement whose reply came after the wait for wake-ups had ended. */
+  void recordLateWakeUp() {
+    if (floorNanos < SAFE_FLOOR_NANOS) {
+      floorNanos = Math.min(4 * floorNanos, SAFE_FLOOR_NANOS);
+      floorDecayDivisor = CAUTIOUS_FLOOR_DECAY_DIVISOR;
+    }
   }
 
   /** Records a statement that timed out and replied although nothing could have woken it. */
   void recordSlowStatement(Verb verb, long latencyNanos) {
     floorNanos = Math.min(4 * floorNanos, MAX_FLOOR_NANOS);
+    floorDecayDivisor = CAUTIOUS_FLOOR_DECAY_DIVISOR;
     recordLatency(verb, Math.min(latencyNanos, 2 * getTimeoutNanos(verb)));
   }
 }

@@ -12,9 +12,12 @@ import org.jspecify.annotations.Nullable;
  * soundness of the history, which records when each reply really arrived.
  */
 final class TimeoutDetector implements QuiescenceDetector {
+  private static final int MIN_PING_COUNT = 2;
+
   private final Instance instance;
   private final Sessions sessions;
   private final StatementSource source;
+  private final long resolutionNanos;
   private final AdaptiveTimeout timeout = new AdaptiveTimeout();
 
   /** The index of the latest step after which a blocked statement could have been woken. */
@@ -26,6 +29,7 @@ final class TimeoutDetector implements QuiescenceDetector {
     this.instance = instance;
     this.sessions = sessions;
     this.source = source;
+    resolutionNanos = instance.getPollResolution().toNanos();
   }
 
   @Override
@@ -67,10 +71,25 @@ final class TimeoutDetector implements QuiescenceDetector {
   private boolean awaitReply(Session session, long timeoutNanos) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeoutNanos;
     long remainingNanos = timeoutNanos;
-    while (session.isOutstanding && sessions.pollReplies(remainingNanos)) {
+    while (session.isOutstanding && awaitAnyReply(remainingNanos)) {
       remainingNanos = deadlineNanos - System.nanoTime();
     }
     return !session.isOutstanding;
+  }
+
+  /** A wait that is too short to sleep is spent on PINGs, during which the target gets the core. */
+  private boolean awaitAnyReply(long timeoutNanos) throws InterruptedException {
+    if (timeoutNanos >= resolutionNanos) {
+      return sessions.pollReplies(timeoutNanos);
+    }
+    long deadlineNanos = System.nanoTime() + timeoutNanos;
+    for (int pingCount = 0; !sessions.pollReplies(0); pingCount++) {
+      if (pingCount >= MIN_PING_COUNT && System.nanoTime() - deadlineNanos >= 0) {
+        return false;
+      }
+      instance.checkHealth();
+    }
+    return true;
   }
 
   private void awaitWokenStatements() throws InterruptedException {
@@ -81,7 +100,7 @@ final class TimeoutDetector implements QuiescenceDetector {
       for (Session session : sessions.getOutstanding()) {
         timeoutNanos = Math.max(timeoutNanos, getTimeoutNanos(session));
       }
-      hasReply = sessions.pollReplies(timeoutNanos);
+      hasReply = awaitAnyReply(timeoutNanos);
     }
   }
 
@@ -113,6 +132,8 @@ final class TimeoutDetector implements QuiescenceDetector {
           session.state.getStatementVerb(), System.nanoTime() - session.releaseNanos);
     } else if (lastWakingStepIndex == currentStepIndex) {
       timeout.recordBlockedStatement();
+    } else if (!(session.reply instanceof Reply.Failure)) {
+      timeout.recordLateWakeUp();
     }
   }
 }
