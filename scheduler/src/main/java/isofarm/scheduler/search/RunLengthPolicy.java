@@ -16,7 +16,10 @@ final class RunLengthPolicy {
   static final int MAXIMUM_OPERATION_COUNT = 500_000;
   private static final int MINIMUM_OPERATION_COUNT = 200;
   private static final Duration FIRST_TIME_LIMIT = Duration.ofMinutes(3);
-  private static final double MINIMUM_RUN_SECONDS = 3;
+
+  /** A fresh instance also costs its warm-up, which its start time does not show. */
+  private static final double MINIMUM_RUN_SECONDS = 10;
+
   private static final int RUN_TO_START_RATIO = 12;
   private static final int GROWTH_FACTOR = 2;
   private static final int LONG_RUN_PERCENT = 2;

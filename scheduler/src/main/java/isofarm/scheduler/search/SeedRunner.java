@@ -25,6 +25,9 @@ public final class SeedRunner {
   /** Below this length checks are denser, because their cost is negligible. */
   private static final int DOUBLING_STEP_COUNT = 8_192;
 
+  /** A long prefix is not checked if it has more than this share of the planned operations. */
+  private static final double LAST_PREFIX_SHARE = 0.3;
+
   /** Identifies a sighting across prefixes, whose proofs may cite different witnesses. */
   private record SightingKey(String anomaly, List<Long> transactions) {}
 
@@ -60,7 +63,7 @@ public final class SeedRunner {
     }
     RunGenerator generator = new RunGenerator(campaign, instance.getInfo(), seed, parameters);
     return new SeedRunner(campaign.model(), generator, instance, listener)
-        .completeRun(startTime, parameters.timeLimit());
+        .completeRun(startTime, parameters.timeLimit(), parameters.operationCount());
   }
 
   /**
@@ -75,14 +78,14 @@ public final class SeedRunner {
       RunListener listener)
       throws InterruptedException {
     return new SeedRunner(model, new RunGenerator(proxy), instance, listener)
-        .completeRun(startTime, timeLimit);
+        .completeRun(startTime, timeLimit, Integer.MAX_VALUE);
   }
 
-  private RunResult completeRun(Duration startTime, Duration timeLimit)
+  private RunResult completeRun(Duration startTime, Duration timeLimit, int plannedOperationCount)
       throws InterruptedException {
     long startNanos = System.nanoTime();
     try {
-      executeRun(timeLimit);
+      executeRun(timeLimit, plannedOperationCount);
     } catch (InterruptedException e) {
       if (!listener.keepsInterruptedRun()) {
         throw e;
@@ -99,13 +102,18 @@ public final class SeedRunner {
         executor.getFailure());
   }
 
-  private void executeRun(Duration timeLimit) throws InterruptedException {
+  private void executeRun(Duration timeLimit, int plannedOperationCount)
+      throws InterruptedException {
     long startNanos = System.nanoTime();
     int checkStepCount = FIRST_CHECK_STEP_COUNT;
     while (executor.executeSteps(checkStepCount, PROGRESS_INTERVAL)) {
       int stepCount = executor.getStepCount();
       if (stepCount >= checkStepCount) {
-        checkPrefix(executor.getSteps());
+        if (stepCount < DOUBLING_STEP_COUNT
+            || generator.summarizeCounts().operationCount()
+                < LAST_PREFIX_SHARE * plannedOperationCount) {
+          checkPrefix(executor.getSteps());
+        }
         checkStepCount = stepCount + (stepCount < DOUBLING_STEP_COUNT ? stepCount / 2 : stepCount);
       }
       if (!listener.acceptProgress(generator.summarizeCounts())

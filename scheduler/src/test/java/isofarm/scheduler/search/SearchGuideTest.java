@@ -80,7 +80,7 @@ class SearchGuideTest {
 
     assertThat(runs.stream().filter(run -> run.operationCount() == 500_000)).hasSizeBetween(5, 50);
     assertThat(runs.stream().filter(run -> run.operationCount() < 500_000))
-        .allSatisfy(run -> assertThat(run.operationCount()).isBetween(29_000, 91_000));
+        .allSatisfy(run -> assertThat(run.operationCount()).isBetween(99_000, 301_000));
   }
 
   @Test
