@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import isofarm.cli.IsofarmProcess.Result;
 import isofarm.config.Json;
 import isofarm.target.resp.RespEncoder;
@@ -83,28 +84,56 @@ class ProxyIT {
   }
 
   @Test
-  void clientCommandIsTheWorkloadOfARunAndItsFindingReplays() throws Exception {
+  void clientCommandIsTheWorkloadOfACampaignAndItsCaseReplaysWithoutIt() throws Exception {
     List<String> client =
         List.of(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-XX:TieredStopAtLevel=1",
             "-cp",
             System.getProperty("java.class.path"),
             JedisClient.class.getName(),
             "{port}",
             "{sessions}",
             "{isolation}");
+    String arguments = "--engine snapshot --bug lost-update";
     Path campaign =
         writeStandinCampaign(
             directory,
-            "--engine snapshot --bug lost-update",
+            arguments,
             "snapshot-isolation",
             "sessions: 4",
             "client_command: " + Json.MAPPER.writeValueAsString(client));
 
-    Result result = runIsofarm(directory, "fuzz", campaign, "--seed", 1, "--out", "out");
+    Result result =
+        runIsofarm(
+            directory,
+            "run",
+            campaign,
+            "--out",
+            "out",
+            "--duration",
+            "4s",
+            "--workers",
+            2,
+            "--slots",
+            1);
 
     assertThat(result.exitCode()).as(result.stderr()).isEqualTo(1);
-    assertThat(result.stdout()).contains("lost-update");
+    JsonNode published =
+        Json.MAPPER.readTree(directory.resolve("out/report.json").toFile()).at("/cases/0");
+    assertThat(published.get("anomaly").asText()).isEqualTo("lost-update");
+    assertThat(published.get("label").asText()).isEqualTo("confirmed");
+    assertThat(published.get("operation_count").asInt()).isEqualTo(4);
+    Path withoutClient = writeStandinCampaign(directory, arguments, "snapshot-isolation");
+    assertThat(
+            runIsofarm(
+                    directory,
+                    "replay",
+                    "out/" + published.get("file").asText(),
+                    "--campaign",
+                    withoutClient)
+                .exitCode())
+        .isEqualTo(1);
   }
 
   @Test
