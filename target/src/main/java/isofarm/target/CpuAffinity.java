@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import isofarm.config.InconclusiveException;
+import isofarm.config.Protocol;
+import isofarm.config.TargetSpec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -20,6 +22,9 @@ import java.util.stream.Stream;
  */
 public final class CpuAffinity {
   private static final String ALLOWED_CORES_FIELD = "Cpus_allowed_list:";
+
+  /** Field 39 of proc_pid_stat(5), counted from the field that follows the command name. */
+  private static final int PROCESSOR_FIELD_INDEX = 36;
 
   private CpuAffinity() {}
 
@@ -40,6 +45,23 @@ public final class CpuAffinity {
     String[] bounds = range.split("-", 2);
     return IntStream.rangeClosed(
         Integer.parseInt(bounds[0]), Integer.parseInt(bounds[bounds.length - 1]));
+  }
+
+  /**
+   * Restricts the calling thread to the core that it is running on, so that the instances that it
+   * starts share that core. Does nothing for a SQL target, whose start can use several cores.
+   */
+  public static void shareCoreWithTarget(TargetSpec spec) throws InterruptedException {
+    if (spec.protocol() != Protocol.RESP) {
+      return;
+    }
+    try {
+      String status = Files.readString(Path.of("/proc/thread-self/stat"), ISO_8859_1);
+      String[] fields = status.substring(status.lastIndexOf(')') + 2).split(" ", -1);
+      pinCurrentThread(Integer.parseInt(fields[PROCESSOR_FIELD_INDEX]));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Restricts the calling thread to {@code core}, one of {@link #listAllowedCores}. */

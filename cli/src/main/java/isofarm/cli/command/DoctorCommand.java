@@ -6,6 +6,7 @@ import isofarm.config.CampaignFile;
 import isofarm.config.Json;
 import isofarm.scheduler.doctor.Diagnosis;
 import isofarm.scheduler.doctor.Doctor;
+import isofarm.target.CpuAffinity;
 import isofarm.target.Target;
 import isofarm.target.Targets;
 import java.io.IOException;
@@ -30,6 +31,7 @@ public final class DoctorCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Campaign campaign = CampaignFile.readCampaign(campaignFile);
     Diagnosis diagnosis;
+    CpuAffinity.shareCoreWithTarget(campaign.target());
     try (Target target =
         Targets.openTarget(campaign.target(), Path.of(System.getProperty("java.io.tmpdir")))) {
       diagnosis = new Doctor(target, campaign, this::printCheck).examineTarget();

@@ -8,6 +8,7 @@ import isofarm.history.format.InputFiles;
 import isofarm.scheduler.search.RunParameters;
 import isofarm.scheduler.search.SearchGuide;
 import isofarm.scheduler.search.SeedRunner;
+import isofarm.target.CpuAffinity;
 import isofarm.target.Instance;
 import isofarm.target.Target;
 import isofarm.target.Targets;
@@ -53,6 +54,7 @@ public final class FuzzCommand implements Callable<Integer> {
     RunParameters parameters = chooseParameters(campaign);
     Files.createDirectories(outputDirectory);
     Path workDirectory = Files.createTempDirectory("isofarm-fuzz");
+    CpuAffinity.shareCoreWithTarget(campaign.target());
     try (Target target = Targets.openTarget(campaign.target(), workDirectory);
         Instance instance = target.startInstance()) {
       RunOutput output =

@@ -17,6 +17,7 @@ import isofarm.scheduler.search.RunResult;
 import isofarm.scheduler.search.RunStatistics;
 import isofarm.scheduler.search.SearchGuide;
 import isofarm.scheduler.search.SeedRunner;
+import isofarm.target.CpuAffinity;
 import isofarm.target.Instance;
 import isofarm.target.Target;
 import isofarm.target.Targets;
@@ -110,6 +111,7 @@ public final class ProxyCommand implements Callable<Integer> {
   }
 
   private int runProxy(Campaign campaign) throws IOException, InterruptedException {
+    CpuAffinity.shareCoreWithTarget(campaign.target());
     try (Target target =
             Targets.openTarget(campaign.target(), Path.of(System.getProperty("java.io.tmpdir")));
         Instance instance = target.startInstance()) {
