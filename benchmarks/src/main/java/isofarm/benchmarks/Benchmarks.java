@@ -3,6 +3,7 @@ package isofarm.benchmarks;
 import isofarm.benchmarks.coordinator.CoordinatorBenchmark;
 import isofarm.benchmarks.databases.AnomalyTableBenchmark;
 import isofarm.benchmarks.databases.SqlSpeedBenchmark;
+import isofarm.benchmarks.execution.CommandsBenchmark;
 import isofarm.benchmarks.execution.OneCoreBenchmark;
 import isofarm.benchmarks.fault.CheckRecordCommand;
 import isofarm.benchmarks.fault.ObserveCommand;
@@ -39,6 +40,7 @@ public final class Benchmarks {
     // Checker.
     // Execution.
     commandLine.addSubcommand(new OneCoreBenchmark());
+    commandLine.addSubcommand(new CommandsBenchmark());
     // Search.
     commandLine.addSubcommand(new SearchBenchmark());
     // Shrinker.

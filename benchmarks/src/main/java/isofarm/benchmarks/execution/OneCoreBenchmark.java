@@ -33,6 +33,7 @@ import picocli.CommandLine.Option;
     description = "A worker and its stand-ins on one core, against the loopback roofline.")
 public final class OneCoreBenchmark implements Callable<Integer> {
   private static final long POLL_MILLIS = 50;
+  private static final int ROOFLINE_PROBE_COUNT = 2;
 
   @Option(names = "--engine", split = ",", description = "Stand-in engines (default: all three).")
   private List<String> engines = List.of("snapshot", "serializable", "locking");
@@ -42,13 +43,13 @@ public final class OneCoreBenchmark implements Callable<Integer> {
       description = "A further stand-in argument, such as --features and then none.")
   private List<String> standinOptions = new ArrayList<>();
 
-  @Option(names = "--duration", description = "The fuzzing time on each engine (default: 120s).")
-  private Duration duration = Duration.ofMinutes(2);
+  @Option(names = "--duration", description = "The fuzzing time on each engine (default: 180s).")
+  private Duration duration = Duration.ofMinutes(3);
 
   @Option(
       names = "--warm-up",
-      description = "The first part of the duration, which `sustained` omits (default: 40s).")
-  private Duration warmUp = Duration.ofSeconds(40);
+      description = "The first part of the duration, which `sustained` omits (default: 60s).")
+  private Duration warmUp = Duration.ofMinutes(1);
 
   @Option(names = "--operations", description = "A fixed run length (default: the search chooses).")
   private @Nullable Integer operationCount;
@@ -102,7 +103,11 @@ public final class OneCoreBenchmark implements Callable<Integer> {
         new FutureTask<>(
             () -> {
               CpuAffinity.pinCurrentThread(core);
-              return PingPongProbe.measureRoundTripRate();
+              double sum = 0;
+              for (int count = 0; count < ROOFLINE_PROBE_COUNT; count++) {
+                sum += PingPongProbe.measureRoundTripRate();
+              }
+              return sum / ROOFLINE_PROBE_COUNT;
             });
     new Thread(probe, "roofline").start();
     return probe.get();
