@@ -33,7 +33,8 @@ final class FeatureRules {
       case LOCK -> "bugs in locking reads";
       case WAITS ->
           "exact, repeatable schedules and no timeout per blocked statement; it matters only if statements can block";
-      case RESET -> "faster shrinking, because most trials need no process start";
+      case RESET ->
+          "faster shrinking of bugs that depend on the bytes of a key; other trials reuse a process under a new key prefix";
       case MAINTAIN ->
           "bugs that need garbage collection, a flush or a compaction at a particular moment";
       case YIELD ->
