@@ -24,13 +24,15 @@ import picocli.CommandLine.Option;
     name = "commands",
     description = "doctor, fuzz, proxy and replay on small and large inputs. Needs redis-cli.")
 public final class CommandsBenchmark implements Callable<Integer> {
-  /** Eight redis-cli processes on rotating keys. Arguments: port, transactions per process. */
+  /**
+   * Eight redis-cli processes that update single keys. Arguments: port, transactions per process.
+   */
   private static final String CLIENT_SCRIPT =
       """
       for client in 1 2 3 4 5 6 7 8; do
-        awk -v c=$client -v n=$1 'BEGIN { for (i = 0; i < n; i++) { first = int(i / 100) * 50
+        awk -v c=$client -v n=$1 'BEGIN { for (i = 0; i < n; i++) { key = int(i / 100) * 50 + (7 * i + c * c) % 50
           printf "BEGIN serializable\\nGET k%d\\nPUT k%d %d-%d\\nCOMMIT\\n",
-            first + (7 * i + c) % 50, first + (3 * i + c) % 50, c, i } }' | redis-cli -p $0 >/dev/null &
+            key, key, c, i } }' | redis-cli -p $0 >/dev/null &
       done
       wait
       """;
@@ -57,9 +59,23 @@ public final class CommandsBenchmark implements Callable<Integer> {
     try {
       Path correct = writeCampaign("--engine serializable", Map.of());
       timeCommand("doctor", 0, "doctor", correct);
-      timeCommand("doctor, blocking, no features", 0, "doctor", writeCampaign("--engine locking --features none", Map.of()));
+      timeCommand(
+          "doctor, blocking, no features",
+          0,
+          "doctor",
+          writeCampaign("--engine locking --features none", Map.of()));
       for (int operationCount : List.of(4_000, 200_000)) {
-        timeCommand("fuzz, " + operationCount + " operations", 0, "fuzz", correct, "--seed", 1, "--operations", operationCount, "--out", "fuzz");
+        timeCommand(
+            "fuzz, " + operationCount + " operations",
+            0,
+            "fuzz",
+            correct,
+            "--seed",
+            1,
+            "--operations",
+            operationCount,
+            "--out",
+            "fuzz");
       }
       measureProxyAndReplay(5);
       measureProxyAndReplay(5_000);
@@ -72,9 +88,16 @@ public final class CommandsBenchmark implements Callable<Integer> {
   private void measureProxyAndReplay(int transactionsPerClient)
       throws IOException, InterruptedException {
     List<String> client =
-        List.of("sh", "-c", CLIENT_SCRIPT + WRITE_SKEW_SCRIPT, "{port}", String.valueOf(transactionsPerClient));
+        List.of(
+            "sh",
+            "-c",
+            CLIENT_SCRIPT + WRITE_SKEW_SCRIPT,
+            "{port}",
+            String.valueOf(transactionsPerClient));
     Path campaign =
-        writeCampaign("--engine serializable --bug write-skew", Map.of("client_command", client, "strategy", "uniform"));
+        writeCampaign(
+            "--engine serializable --bug write-skew",
+            Map.of("client_command", client, "strategy", "uniform"));
     String size = (8 * transactionsPerClient + 16) + " transactions";
     Path output = directory.resolve("proxy" + transactionsPerClient);
     timeCommand("proxy, " + size, 1, "proxy", campaign, "--out", output);
@@ -83,18 +106,21 @@ public final class CommandsBenchmark implements Callable<Integer> {
             FileUtils.listFiles(output.toFile(), new String[] {"finding"}, true),
             Comparator.comparingLong(File::length));
     timeCommand("replay, " + size, 1, "replay", finding, "--campaign", campaign, "--runs", 1);
-    timeCommand("replay 10 times, " + size, 1, "replay", finding, "--campaign", campaign, "--runs", 10);
+    timeCommand(
+        "replay 10 times, " + size, 1, "replay", finding, "--campaign", campaign, "--runs", 10);
   }
 
   private Path writeCampaign(String standinArguments, Map<String, Object> settings)
       throws IOException {
     List<String> command = new ArrayList<>(List.of(launcher.toAbsolutePath().toString()));
-    command.addAll(List.of(("standin --port {port} --data-dir {data_dir} " + standinArguments).split(" ")));
+    command.addAll(
+        List.of(("standin --port {port} --data-dir {data_dir} " + standinArguments).split(" ")));
     Map<String, Object> campaign = new HashMap<>(settings);
     campaign.put("target", Map.of("command", command));
     campaign.put("isolation", "serializable");
     return Files.write(
-        Files.createTempFile(directory, "campaign", ".yaml"), Json.MAPPER.writeValueAsBytes(campaign));
+        Files.createTempFile(directory, "campaign", ".yaml"),
+        Json.MAPPER.writeValueAsBytes(campaign));
   }
 
   private void timeCommand(String name, int expectedExitCode, Object... arguments)
@@ -107,7 +133,13 @@ public final class CommandsBenchmark implements Callable<Integer> {
     int exitCode = builder.start().waitFor();
     if (exitCode != expectedExitCode) {
       throw new InconclusiveException(
-          name + ": expected exit code " + expectedExitCode + ", got " + exitCode + ":\n" + Files.readString(log));
+          name
+              + ": expected exit code "
+              + expectedExitCode
+              + ", got "
+              + exitCode
+              + ":\n"
+              + Files.readString(log));
     }
     System.out.printf(Locale.ROOT, "%-37s %6.2f s%n", name, (System.nanoTime() - startNanos) / 1e9);
   }
