@@ -1,5 +1,6 @@
 package isofarm.benchmarks;
 
+import isofarm.benchmarks.checker.CheckerBenchmark;
 import isofarm.benchmarks.coordinator.CoordinatorBenchmark;
 import isofarm.benchmarks.databases.AnomalyTableBenchmark;
 import isofarm.benchmarks.databases.SqlSpeedBenchmark;
@@ -38,6 +39,7 @@ public final class Benchmarks {
     // Campaigns.
     commandLine.addSubcommand(new CampaignBenchmark());
     // Checker.
+    commandLine.addSubcommand(new CheckerBenchmark());
     // Execution.
     commandLine.addSubcommand(new OneCoreBenchmark());
     commandLine.addSubcommand(new CommandsBenchmark());

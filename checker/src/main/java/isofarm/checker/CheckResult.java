@@ -20,5 +20,4 @@ public record CheckResult(
     int committedCount,
     long operationCount,
     boolean isCheckable,
-    List<String> warnings,
-    DependencyView dependencies) {}
+    List<String> warnings) {}

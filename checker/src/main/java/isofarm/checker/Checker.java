@@ -49,7 +49,6 @@ public final class Checker {
         history.getCommittedCount(),
         history.getOperationCount(),
         inference.hasCheckedRead(),
-        inference.listWarnings(),
-        new GraphView(history, inference.getGraph()));
+        inference.listWarnings());
   }
 }

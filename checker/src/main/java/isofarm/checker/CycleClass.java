@@ -39,17 +39,18 @@ record CycleClass(String name, String adyaClass, ConsistencyModel weakestViolate
           : new CycleClass("circular-information-flow", "G1c", ConsistencyModel.READ_COMMITTED);
     }
     boolean hasPredicate = predicateCount > 0;
-    String suffix = hasPredicate ? "" : "-item";
+    String singleClass = hasPredicate ? "G-single" : "G-single-item";
     boolean isSingleKey = isSingleKeyConflict(history, cycle);
     ConsistencyModel model = ConsistencyModel.SNAPSHOT_ISOLATION;
     if (isSingleKey && countEdges(cycle, EdgeType.WR) == 0) {
       // Both transactions write the key, so of two rw edges one is also ww.
-      return new CycleClass(LOST_UPDATE, "G-single" + suffix, model);
+      return new CycleClass(LOST_UPDATE, singleClass, model);
     } else if (countVulnerableEdges(cycle) <= 1) {
       String rereadName = hasPredicate ? "phantom" : "non-repeatable-read";
-      return new CycleClass(isSingleKey ? rereadName : "read-skew", "G-single" + suffix, model);
+      return new CycleClass(isSingleKey ? rereadName : "read-skew", singleClass, model);
     } else if (!hasAdjacentRw(cycle)) {
-      return new CycleClass("long-fork", "G-nonadjacent" + suffix, model);
+      return new CycleClass(
+          "long-fork", hasPredicate ? "G-nonadjacent" : "G-nonadjacent-item", model);
     }
     return hasPredicate
         ? new CycleClass("phantom-write-skew", "G2", ConsistencyModel.SERIALIZABLE)

@@ -2,6 +2,7 @@ package isofarm.history.table;
 
 import static isofarm.history.table.History.NONE;
 
+import isofarm.history.step.Outcome;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Statement;
@@ -9,29 +10,44 @@ import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
 import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Converts steps to a {@link History}. */
 public final class StepTabulator {
   /**
-   * A scan has a nil access for each absent key that a committed transaction writes. Of the keys
-   * that are first written after the scanning transaction ended, it has at most this many.
+   * Of the absent keys that are first written after the scanning transaction ended, a scan has a
+   * nil access for at most this many.
    */
   private static final int MAXIMUM_FUTURE_KEYS_PER_SCAN = 64;
 
+  private static final Comparator<KeyState> BY_NAME =
+      (first, second) -> first.name.compareTo(second.name);
+
   private final History history = new History();
   private final Symbols symbols = history.getSymbols();
-  private final Map<String, KeyState> keys = new HashMap<>();
-  private @Nullable NavigableMap<String, KeyState> sortedWrittenKeys;
+  private final Map<String, KeyState> keys;
+
+  /** The key of each write and item read, so that the second pass repeats no lookup. */
+  private final KeyState[] keyOfStep;
+
+  private final List<KeyState> keysInOrderOfUse = new ArrayList<>();
+
+  /** The keys that a committed transaction writes and none may have deleted, sorted on demand. */
+  private KeyState @Nullable [] sortedPermanentKeys;
 
   private static final class KeyState {
+    final String name;
     final int key;
     boolean isList;
+    boolean mayBeDeleted;
     int firstCommittedWriteStep = Integer.MAX_VALUE;
     int lastScanStep = NONE;
 
@@ -40,16 +56,20 @@ public final class StepTabulator {
 
     int lastList = NONE;
 
-    KeyState(int key) {
+    KeyState(String name, int key) {
+      this.name = name;
       this.key = key;
     }
   }
 
-  private StepTabulator() {}
+  private StepTabulator(int stepCount) {
+    keys = new HashMap<>(stepCount / 4);
+    keyOfStep = new KeyState[stepCount];
+  }
 
   public static History tabulateSteps(List<Step> steps) {
     List<Transaction> transactions = Transactions.splitSteps(steps).listTransactions();
-    StepTabulator tabulator = new StepTabulator();
+    StepTabulator tabulator = new StepTabulator(steps.size());
     transactions.forEach(tabulator::classifyKeys);
     transactions.forEach(tabulator::addTransaction);
     tabulator.history.finishAdding();
@@ -59,38 +79,45 @@ public final class StepTabulator {
   private KeyState getKeyState(String name) {
     KeyState state = keys.get(name);
     if (state == null) {
-      state = new KeyState(symbols.internKey(symbols.internText(name)));
+      state = new KeyState(name, symbols.addKey(name));
       keys.put(name, state);
+      keysInOrderOfUse.add(state);
     }
     return state;
   }
 
   private void classifyKeys(Transaction transaction) {
     for (Statement operation : transaction.operations()) {
-      Request request = operation.request();
-      if (request.verb().isWrite()) {
-        KeyState state = getKeyState(request.first());
-        state.isList |= request.verb() == Verb.APPEND;
-        if (transaction.isCommitted()) {
-          state.firstCommittedWriteStep =
-              Math.min(state.firstCommittedWriteStep, operation.stepIndex());
-        }
+      Verb verb = operation.request().verb();
+      if (verb == Verb.SCAN || (verb.isRead() && !transaction.isCommitted())) {
+        continue;
+      }
+      KeyState state = getKeyState(operation.request().first());
+      keyOfStep[operation.stepIndex()] = state;
+      state.isList |= verb == Verb.APPEND;
+      state.mayBeDeleted |= verb == Verb.DELETE && transaction.outcome() != Outcome.ABORTED;
+      if (verb.isWrite() && transaction.isCommitted()) {
+        state.firstCommittedWriteStep =
+            Math.min(state.firstCommittedWriteStep, operation.stepIndex());
       }
     }
   }
 
   private void addTransaction(Transaction transaction) {
     List<Statement> operations = transaction.operations();
+    Set<KeyState> deletedKeys = null;
     for (int index = 0; index < operations.size(); index++) {
       Statement operation = operations.get(index);
       Request request = operation.request();
       if (request.verb().isWrite()) {
         addWrite(index, operation);
       } else if (transaction.isCommitted() && operation.reply() instanceof Reply.Rows rows) {
-        addScan(index, operation, rows.keysAndValues(), transaction.endIndex());
+        deletedKeys = deletedKeys == null ? listDeletedKeys(operations) : deletedKeys;
+        addReturnedRows(index, operation, rows.keysAndValues());
+        addAbsentRows(index, operation, deletedKeys, transaction.endIndex());
       } else if (transaction.isCommitted()) {
         String text = operation.reply() instanceof Reply.Value value ? value.text() : null;
-        addRead(index, request.verb(), getKeyState(request.first()), text);
+        addRead(index, request.verb(), keyOfStep[operation.stepIndex()], text);
       }
     }
     history.addTransaction(
@@ -102,9 +129,33 @@ public final class StepTabulator {
         operations.size());
   }
 
+  /**
+   * Returns the keys that {@code operations} access and that any transaction may have deleted. The
+   * absence of another deleted key from a scan implies nothing, and there may be very many.
+   */
+  private Set<KeyState> listDeletedKeys(List<Statement> operations) {
+    Set<KeyState> accessedKeys = new LinkedHashSet<>();
+    for (Statement operation : operations) {
+      if (operation.request().verb() != Verb.SCAN) {
+        addIfDeleted(keyOfStep[operation.stepIndex()], accessedKeys);
+      } else if (operation.reply() instanceof Reply.Rows rows) {
+        for (int row = 0; row < rows.keysAndValues().size(); row += 2) {
+          addIfDeleted(getKeyState(rows.keysAndValues().get(row)), accessedKeys);
+        }
+      }
+    }
+    return accessedKeys;
+  }
+
+  private static void addIfDeleted(KeyState state, Set<KeyState> deletedKeys) {
+    if (state.mayBeDeleted) {
+      deletedKeys.add(state);
+    }
+  }
+
   private void addWrite(int index, Statement operation) {
     Request request = operation.request();
-    int key = getKeyState(request.first()).key;
+    int key = keyOfStep[operation.stepIndex()].key;
     String text = request.second();
     if (operation.reply() instanceof Reply.Failure) {
       history.markPartial();
@@ -117,7 +168,11 @@ public final class StepTabulator {
         && (text.isEmpty() || text.indexOf(Request.ELEMENT_TERMINATOR) != text.length() - 1)) {
       history.markDefect(key, "the APPEND suffix '" + text + "' is not one element ending in ','");
     }
-    history.addValueAccess(index, request.verb(), key, symbols.internText(text));
+    int token =
+        request.verb() == Verb.APPEND
+            ? symbols.internElementText(text, 0, text.length())
+            : symbols.internRegisterText(text);
+    history.addValueAccess(index, request.verb(), key, token);
   }
 
   private void addRead(int index, Verb verb, KeyState state, @Nullable String text) {
@@ -126,7 +181,7 @@ public final class StepTabulator {
     } else if (state.isList) {
       history.addListRead(index, verb, state.key, parseList(state, text));
     } else {
-      history.addValueAccess(index, verb, state.key, symbols.internText(text));
+      history.addValueAccess(index, verb, state.key, symbols.internRegisterText(text));
     }
   }
 
@@ -142,7 +197,7 @@ public final class StepTabulator {
     while (offset < text.length()) {
       int terminator = text.indexOf(Request.ELEMENT_TERMINATOR, offset);
       int end = terminator < 0 ? text.length() : terminator + 1;
-      list = lists.extendList(state.key, list, symbols.internText(text.substring(offset, end)));
+      list = lists.extendList(state.key, list, symbols.internElementText(text, offset, end));
       offset = end;
     }
     state.lastListText = text;
@@ -155,7 +210,7 @@ public final class StepTabulator {
         && text.regionMatches(0, lastText, 0, length);
   }
 
-  private void addScan(int index, Statement scan, List<String> rows, int transactionEnd) {
+  private void addReturnedRows(int index, Statement scan, List<String> rows) {
     for (int row = 0; row < rows.size(); row += 2) {
       KeyState state = getKeyState(rows.get(row));
       if (state.lastScanStep != scan.stepIndex()) {
@@ -163,13 +218,23 @@ public final class StepTabulator {
         addRead(index, Verb.SCAN, state, rows.get(row + 1));
       }
     }
+  }
+
+  private void addAbsentRows(
+      int index, Statement scan, Set<KeyState> deletedKeys, int transactionEnd) {
     Request request = scan.request();
-    if (request.first().compareTo(request.second()) >= 0) {
-      return;
+    for (KeyState state : deletedKeys) {
+      if (state.lastScanStep != scan.stepIndex() && request.coversKey(state.name)) {
+        addRead(index, Verb.SCAN, state, null);
+      }
     }
+    KeyState[] sorted = getSortedPermanentKeys();
+    int found = Arrays.binarySearch(sorted, new KeyState(request.first(), NONE), BY_NAME);
     int futureKeyCount = 0;
-    for (KeyState state :
-        getSortedWrittenKeys().subMap(request.first(), request.second()).values()) {
+    for (int rank = found >= 0 ? found : ~found;
+        rank < sorted.length && sorted[rank].name.compareTo(request.second()) < 0;
+        rank++) {
+      KeyState state = sorted[rank];
       if (state.lastScanStep != scan.stepIndex()
           && (state.firstCommittedWriteStep <= transactionEnd
               || futureKeyCount++ < MAXIMUM_FUTURE_KEYS_PER_SCAN)) {
@@ -178,11 +243,15 @@ public final class StepTabulator {
     }
   }
 
-  private NavigableMap<String, KeyState> getSortedWrittenKeys() {
-    if (sortedWrittenKeys == null) {
-      sortedWrittenKeys = new TreeMap<>(keys);
-      sortedWrittenKeys.values().removeIf(key -> key.firstCommittedWriteStep == Integer.MAX_VALUE);
+  private KeyState[] getSortedPermanentKeys() {
+    if (sortedPermanentKeys == null) {
+      // Keys that are used together share a prefix, so the merge sort compares cached neighbors.
+      sortedPermanentKeys =
+          keysInOrderOfUse.stream()
+              .filter(key -> key.firstCommittedWriteStep != Integer.MAX_VALUE && !key.mayBeDeleted)
+              .sorted(BY_NAME)
+              .toArray(KeyState[]::new);
     }
-    return sortedWrittenKeys;
+    return sortedPermanentKeys;
   }
 }

@@ -13,6 +13,8 @@ import java.util.List;
  * negative result of {@link #internText}. Equal tokens on different keys are different values.
  */
 public final class Symbols {
+  private static final int MAXIMUM_DIGITS = 9;
+
   private final Object2IntOpenHashMap<String> tokenOfText = new Object2IntOpenHashMap<>();
   private final List<String> texts = new ArrayList<>();
   private final Int2IntOpenHashMap keyOfToken = new Int2IntOpenHashMap();
@@ -41,6 +43,46 @@ public final class Symbols {
       keyTokens.add(token);
     }
     return key;
+  }
+
+  /** Adds a key without a lookup, for a reader that keeps its own index of distinct names. */
+  int addKey(String name) {
+    keyTokens.add(~texts.size());
+    texts.add(name);
+    return keyTokens.size() - 1;
+  }
+
+  /** Returns the token of a register value. */
+  int internRegisterText(String text) {
+    int integer = parseInteger(text, 0, text.length());
+    return integer == History.NONE ? internText(text) : integer;
+  }
+
+  /**
+   * Returns the token of the list element from {@code start} to {@code end}, with its terminator.
+   */
+  int internElementText(String text, int start, int end) {
+    boolean isTerminated = end > start && text.charAt(end - 1) == Request.ELEMENT_TERMINATOR;
+    int integer = isTerminated ? parseInteger(text, start, end - 1) : History.NONE;
+    return integer == History.NONE ? internText(text.substring(start, end)) : integer;
+  }
+
+  /** Returns {@code NONE} unless the range is exactly what {@link #formatToken} would print. */
+  private static int parseInteger(String text, int start, int end) {
+    if (end == start
+        || end - start > MAXIMUM_DIGITS
+        || (text.charAt(start) == '0' && end - start > 1)) {
+      return History.NONE;
+    }
+    int value = 0;
+    for (int index = start; index < end; index++) {
+      int digit = text.charAt(index) - '0';
+      if (digit < 0 || digit > 9) {
+        return History.NONE;
+      }
+      value = 10 * value + digit;
+    }
+    return value;
   }
 
   int internValue(int key, int token) {

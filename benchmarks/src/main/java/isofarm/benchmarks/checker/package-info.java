@@ -1,0 +1,5 @@
+/** Benchmarks of the checker. */
+@NullMarked
+package isofarm.benchmarks.checker;
+
+import org.jspecify.annotations.NullMarked;
