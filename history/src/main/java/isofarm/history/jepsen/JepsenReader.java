@@ -104,8 +104,11 @@ public final class JepsenReader {
 
   private Operation readOperation(long first) throws IOException {
     if (first != Token.MAP_START) {
+      String text = Token.hasText(first) ? tokens.getText().replaceAll("\\p{Cntrl}", "?") : "";
       throw createError(
-          tokens.getLineNumber(), "expected an operation map such as {:type :ok ...}");
+          tokens.getLineNumber(),
+          "expected an operation map such as {:type :ok ...}"
+              + (text.isEmpty() ? "" : String.format(", found '%.40s'", text)));
     }
     Operation operation = new Operation();
     for (long token = tokens.readToken(); token != Token.END; token = tokens.readToken()) {
