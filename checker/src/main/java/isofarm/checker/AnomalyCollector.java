@@ -4,6 +4,7 @@ import isofarm.checker.graph.Dependency;
 import isofarm.checker.inference.Inference;
 import isofarm.checker.inference.Violation;
 import isofarm.checker.inference.ViolationSink;
+import isofarm.config.ConsistencyModel;
 import isofarm.config.EnumNames;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Edge;
@@ -31,6 +32,7 @@ final class AnomalyCollector implements ViolationSink {
   private static final int SAMPLE_SIZE = 4096;
 
   private final History history;
+  private final ConsistencyModel model;
   private final Map<Shape, Sample<List<Dependency>>> cycles = new HashMap<>();
   private final Map<Violation, IntArrayList> violations = new EnumMap<>(Violation.class);
   private final Map<Violation, Integer> accessCounts = new EnumMap<>(Violation.class);
@@ -44,8 +46,9 @@ final class AnomalyCollector implements ViolationSink {
 
   private record Shape(CycleClass cycleClass, List<EdgeType> types) {}
 
-  AnomalyCollector(History history, int signatureLimit) {
+  AnomalyCollector(History history, ConsistencyModel model, int signatureLimit) {
     this.history = history;
+    this.model = model;
     cycleSet = new CycleSet(history);
     this.signatureLimit = signatureLimit;
   }
@@ -97,7 +100,7 @@ final class AnomalyCollector implements ViolationSink {
                     cycleClass.name(),
                     cycleClass.adyaClass(),
                     signature,
-                    cycleClass.weakestViolatedModel(),
+                    chooseComparableModel(cycleClass.weakestViolatedModel()),
                     new Proof(describeCycle(cycle, inference), List.of())));
           }
         });
@@ -137,9 +140,17 @@ final class AnomalyCollector implements ViolationSink {
               name,
               violation.getAdyaClass(),
               name,
-              violation.getWeakestViolatedModel(),
+              chooseComparableModel(violation.getWeakestViolatedModel()),
               new Proof(List.of(), describeAccesses(accesses))));
     }
+  }
+
+  /** Snapshot isolation is not weaker than repeatable read, so a check of the latter omits it. */
+  private ConsistencyModel chooseComparableModel(ConsistencyModel weakest) {
+    return model == ConsistencyModel.REPEATABLE_READ
+            && weakest == ConsistencyModel.SNAPSHOT_ISOLATION
+        ? model
+        : weakest;
   }
 
   private boolean isSubsumedByCycle(Violation violation, int[] accesses) {

@@ -36,7 +36,7 @@ public final class Checker {
 
   private static CheckResult checkTable(
       History history, ConsistencyModel model, int signatureLimit, boolean keepsEveryClass) {
-    AnomalyCollector collector = new AnomalyCollector(history, signatureLimit);
+    AnomalyCollector collector = new AnomalyCollector(history, model, signatureLimit);
     Inference inference = new Inference(history, ModelRules.forModel(model), collector);
     CycleSimplifier simplifier = new CycleSimplifier(history, inference);
     CycleSearch.findCycles(

@@ -53,7 +53,7 @@ final class RegisterInference {
         writeCount++;
         if (value != NONE) {
           lastValueWrite = access;
-        } else if (!context.hasOutcome(access, Outcome.ABORTED)) {
+        } else if (mayBeCommittedState(writeCount - 1)) {
           int transaction = history.getTransaction(access);
           deleter = deleter == NONE || deleter == transaction ? transaction : SEVERAL;
         }
@@ -62,26 +62,37 @@ final class RegisterInference {
           reportInternalRead(lastWrite, access, context.isSameTransaction(lastValueWrite, access));
         }
       } else if (value == NONE || checkWriter(access, value)) {
-        boolean isUpdating =
-            context.isSameTransaction(nextWrite, access)
-                && (value != NONE || !endsWithDelete(writeCount));
-        context.addExternalRead(access, value, isUpdating ? nextWrite : NONE);
+        boolean isWriter = context.isSameTransaction(nextWrite, access);
+        int update = value == NONE && isWriter ? findInsert(writeCount) : nextWrite;
+        context.addExternalRead(access, value, isWriter ? update : NONE);
       }
     }
   }
 
-  /**
-   * Returns whether the last write of the transaction of {@code writes[index]} is a delete. If it
-   * also found the key absent, it changes nothing, and SQL databases detect no conflict.
-   */
-  private boolean endsWithDelete(int index) {
+  /** Returns false if {@code writes[index]} is aborted, or committed with a later overwrite. */
+  private boolean mayBeCommittedState(int index) {
+    int write = context.writes.getInt(index);
+    return context.hasOutcome(write, Outcome.UNKNOWN)
+        || (context.hasOutcome(write, Outcome.COMMITTED) && !isOverwritten(index));
+  }
+
+  private boolean isOverwritten(int index) {
     IntArrayList writes = context.writes;
+    return index + 1 < writes.size()
+        && context.isSameTransaction(writes.getInt(index + 1), writes.getInt(index));
+  }
+
+  /**
+   * Returns the last write of the transaction of {@code writes[index]}, or {@code NONE} if it is a
+   * delete. SQL databases detect no conflict if a key is absent both before and after.
+   */
+  private int findInsert(int index) {
     int last = index;
-    while (last + 1 < writes.size()
-        && context.isSameTransaction(writes.getInt(last + 1), writes.getInt(index))) {
+    while (isOverwritten(last)) {
       last++;
     }
-    return history.getValue(writes.getInt(last)) == NONE;
+    int write = context.writes.getInt(last);
+    return history.getValue(write) == NONE ? NONE : write;
   }
 
   private void reportInternalRead(int lastWrite, int read, boolean hasWrittenValue) {
@@ -135,8 +146,9 @@ final class RegisterInference {
     successors.clearWrites();
     if (version == NONE) {
       for (int index = 0; index < context.writes.size(); index++) {
-        if (context.hasOutcome(context.writes.getInt(index), Outcome.COMMITTED)) {
-          successors.addWrite(context.writes.getInt(index));
+        int write = context.writes.getInt(index);
+        if (history.getValue(write) != NONE && context.hasOutcome(write, Outcome.COMMITTED)) {
+          successors.addWrite(write);
         }
       }
       return;

@@ -74,6 +74,7 @@ final class EdgeVerifier {
           !version.contains(evidence.getCited(1).value()),
           "the read of an rw edge contains the append");
     } else if (read.value() == null) {
+      require(evidence.getCited(1).value() != null, "a nil read does not miss a delete");
       require(
           evidence.getWrites().deleters().stream().allMatch(id -> id == read.transaction()),
           "a delete may explain the nil read of an rw edge");

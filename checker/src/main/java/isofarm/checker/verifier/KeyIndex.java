@@ -18,7 +18,7 @@ final class KeyIndex {
   /**
    * The writes of all transactions to one key.
    *
-   * @param deleters the transactions that may have committed a delete
+   * @param deleters the transactions that may have left the key deleted
    */
   record KeyWrites(boolean isList, Set<String> values, Set<Long> deleters) {}
 
@@ -47,9 +47,11 @@ final class KeyIndex {
       require(isList == (write.verb() == Verb.APPEND), "the key is both a list and a register");
       require(write.value() == null || values.add(write.value()), "a written value is not unique");
       require(!isList || isOneElement(write), "an appended suffix is not one element");
-      if (write.verb() == Verb.DELETE
-          && history.getTransaction(write.transaction()).outcome() != Outcome.ABORTED) {
+      Outcome outcome = history.getTransaction(write.transaction()).outcome();
+      if (write.verb() == Verb.DELETE && outcome != Outcome.ABORTED) {
         deleters.add(write.transaction());
+      } else if (outcome == Outcome.COMMITTED) {
+        deleters.remove(write.transaction());
       }
     }
     return new KeyWrites(isList, values, deleters);

@@ -28,6 +28,6 @@ interface RecordedHistory {
   /** Returns the operations of an existing transaction on {@code key}, in order. */
   List<Observation> listAccesses(long id, String key);
 
-  /** Returns the writes of all transactions to {@code key}. */
+  /** Returns the writes of all transactions to {@code key}, in order within each. */
   List<Observation> listWrites(String key);
 }
