@@ -9,7 +9,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param strategy {@code portfolio}, {@code free} or one strategy's name
  * @param raceShare the share of runs that release several statements at once; 0 by default because
- *     a seed then no longer fixes the interleaving
+ *     a seed then no longer fixes the interleaving. Turn it on for a multi-threaded target without
+ *     pause points, where it reaches races inside statements
+ *     (journal/search-races-and-lifetimes.md)
  * @param operations the number of operations in each run; null lets the search choose
  * @param disabledFeatures optional target features that workloads must not use
  * @param clientCommand an external client program that replaces the generated workload; empty for

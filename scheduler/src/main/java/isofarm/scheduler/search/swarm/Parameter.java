@@ -20,34 +20,24 @@ public enum Parameter {
   BYSTANDERS(0, 36, 1, 42, 2, 17, 4, 5),
   /** The percentage of bystanders that make one access to a key of the cycle. */
   TARGETED_BYSTANDERS(0, 25, 100, 75),
-
   /** The percentage of cycles that must have consecutive rw edges, if the model forbids those. */
   PIVOTS(0, 40, 100, 60),
-
   /** The percentage of cycles whose interleaving must not be serial. */
   CONCURRENT_CYCLES(0, 12, 100, 88),
-
   /** The percentage of cycles in which the read of one rw edge follows the writer's commit. */
   LATE_READS(0, 55, 100, 45),
-
   /** The most replicas of a cycle's last transaction. */
   FAN_OUT(0, 660, 1, 120, 3, 130, 8, 60, 17, 22, 33, 8),
-
   /** The least number of steps for which a round is parked while later rounds run. */
   OVERLAP(0, 35, 20, 20, 100, 25, 600, 20),
-
   /** Whether the rounds of an epoch share their keys. */
   HOT_KEYS(0, 85, 1, 15),
-
   /** Whether many short transactions contend for a few keys at once. */
   DENSE(0, 92, 1, 8),
-
   /** The percentage of pauses during which a new transaction accesses the paused one's keys. */
   PAUSE_PROBES(0, 30, 100, 70),
-
   /** Whether a large round is reduced to the simplest cycle. */
   FOCUS(0, 25, 1, 75),
-
   /** The most random operations added to each transaction of a cycle. */
   EXTRA_OPERATIONS(0, 55, 1, 30, 3, 15),
   /** The number of transactions in a random round. */
@@ -73,10 +63,11 @@ public enum Parameter {
    * position in the version order is unknown, but they still act on the target.
    */
   UNORDERED_WRITES(5, 90, 100, 10),
-
-  /** Whether a read follows the round's writes. Only the benchmark gives level 0 a weight. */
+  /**
+   * Whether a read follows the round's writes. Level 0 saves statements but costs more proofs than
+   * that, so only the benchmark gives it a weight (journal/search-observability.md).
+   */
   FINAL_READS(0, 0, 1, 1),
-
   /** The percentage of accesses that are followed by another access to the same key. */
   REPEATS(0, 70, 25, 22, 60, 8),
   /** The percentage of absent keys that are written before the round. */
@@ -109,7 +100,6 @@ public enum Parameter {
   SCANS(Feature.SCAN, 0, 58, 40, 20, 100, 22),
   /** The percentage of scans that also cover the rows of many other rounds. */
   WIDE_SCANS(0, 88, 70, 12),
-
   /** The percentage of point reads that lock. */
   LOCKING_READS(Feature.LOCK, 0, 76, 35, 16, 80, 8),
   /** The percentage of transaction ends that are followed by maintenance tasks. */

@@ -1,0 +1,77 @@
+package isofarm.benchmarks.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.benchmarks.search.mutant.Trigger;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The mutants answer synchronously, so every statement count here is deterministic. */
+class MutantSearchTest {
+  private static final List<String> OPTIONAL_FEATURES =
+      List.of("append", "delete", "scan", "lock", "maintain");
+
+  @TempDir Path workDirectory;
+
+  static Stream<String> listCorrectEngines() {
+    return Subject.listMutants(List.of(Trigger.NEVER)).stream().map(Subject::name);
+  }
+
+  private TrialResult runTrial(String name, long statementLimit, List<String> disabledFeatures)
+      throws InterruptedException, ExecutionException {
+    List<Trigger> triggers =
+        Stream.concat(Stream.of(Trigger.NEVER), Trigger.listTriggers().stream()).toList();
+    Subject subject =
+        Subject.listMutants(triggers).stream()
+            .filter(candidate -> candidate.name().equals(name))
+            .findFirst()
+            .orElseThrow();
+    Trial.Goal goal = new Trial.Goal(1, statementLimit, false, disabledFeatures);
+    return new Trial(subject, Variant.parseVariant("portfolio"), 1, goal).runTrial(workDirectory);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCorrectEngines")
+  void correctEngineGivesNoProof(String name) throws Exception {
+    TrialResult result = runTrial(name, 20_000, List.of());
+
+    assertThat(result.isMiss()).isTrue();
+    assertThat(result.statistics().computeCommitRate()).isGreaterThan(0.5);
+  }
+
+  /** Each name needs another part of the generator. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "commit-misses-write/commits-after-other>100",
+        "commit-misses-write/key-versions>64",
+        "update-misses-write/open>15",
+        "reads-newer-version/key-newer-versions>4",
+        "commit-drops-write/own-access-index>32",
+        "validation-misses-read/own-greatest-of-12-keys",
+        "certifier-misses-edge/own-reads>24",
+        "ignores-shared-lock/waiters>1",
+        "ignores-exclusive-lock/own-after-empty"
+      })
+  void findsBugWithoutOptionalFeatures(String name) throws Exception {
+    assertThat(runTrial(name, 300_000, OPTIONAL_FEATURES).isMiss()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "commit-misses-write/other-DELETE",
+        "reads-newer-version/maintenance-meanwhile",
+        "validation-misses-read/own-scanned-rows>100",
+        "ignores-exclusive-lock/other-GETFORUPDATE"
+      })
+  void findsBugInOptionalFeature(String name) throws Exception {
+    assertThat(runTrial(name, 300_000, List.of()).isMiss()).isFalse();
+  }
+}

@@ -1,0 +1,100 @@
+package isofarm.scheduler.search;
+
+import static isofarm.scheduler.search.SearchFixtures.FULL_TARGET;
+import static isofarm.scheduler.search.SearchFixtures.createCampaign;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.history.step.Verb;
+import isofarm.scheduler.execution.Release;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+/** Tests the effect of single swarm parameters on the released statements. */
+class RoundShapeTest {
+  private static final int OPERATION_COUNT = 30_000;
+
+  /** A transaction's first step, its statement count and the number of steps that it spans. */
+  private record Span(int beginStep, int statementCount, int stepCount) {}
+
+  private static List<Release> generateRun(Map<String, List<Integer>> weights) {
+    RunParameters parameters =
+        new RunParameters(
+            RunParameters.FORMAT,
+            "portfolio",
+            24,
+            OPERATION_COUNT,
+            Duration.ofHours(1),
+            1,
+            0,
+            weights);
+    RunGenerator generator =
+        new RunGenerator(createCampaign("portfolio", 0, null), FULL_TARGET, 1, parameters);
+    return new ScriptedTarget(0, Integer.MAX_VALUE).executeRun(generator.getSource());
+  }
+
+  private static List<Span> listSpans(List<Release> releases) {
+    Map<Integer, Integer> beginSteps = new HashMap<>();
+    Map<Integer, Integer> statementCounts = new HashMap<>();
+    List<Span> spans = new ArrayList<>();
+    for (int step = 0; step < releases.size(); step++) {
+      int session = releases.get(step).session();
+      Verb verb = releases.get(step).request().verb();
+      int statementCount = statementCounts.merge(session, 1, Integer::sum);
+      if (verb == Verb.BEGIN) {
+        beginSteps.put(session, step);
+        statementCounts.put(session, 1);
+      } else if (verb == Verb.COMMIT) {
+        int beginStep = beginSteps.get(session);
+        spans.add(new Span(beginStep, statementCount, step - beginStep));
+      }
+    }
+    return spans;
+  }
+
+  private static long countSpans(Map<String, List<Integer>> weights, Predicate<Span> filter) {
+    return listSpans(generateRun(weights)).stream().filter(filter).count();
+  }
+
+  private static int countHotKeys(Map<String, List<Integer>> weights) {
+    Map<String, Integer> counts = new HashMap<>();
+    generateRun(weights).stream()
+        .map(Release::request)
+        .filter(request -> request.verb().isWrite())
+        .forEach(request -> counts.merge(request.first(), 1, Integer::sum));
+    return (int) counts.values().stream().filter(count -> count > 64).count();
+  }
+
+  @Test
+  void parkedRoundsSpanLaterOnes() {
+    Predicate<Span> isOld = span -> span.stepCount() > 1_000;
+
+    assertThat(countSpans(Map.of("overlap", List.of(0, 0, 0, 1)), isOld))
+        .isGreaterThan(4 * countSpans(Map.of("overlap", List.of(1, 0, 0, 0)), isOld) + 20);
+  }
+
+  @Test
+  void hotKeysGetLongVersionChains() {
+    assertThat(countHotKeys(Map.of("hot-keys", List.of(0, 1))))
+        .isGreaterThan(2 * countHotKeys(Map.of("hot-keys", List.of(1, 0))));
+  }
+
+  @Test
+  void longTransactionsComeOnlyLaterInARun() {
+    assertThat(listSpans(generateRun(Map.of())))
+        .filteredOn(span -> span.statementCount() > 125)
+        .isNotEmpty()
+        .allSatisfy(span -> assertThat(span.beginStep()).isGreaterThan(1_000));
+  }
+
+  @Test
+  void firstRoundIsDense() {
+    assertThat(listSpans(generateRun(Map.of())).subList(0, 12))
+        .allSatisfy(span -> assertThat(span.statementCount()).isLessThan(12))
+        .anySatisfy(span -> assertThat(span.stepCount()).isGreaterThan(3 * span.statementCount()));
+  }
+}
