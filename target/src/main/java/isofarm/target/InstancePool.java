@@ -50,6 +50,16 @@ public final class InstancePool implements AutoCloseable {
     return Objects.requireNonNullElse(target.getSpec().maxInstances(), Integer.MAX_VALUE);
   }
 
+  /**
+   * Makes the calling thread share a core with the fresh instances that it acquires from now on.
+   * Does nothing if the pool has spares, which other threads start.
+   */
+  public void shareCoreWithFreshInstances() throws InterruptedException {
+    if (spareCount == 0) {
+      CpuAffinity.shareCoreWithTarget(target.getSpec());
+    }
+  }
+
   /** Returns a new process on an empty directory. Give it back with release or discard. */
   public Instance acquireFreshInstance() throws InterruptedException {
     CompletableFuture<Instance> spare = pollSpare();

@@ -15,6 +15,9 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
   /** Longer replays are intermediate results, which are never shown as SQL. */
   private static final int MAX_STEPS_WITH_SQL = 20_000;
 
+  /** From this length on, round trips outweigh the start, which is faster on several cores. */
+  private static final int MIN_STEPS_ON_ONE_CORE = 10_000;
+
   private final InstancePool pool;
   private final int parallelism;
   private final ExecutorService threads;
@@ -62,6 +65,9 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
   }
 
   private Replay runReplay(List<Step> schedule, ReplayMode mode) throws InterruptedException {
+    if (mode == ReplayMode.FRESH && schedule.size() >= MIN_STEPS_ON_ONE_CORE) {
+      pool.shareCoreWithFreshInstances();
+    }
     Instance instance =
         mode == ReplayMode.FRESH ? pool.acquireFreshInstance() : pool.acquireResetInstance();
     boolean isReusable = false;
