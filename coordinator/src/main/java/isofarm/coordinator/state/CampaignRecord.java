@@ -36,6 +36,9 @@ final class CampaignRecord {
   /** The id of the latest lease, or 0. */
   long lastTaskId;
 
+  /** Since when the campaign has had work but no lease. */
+  @Nullable Long starvedSinceMillis;
+
   /** Whether the campaign was resumed after its end, which lifts its deadline. */
   boolean resumed;
 

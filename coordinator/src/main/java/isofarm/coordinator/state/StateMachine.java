@@ -137,6 +137,7 @@ public final class StateMachine implements Application {
     }
     LeaseRules.expireWorkers(state);
     CampaignRules.updateCampaigns(state);
+    PreemptionRules.preemptForStarvedCampaigns(state);
     RetentionRules.removeOldBundles(state);
   }
 

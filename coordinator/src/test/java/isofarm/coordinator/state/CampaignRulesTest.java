@@ -229,4 +229,18 @@ class CampaignRulesTest {
     }
     assertThat(servedIds).isEqualTo(campaignIds);
   }
+
+  @Test
+  void campaignWithoutSlotTakesOneFromAnotherAfterThirtySeconds() {
+    String first = farm.submitCampaign(Duration.ofHours(1));
+    farm.leaseTasks("a", 2);
+    String second = farm.submitCampaign(Duration.ofHours(1));
+
+    farm.advanceSeconds(30, "a");
+    assertThat(farm.getSeeds(first).counts().leased()).isEqualTo(2);
+    farm.advanceSeconds(100, "a");
+    assertThat(farm.getSeeds(first).counts().leased()).isEqualTo(1);
+    assertThat(farm.getSeeds(first).counts().pending()).isEqualTo(1);
+    assertThat(farm.leaseTask("a").campaignId()).isEqualTo(second);
+  }
 }
