@@ -35,10 +35,17 @@ final class TestCluster implements AutoCloseable {
   final CoordinatorClient admin;
   final CoordinatorClient worker;
   private final Path root;
+  private final ReplicaTuning tuning;
   private final Map<String, Coordinator> running = new TreeMap<>();
 
   TestCluster(Path root, int replicaCount, boolean usesTls) throws IOException {
+    this(root, replicaCount, usesTls, ReplicaTuning.DEFAULT);
+  }
+
+  TestCluster(Path root, int replicaCount, boolean usesTls, ReplicaTuning tuning)
+      throws IOException {
     this.root = root;
+    this.tuning = tuning;
     ClusterConfig config =
         ClusterConfig.forMembers(ClusterInitializer.allocateLoopbackMembers(replicaCount), usesTls);
     directory = ClusterInitializer.initializeDirectory(root.resolve("config"), config);
@@ -61,7 +68,7 @@ final class TestCluster implements AutoCloseable {
                 new InetSocketAddress(member.host(), member.apiPort()),
                 new InetSocketAddress(member.host(), member.peerPort()),
                 Timeouts.DEFAULT,
-                ReplicaTuning.DEFAULT)));
+                tuning)));
   }
 
   void stopReplica(String id) {

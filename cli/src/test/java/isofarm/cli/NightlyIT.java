@@ -1,0 +1,307 @@
+package isofarm.cli;
+
+import static isofarm.cli.IsofarmProcess.runIsofarm;
+import static isofarm.cli.IsofarmProcess.startIsofarm;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpServer;
+import isofarm.api.ApiException;
+import isofarm.api.CoordinatorClient;
+import isofarm.api.campaign.CampaignState;
+import isofarm.api.finding.FindingUpload;
+import isofarm.api.finding.Shape;
+import isofarm.api.report.CampaignSummary;
+import isofarm.api.report.GroupSummary;
+import isofarm.checker.Checker;
+import isofarm.config.Campaign;
+import isofarm.config.Json;
+import isofarm.coordinator.setup.ClusterDirectory;
+import isofarm.coordinator.setup.Role;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Finding;
+import isofarm.history.finding.RunOrigin;
+import isofarm.history.format.FindingFormat;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * A team's nights on a long-lived cluster, through the commands, with a real worker and stand-ins.
+ * The first findings are uploaded by the test, so that the groups do not depend on the search.
+ */
+class NightlyIT {
+  private static final Duration TIMEOUT = Duration.ofMinutes(4);
+  private static final Request BEGIN = new Request(Verb.BEGIN, "snapshot-isolation", "");
+  private static final List<Step> LOST_UPDATE =
+      List.of(
+          createStep(1, BEGIN),
+          createRead(1, "x", Reply.NIL),
+          createStep(2, BEGIN),
+          createRead(2, "x", Reply.NIL),
+          createWrite(1, "x", "1"),
+          createStep(1, Request.COMMIT),
+          createWrite(2, "x", "2"),
+          createStep(2, Request.COMMIT));
+  private static final List<Step> READ_SKEW =
+      List.of(
+          createStep(1, BEGIN),
+          createRead(1, "x", Reply.NIL),
+          createStep(2, BEGIN),
+          createWrite(2, "x", "1"),
+          createWrite(2, "y", "2"),
+          createStep(2, Request.COMMIT),
+          createRead(1, "y", new Reply.Value("2")),
+          createStep(1, Request.COMMIT));
+
+  @TempDir Path directory;
+  private final List<String> webhookBodies = new CopyOnWriteArrayList<>();
+  private final List<IsofarmProcess> workers = new ArrayList<>();
+  private HttpServer webhookReceiver;
+  private IsofarmProcess coordinator;
+  private CoordinatorClient client;
+  private int buildCount;
+
+  @BeforeEach
+  void startCluster() throws Exception {
+    webhookReceiver =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    webhookReceiver.createContext(
+        "/",
+        exchange -> {
+          webhookBodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+          exchange.sendResponseHeaders(204, -1);
+          exchange.close();
+        });
+    webhookReceiver.start();
+    runCommand(0, "init", "--replicas", 1);
+    coordinator = startIsofarm(directory, "coordinator");
+    client =
+        new ClusterDirectory(directory.resolve("isofarm-cluster"))
+            .openClient(Role.ADMIN)
+            .withRetryTimeout(TIMEOUT);
+    client.listCampaigns();
+  }
+
+  @AfterEach
+  void stopCluster() throws Exception {
+    for (IsofarmProcess worker : workers) {
+      worker.getHandle().destroy();
+      worker.waitForExit();
+    }
+    coordinator.close();
+    webhookReceiver.stop(0);
+  }
+
+  @Test
+  void groupsAreFollowedThroughEveryStatus() throws Exception {
+    String firstNight =
+        runCommand(
+            0, "submit", writeCampaign("nightly", "--bug lost-update,read-skew", "duration: 0s"));
+    String lostUpdateCase = uploadFinding(firstNight, "lost update", LOST_UPDATE);
+    String readSkewCase = uploadFinding(firstNight, "read skew", READ_SKEW);
+    startWorker();
+    runCommand(1, "submit", "--attach", firstNight, "--out", "out");
+    assertThat(listStatuses()).containsExactlyInAnyOrder("g1 new", "g2 new");
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(String.join("", webhookBodies)).contains(lostUpdateCase, readSkewCase));
+
+    String keptGroup = client.getCase(readSkewCase).group();
+    assertThat(runCommand(0, "group", "merge", client.getCase(lostUpdateCase).group(), keptGroup))
+        .isEqualTo(keptGroup);
+    assertThat(runCommand(0, "group", "split", keptGroup, lostUpdateCase)).isEqualTo("g3");
+    runCommand(0, "group", "merge", "g3", keptGroup);
+    runCommand(0, "group", "annotate", keptGroup, "ticket 42");
+
+    // This build fixes one of the merged cases, which splits the group.
+    runNight(1, "--bug read-skew");
+    assertThat(listStatuses()).containsExactly(keptGroup + " still-failing", "g4 fixed");
+    assertThat(readReport().at("/groups/0/note").asText()).isEqualTo("ticket 42");
+    assertThat(findGroup("g4").retests().get(0).result().controlReplays().hits()).isPositive();
+
+    runNight(3, "--crashes 100");
+    assertThat(listStatuses())
+        .containsExactlyInAnyOrder(keptGroup + " inconclusive", "g4 inconclusive");
+
+    // No seed ran, so even a night on which everything is fixed is inconclusive.
+    runNight(3, "");
+    assertThat(listStatuses()).containsExactlyInAnyOrder(keptGroup + " fixed", "g4 fixed");
+
+    String lastNight = runNight(1, "--bug lost-update");
+    assertThat(listStatuses()).containsExactly("g4 regressed", keptGroup + " fixed");
+    runCommand(0, "group", "mute", "g4");
+    runCommand(3, "submit", "--attach", lastNight, "--out", "out");
+    assertThat(findGroup("g4").muted()).isTrue();
+
+    // The open case needs its first build and its control. The other three bundles go.
+    coordinator.close();
+    coordinator = startIsofarm(directory, "coordinator", "--bundle-retention", "1s");
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () -> assertThat(listCampaignsWithBundle()).containsExactly(lastNight, firstNight));
+    assertThat(client.listFindings(firstNight)).hasSize(2);
+  }
+
+  @Test
+  void deadlineLeavesUnfinishedFindingPendingAndStartsTheQueuedCampaign() throws Exception {
+    String shared = runCommand(0, "submit", writeCampaign("shared", "", "duration: 1h"));
+    startWorker();
+    await().atMost(TIMEOUT).until(() -> getSummary(shared).totals().seedCount() > 0);
+
+    Instant deadline = Instant.now().plusSeconds(15).truncatedTo(ChronoUnit.SECONDS);
+    String slow =
+        runCommand(
+            0,
+            "submit",
+            writeCampaign("slow", "--bug lost-update --start-delay 40s", "deadline: " + deadline));
+    String findingId = uploadFinding(slow, "lost update", LOST_UPDATE);
+    String queued = runCommand(0, "submit", "--queue", writeCampaign("queued", "", "duration: 1s"));
+    runCommand(1, "submit", "--attach", slow, "--out", "out");
+
+    assertThat(getSummary(slow).endedAt()).isAfterOrEqualTo(deadline);
+    assertThat(readReport().get("cases")).isEmpty();
+    assertThat(readReport().at("/pending/0/id").asText()).isEqualTo(findingId);
+    assertThat(readReport().at("/pending/0/steps")).hasSize(LOST_UPDATE.size());
+    assertThat(getSummary(shared).state()).isEqualTo(CampaignState.FUZZING);
+    assertThat(getSummary(queued).state()).isEqualTo(CampaignState.QUEUED);
+
+    runCommand(0, "cancel", shared);
+    await().atMost(TIMEOUT).until(() -> getSummary(queued).state() == CampaignState.FINISHED);
+    assertThat(getSummary(queued).startedAt()).isAfterOrEqualTo(getSummary(shared).endedAt());
+  }
+
+  private void startWorker() throws IOException {
+    workers.add(startIsofarm(directory, "worker", "--slots", 2));
+  }
+
+  /** Runs a campaign that only retests, and returns its id. */
+  private String runNight(int expectedExitCode, String standinArguments) throws Exception {
+    runCommand(
+        expectedExitCode,
+        "submit",
+        writeCampaign("nightly", standinArguments, "duration: 0s"),
+        "--wait",
+        "--out",
+        "out");
+    return readReport().get("campaign_id").asText();
+  }
+
+  /** Returns the standard output. */
+  private String runCommand(int expectedExitCode, Object... arguments) throws Exception {
+    IsofarmProcess.Result result = runIsofarm(directory, arguments);
+    assertThat(result.exitCode()).as(result.stdout() + result.stderr()).isEqualTo(expectedExitCode);
+    return result.stdout().strip();
+  }
+
+  /** Overwrites the bundle with a new build, as a CI job would. */
+  private Path writeCampaign(String name, String standinArguments, String timing)
+      throws IOException {
+    Path server =
+        Files.writeString(
+            Files.createDirectories(directory.resolve("dist")).resolve("server"),
+            "#!/bin/sh\n# build %d\nexec '%s' standin --engine snapshot %s \"$@\"\n"
+                .formatted(++buildCount, IsofarmProcess.LAUNCHER, standinArguments));
+    assertThat(server.toFile().setExecutable(true)).isTrue();
+    return Files.writeString(
+        directory.resolve(name + ".yaml"),
+        """
+        target:
+          bundle: dist
+          command: [./server, --port, "{port}"]
+        isolation: snapshot-isolation
+        webhook: http://127.0.0.1:%d/
+        %s
+        """
+            .formatted(webhookReceiver.getAddress().getPort(), timing));
+  }
+
+  private String uploadFinding(String campaignId, String shapeKey, List<Step> steps)
+      throws InterruptedException {
+    Campaign campaign = client.getDefinition(campaignId).campaign();
+    RunOrigin origin =
+        new RunOrigin(
+            1,
+            Json.MAPPER.createObjectNode(),
+            "first",
+            campaign.target(),
+            campaign.isolation(),
+            campaign.model());
+    Counterexample counterexample =
+        new Counterexample(steps, Checker.checkSteps(steps, campaign.model()).anomalies().get(0));
+    return client.uploadFinding(
+        campaignId,
+        new FindingUpload(
+            new Shape(shapeKey, true),
+            FindingFormat.encodeFinding(new Finding(origin, counterexample))));
+  }
+
+  private JsonNode readReport() throws IOException {
+    return Json.MAPPER.readTree(directory.resolve("out/report.json").toFile());
+  }
+
+  private List<String> listStatuses() throws IOException {
+    return readReport()
+        .get("groups")
+        .valueStream()
+        .map(group -> group.get("id").asText() + " " + group.get("status").asText())
+        .toList();
+  }
+
+  private GroupSummary findGroup(String id) throws InterruptedException {
+    return client.getReport("nightly").groups().stream()
+        .filter(group -> group.id().equals(id))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private CampaignSummary getSummary(String campaignId) throws InterruptedException {
+    return client.getReport(campaignId).summary();
+  }
+
+  private List<String> listCampaignsWithBundle() throws InterruptedException {
+    List<String> ids = new ArrayList<>();
+    for (CampaignSummary campaign : client.listCampaigns()) {
+      try {
+        client.downloadBundle(campaign.bundleHash(), directory.resolve("bundle"));
+        ids.add(campaign.id());
+      } catch (ApiException e) {
+        assertThat(e).hasMessageContaining("unknown bundle");
+      }
+    }
+    return ids;
+  }
+
+  private static Step createStep(int session, Request request) {
+    return new Step(session, request, Reply.OK, 0);
+  }
+
+  private static Step createRead(int session, String key, Reply reply) {
+    return new Step(session, new Request(Verb.GET, key, ""), reply, 0);
+  }
+
+  private static Step createWrite(int session, String key, String value) {
+    return createStep(session, new Request(Verb.PUT, key, value));
+  }
+}
