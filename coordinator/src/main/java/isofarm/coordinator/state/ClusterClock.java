@@ -26,11 +26,15 @@ final class ClusterClock {
     return wallTime;
   }
 
-  void advanceClock(Instant time, Duration leaseTimeout) {
+  /**
+   * Advances to the timestamp of a command. Only a tick can show that the leader's clock is behind:
+   * another command is stamped before its blobs are replicated, which can take any time.
+   */
+  void advanceClock(Instant time, boolean isTick, Duration leaseTimeout) {
     long maxStep = Math.min(MAX_STEP_MILLIS, leaseTimeout.toMillis() / 4);
     long step = time.toEpochMilli() - wallTime.toEpochMilli();
     // Concurrent commands can be slightly out of order. Following them would count time twice.
-    if (step > 0 || step < -MAX_STEP_MILLIS) {
+    if (step > 0 || (isTick && step < -MAX_STEP_MILLIS)) {
       wallTime = time;
       millis += Math.max(0, Math.min(step, maxStep));
     }

@@ -47,7 +47,8 @@ public final class StateMachine implements Application {
 
   /** Applies a parsed command. A refused command changes only the clock. */
   public synchronized CommandResult<Object> applyEntry(LogEntry entry) {
-    state.clock.advanceClock(entry.time(), state.timeouts.lease());
+    state.clock.advanceClock(
+        entry.time(), entry.command() instanceof Command.Tick, state.timeouts.lease());
     try {
       return new CommandResult<>(dispatchCommand(entry.command()), null);
     } catch (ApiException e) {

@@ -83,6 +83,19 @@ class LeaseRulesTest {
   }
 
   @Test
+  void uploadsThatCommitLateDoNotAdvanceTheClock() {
+    farm.leaseTask("a");
+    for (int upload = 0; upload < 20; upload++) {
+      farm.time = farm.time.minusSeconds(8);
+      farm.addFinding(campaignId, "shape");
+      farm.time = farm.time.plusSeconds(8);
+      farm.advanceSeconds(1);
+    }
+
+    assertThat(countSeeds().leased()).isEqualTo(1);
+  }
+
+  @Test
   void leaseWhoseReplyWasLostIsReleased() {
     farm.forgetTask("a", farm.leaseTask("a"));
     farm.advanceSeconds(14, "a");
