@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
     name = "observe",
     description = "Record a campaign's state until it ends, and then its cases and histories.")
 public final class ObserveCommand implements Callable<Integer> {
-  private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(15);
+  static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(15);
 
   @Parameters(index = "0", paramLabel = "CAMPAIGN", description = "The campaign's id or name.")
   private String campaign = "";

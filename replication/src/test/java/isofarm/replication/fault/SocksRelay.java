@@ -14,7 +14,7 @@ import org.apache.ratis.util.function.CheckedRunnable;
  * The SOCKS 5 proxy through which one replica process reaches its peers, and nothing else. It holds
  * back the bytes of a blocked direction, as a partition would.
  */
-final class SocksRelay implements AutoCloseable {
+public final class SocksRelay implements AutoCloseable {
   private static final byte[] NO_AUTHENTICATION = {5, 0};
   private static final byte[] CONNECTED = {5, 0, 0, 1, 0, 0, 0, 0, 0, 0};
   private static final int IPV4_ADDRESS = 1;
@@ -24,7 +24,7 @@ final class SocksRelay implements AutoCloseable {
   private final List<Peer> peers;
   private final BiPredicate<String, String> isBlocked;
 
-  SocksRelay(String sourceId, List<Peer> peers, BiPredicate<String, String> isBlocked)
+  public SocksRelay(String sourceId, List<Peer> peers, BiPredicate<String, String> isBlocked)
       throws IOException {
     this.sourceId = sourceId;
     this.peers = peers;
@@ -32,7 +32,7 @@ final class SocksRelay implements AutoCloseable {
     startThread(this::acceptConnections);
   }
 
-  int getPort() {
+  public int getPort() {
     return listener.getLocalPort();
   }
 

@@ -1,0 +1,69 @@
+package isofarm.benchmarks.fault;
+
+import isofarm.api.CoordinatorClient;
+import isofarm.api.TrafficLog;
+import isofarm.api.finding.FindingUpload;
+import isofarm.api.finding.Shape;
+import isofarm.api.report.FindingSummary;
+import isofarm.history.finding.Finding;
+import isofarm.history.finding.RunOrigin;
+import isofarm.history.format.FindingFormat;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Uploads copies of a campaign's first finding with different seeds. Workers upload only new
+ * shapes, so without this load few acknowledgements would immediately precede a fault. The copies
+ * share one shape, so only the first is shrunk.
+ */
+final class UploadLoad {
+  private static final Shape SHAPE = new Shape("upload-load", true);
+
+  private final CoordinatorClient client;
+  private final Path recordDirectory;
+  private final String campaign;
+  private final AtomicLong acknowledgedCount = new AtomicLong();
+
+  UploadLoad(CoordinatorClient client, Path recordDirectory, String campaign) {
+    this.client = client;
+    this.recordDirectory = recordDirectory;
+    this.campaign = campaign;
+  }
+
+  long getAcknowledgedCount() {
+    return acknowledgedCount.get();
+  }
+
+  /** Uploads one copy after another, with a pause of {@code interval}, until {@code isStopped}. */
+  void uploadCopies(Duration interval, BooleanSupplier isStopped)
+      throws IOException, InterruptedException {
+    while (client.listFindings(campaign).isEmpty()) {
+      Thread.sleep(interval.toMillis());
+    }
+    FindingSummary first = client.listFindings(campaign).get(0);
+    Finding original = FindingFormat.decodeFinding(client.downloadFinding(first.id()));
+    RunOrigin origin = original.origin();
+    try (TrafficLog log =
+        TrafficLog.openLog(recordDirectory.resolve("uploads-" + campaign + ".jsonl"))) {
+      while (!isStopped.getAsBoolean()) {
+        RunOrigin copy =
+            new RunOrigin(
+                -1 - acknowledgedCount.get(),
+                origin.parameters(),
+                origin.build(),
+                origin.target(),
+                origin.isolation(),
+                origin.model());
+        byte[] finding = FindingFormat.encodeFinding(new Finding(copy, original.counterexample()));
+        client
+            .withTrafficLog(log)
+            .uploadFinding(first.campaignId(), new FindingUpload(SHAPE, finding, null));
+        acknowledgedCount.incrementAndGet();
+        Thread.sleep(interval.toMillis());
+      }
+    }
+  }
+}
