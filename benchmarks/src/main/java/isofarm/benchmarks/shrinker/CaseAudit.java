@@ -7,6 +7,7 @@ import isofarm.config.Json;
 import isofarm.history.finding.Case;
 import isofarm.history.format.CaseFormat;
 import isofarm.history.step.Step;
+import isofarm.history.step.StepJson;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,7 +71,7 @@ public final class CaseAudit {
         PlainReplay.replaySteps(standinCommand, schedule).stream()
             .map(step -> Json.MAPPER.convertValue(step, Step.class))
             .toList();
-    return Checker.checkSteps(history, model).anomalies().stream()
+    return Checker.checkSteps(StepJson.resolveDelays(history), model).anomalies().stream()
         .anyMatch(found -> found.anomaly().equals(anomaly));
   }
 
