@@ -8,6 +8,7 @@ import isofarm.benchmarks.execution.CommandsBenchmark;
 import isofarm.benchmarks.execution.OneCoreBenchmark;
 import isofarm.benchmarks.fault.CheckRecordCommand;
 import isofarm.benchmarks.fault.ObserveCommand;
+import isofarm.benchmarks.fault.UploadCommand;
 import isofarm.benchmarks.replication.ReplicationBenchmark;
 import isofarm.benchmarks.search.SearchBenchmark;
 import isofarm.benchmarks.shrinker.DriftBenchmark;
@@ -60,6 +61,7 @@ public final class Benchmarks {
     commandLine.addSubcommand(new CoordinatorBenchmark());
     // Fault check.
     commandLine.addSubcommand(new ObserveCommand());
+    commandLine.addSubcommand(new UploadCommand());
     commandLine.addSubcommand(new CheckRecordCommand());
     System.exit(CommandRunner.executeCommand(commandLine, arguments));
   }
