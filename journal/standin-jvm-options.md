@@ -44,6 +44,6 @@ G1 with one thread of each kind, `GCTimeRatio=1` and C1: about 24 ms less per st
 under sustained load. The 60 ms aim is missed: a process that only prints `--list-bugs` took 54 ms in a batch
 where the server took 92.
 
-An application class-data archive gained 34 ms (145 to 111, serial collector). It was not adopted: the archive
+An application class-data archive gained 34 ms (145 to 111, serial collector). It was not adopted at first: the archive
 is tied to one JDK build and to the jar's path and modification time, so every worker would have to generate
-and invalidate it. It is the next step if stand-in starts dominate a measurement.
+and invalidate it. The build now creates one; see [one-core.md](one-core.md).

@@ -1,0 +1,90 @@
+# A worker on one core
+
+## Problem
+
+The goal is 60% of the serial loopback rate (35% on the locking engine) and 20 million transactions an hour, with
+everything included. The first benchmark ran the slot's loop inside its own warm JVM. A real worker confined to one
+core reached 12 million an hour over its first minute, so `benchmarks/run one-core` now starts a real worker.
+
+## Roofline
+
+Two JVMs that exchange one small message over blocking sockets on one core manage 48,000-58,000 round trips a second,
+depending on the host's other load: 17-21 µs, nearly all of it in the kernel. An epoll server with 20 connections and
+a client that does nothing else reach 90-93% of that. At 5.5 to 6 statements a transaction, both goals mean about
+32 µs a statement, which leaves about 10 µs for all Java code of both processes.
+
+Where the core's time went on the serializable engine (`perf record` on that core, in percent):
+
+| | first version, seconds 5-30 | first version, warm | now, warm |
+| --- | --- | --- | --- |
+| kernel, for the slot and the stand-in | not separated | 56 | 59 |
+| the slot's Java code, checker included | 23, with its kernel time | 16 | 14 |
+| the stand-in's Java code | 24, with its kernel time | 16 | 16 |
+| JIT compilers of both processes | 48 | 5 | 3 |
+| garbage collection | 1 | 2 | 1 |
+
+No method has more than 1.3%. Probes add 8% to the round trips on this engine and 46% on the locking one.
+
+## Trials of JVM options
+
+Fifteen variants ran at once on separate cores of a 32-vCPU machine, three times for 100 s. Sustained thousands of
+statements a second, after 55 s. The variants disturb each other, so differences under 10% mean nothing.
+
+| worker | runs | verdict |
+| --- | --- | --- |
+| `929acaf` | 22.0, 24.5, 22.8 | |
+| no `yield` ([quiescence.md](quiescence.md)), class-data archive, cheaper stop | 23.3, 26.9, 26.4 | kept; the rows below start from this |
+| C1 only | 16.8, 21.4, 18.8 | rejected |
+| C1, transparent huge pages | 16.4, 19.5, 21.2 | no effect |
+| C1, compressed pointers | 17.9, 20.0, 19.9 | no effect on speed; kept, since a heap over 32 GB would turn them off |
+| C1, runs of 150,000 operations instead of 3 s | 20.8, 22.7, 21.2 | 6-24% better than C1; kept as runs of 10 s |
+| C2 with less inlining | 23.9, 25.2, 23.9 | 1-11% better from a cold start, then no better |
+| C2 with thresholds 13-20 times higher | 22.6, 25.6, 25.5 | no effect |
+| the same with long runs and huge pages | 24.4, 28.7, 26.6 | |
+
+Wrong guess: the first profile suggested turning C2 off, and a single trial on a loaded machine agreed (20,800 against
+15,400 from a cold start). The repeated trial did not, even from a cold start, and a campaign lasts hours.
+
+For the stand-in, the measure was its user time over its kernel time in one seed of 150,000 operations, which other
+load hardly changes. Its kernel time is 28% of the core.
+
+| stand-in | user / kernel | verdict |
+| --- | --- | --- |
+| as shipped | 0.41, 0.41 | |
+| C2 | 1.00 | it does not live long enough |
+| more C1 inlining | 0.43 | |
+| thresholds scaled by 0.3 | 0.42 | |
+| serial collector | 0.41 | |
+| huge pages | 0.40 | |
+| 16 MB young generation | 0.36 | rejected: 1.6% of the core for 12 MB more in each instance |
+
+## Start and stop of an instance
+
+Medians of 15 on one core, from the start to a first commit, and from SIGTERM to the exit.
+
+| change | start, ms | stop, ms |
+| --- | --- | --- |
+| before | 113 | 324 |
+| **`-Xrs`** | 114 | 6 |
+| **and a dynamic class-data archive** | 82 | 1 |
+| a static archive instead | 80 | 1 |
+| static archive, serial collector | 99 | 5 |
+| static archive, interpreter only | 68 | 1 |
+
+An orderly JVM exit waits 300 ms for a thread that is blocked in `epoll_wait`. That cost no CPU time, so no profile
+showed it. The dynamic archive was preferred because a moved installation falls back to the JDK's own. Under another
+JDK either kind makes a start about 50 ms slower than no archive, so the distribution archive ships without them.
+The cost of finding a target's processes is in [orphan-prevention.md](orphan-prevention.md).
+
+## Prefix checks
+
+Checking at doubling lengths made the checker read a run about 2.2 times. Long prefixes after 30% of the planned
+operations are now skipped, which makes it about 1.4 times. The gain, computed from the profile, is 2% of the core; it is
+below the noise of the benchmark. A late sighting is reported at the end of its run, at most 3.3 times later than it occurred.
+
+## Memory
+
+Steps are stored in primitive columns, replies share strings with recent requests, transactions refer to steps by
+index, and value padding stops after 12 MB a run. These went in together and were not measured apart. A
+500,000-operation run (790,000 steps) holds about 97 MB, and about 172 MB while it is checked. Workers with `-Xmx256m`
+completed such runs on a correct engine and with a frequent bug.
