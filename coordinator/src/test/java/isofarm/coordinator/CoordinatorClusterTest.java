@@ -12,9 +12,13 @@ import isofarm.api.work.ResultStatus;
 import isofarm.api.work.Task;
 import isofarm.config.Campaign;
 import isofarm.coordinator.setup.ClusterConfig;
+import isofarm.coordinator.setup.ClusterDirectory;
 import isofarm.coordinator.setup.ClusterInitializer;
+import isofarm.coordinator.setup.Role;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Label;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -57,6 +61,30 @@ class CoordinatorClusterTest {
           .doesNotContain(deadId);
       cluster.stopReplica(cluster.findLeaderId());
       assertThat(cluster.worker.downloadFinding(findingId)).isEqualTo(upload.finding());
+    }
+  }
+
+  @Test
+  void refusalOfAnUploadKeepsTheConnectionOpen() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, false)) {
+      cluster.awaitOpenReplicas();
+      Member follower =
+          cluster
+              .directory
+              .readConfig()
+              .getMember(cluster.findLeaderId().equals("r1") ? "r2" : "r1");
+      String token = ClusterDirectory.readToken(cluster.directory.getTokenFile(Role.WORKER));
+      int bodyLength = 900_000;
+      String requests =
+          "POST /v1/campaigns/c1/findings HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+                  .formatted(token, bodyLength, " ".repeat(bodyLength))
+              + "GET /health/live HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
+
+      try (Socket socket = new Socket(follower.host(), follower.apiPort())) {
+        socket.getOutputStream().write(requests.getBytes(StandardCharsets.UTF_8));
+        assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+            .containsSubsequence("not-leader", "HTTP/1.1 200");
+      }
     }
   }
 

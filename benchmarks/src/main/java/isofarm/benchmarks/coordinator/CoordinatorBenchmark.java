@@ -22,7 +22,6 @@ import picocli.CommandLine.Parameters;
     description = "Measure coordinator processes under protocol-level workers.")
 public final class CoordinatorBenchmark implements Callable<Integer> {
   private static final Duration IN_FLIGHT_MARGIN = Duration.ofMillis(200);
-  private static final Duration WARM_UP = Duration.ofSeconds(15);
 
   private enum Scenario {
     STEADY,
@@ -68,6 +67,11 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
       names = "--shapes",
       description = "flood: the shapes of the common bug (default: ${DEFAULT-VALUE}).")
   private int shapeCount = 24;
+
+  @Option(
+      names = "--warm-up",
+      description = "The time before a measurement or a failover (default: 15s).")
+  private Duration warmUp = Duration.ofSeconds(15);
 
   @Option(names = "--tls", description = "Use HTTPS, except in night.")
   private boolean usesTls;
@@ -145,7 +149,7 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
 
   private void measureSteadyLoad(CoordinatorProcesses cluster, WorkerFleet fleet)
       throws IOException, InterruptedException {
-    Thread.sleep(WARM_UP.toMillis());
+    Thread.sleep(warmUp.toMillis());
     String leaderId = cluster.findLeader().id();
     fleet.leaseLatencies.clearSamples();
     double startCpuSeconds = cluster.readCpuSeconds(leaderId);
@@ -164,7 +168,7 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
       throws IOException, InterruptedException, ExecutionException {
     for (int repeat = 0; repeat < repeatCount; repeat++) {
       for (String signal : List.of("KILL", "STOP")) {
-        Thread.sleep(WARM_UP.toMillis());
+        Thread.sleep(warmUp.toMillis());
         String leaderId = cluster.findLeader().id();
         cluster.sendSignal(leaderId, signal);
         System.out.println(

@@ -10,14 +10,19 @@ import isofarm.config.Json;
 import isofarm.history.step.Step;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads request bodies within their limits, and refuses missing fields. */
 final class RequestBodies {
+  private static final Logger LOG = LoggerFactory.getLogger(RequestBodies.class);
+
   /** The limit for bodies that hold no schedule. */
   static final long MAX_SMALL_BYTES = 1 << 20;
 
@@ -41,6 +46,21 @@ final class RequestBodies {
     }
     ApiLimits.requireWithinLimit(getLength(context), maxByteCount);
     return context.req().getInputStream();
+  }
+
+  /**
+   * Reads the rest of a refused request. The server closes a connection with an unread body, so
+   * each retry would cost an overloaded leader a TLS handshake, and the client could miss the
+   * refusal.
+   */
+  static void discardSmallBody(Context context) {
+    if (getLength(context) > 0 && getLength(context) <= MAX_SMALL_BYTES) {
+      try {
+        context.req().getInputStream().transferTo(OutputStream.nullOutputStream());
+      } catch (IOException e) {
+        LOG.debug("cannot read the body of a refused request", e);
+      }
+    }
   }
 
   static <T> T readSmallJson(Context context, Class<T> type) throws IOException {

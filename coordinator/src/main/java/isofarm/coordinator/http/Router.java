@@ -152,6 +152,9 @@ final class Router {
     if (code == ErrorCode.INTERNAL) {
       LOG.error("{} {} failed", context.method(), context.path(), failure);
     }
+    if (code == ErrorCode.OVERLOADED || code == ErrorCode.NOT_LEADER) {
+      RequestBodies.discardSmallBody(context);
+    }
     if (!context.res().isCommitted()) {
       String message = Objects.requireNonNullElse(failure.getMessage(), failure.toString());
       context.status(code.getHttpStatus());
