@@ -33,7 +33,11 @@ final class AnomalyCollector implements ViolationSink {
 
   private final History history;
   private final ConsistencyModel model;
-  private final Map<Shape, Sample<List<Dependency>>> cycles = new HashMap<>();
+
+  /** Keyed by name and edge types. Linking a record's hashCode takes longer than a small check. */
+  private final Map<Map.Entry<String, List<EdgeType>>, Sample<List<Dependency>>> cycles =
+      new HashMap<>();
+
   private final Map<Violation, IntArrayList> violations = new EnumMap<>(Violation.class);
   private final Map<Violation, Integer> accessCounts = new EnumMap<>(Violation.class);
   private final CycleSet cycleSet;
@@ -43,8 +47,6 @@ final class AnomalyCollector implements ViolationSink {
 
   private final int signatureLimit;
   private final SortedMap<String, Integer> signatureCounts = new TreeMap<>();
-
-  private record Shape(CycleClass cycleClass, List<EdgeType> types) {}
 
   AnomalyCollector(History history, ConsistencyModel model, int signatureLimit) {
     this.history = history;
@@ -80,7 +82,8 @@ final class AnomalyCollector implements ViolationSink {
     Collections.rotate(rotated, distance);
     Collections.rotate(types, distance);
     cycles
-        .computeIfAbsent(new Shape(cycleClass, types), unused -> new Sample<>(signatureLimit))
+        .computeIfAbsent(
+            Map.entry(cycleClass.name(), types), unused -> new Sample<>(signatureLimit))
         .offerInstance(rotated);
   }
 
@@ -91,10 +94,10 @@ final class AnomalyCollector implements ViolationSink {
     List<Anomaly> anomalies = new ArrayList<>();
     cycles.forEach(
         (shape, sample) -> {
-          CycleClass cycleClass = shape.cycleClass();
-          String signature = Signatures.formatSignature(cycleClass.name(), shape.types());
+          String signature = Signatures.formatSignature(shape.getKey(), shape.getValue());
           signatureCounts.put(signature, sample.getOfferCount());
           for (List<Dependency> cycle : sample.selectInstances(quota)) {
+            CycleClass cycleClass = CycleClass.classifyCycle(history, cycle);
             anomalies.add(
                 new Anomaly(
                     cycleClass.name(),
