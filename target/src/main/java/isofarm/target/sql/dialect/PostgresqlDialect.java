@@ -13,7 +13,7 @@ import java.util.Properties;
 import java.util.Set;
 import org.postgresql.Driver;
 
-/** PostgreSQL 9.6 and later. */
+/** PostgreSQL 11 and later. */
 public final class PostgresqlDialect implements Dialect {
   private static final int FIRST_VERSION_WITH_MERGE = 15;
   private static final int FIRST_VERSION_WITH_VACUUM_OPTIONS = 12;
@@ -26,7 +26,7 @@ public final class PostgresqlDialect implements Dialect {
   public Connection openConnection(Endpoint endpoint, Duration timeout) throws SQLException {
     Properties properties = endpoint.createLoginProperties();
     properties.setProperty("preferQueryMode", "extendedForPrepared");
-    properties.setProperty("assumeMinServerVersion", "9.6");
+    properties.setProperty("assumeMinServerVersion", "11");
     properties.setProperty("sslmode", "disable");
     properties.setProperty("gssEncMode", "disable");
     properties.setProperty("socketTimeout", Long.toString((timeout.toMillis() + 999) / 1000));

@@ -1,6 +1,5 @@
 package isofarm.target.sql.server;
 
-import com.sun.security.auth.module.UnixSystem;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,7 +13,6 @@ import java.util.stream.Stream;
  */
 final class ServerAccount {
   private static final int NOBODY = 65_534;
-  private static final boolean IS_ROOT = new UnixSystem().getUid() == 0;
   private static final List<String> SWITCH_USER =
       List.of("setpriv", "--reuid=" + NOBODY, "--regid=" + NOBODY, "--clear-groups");
 
@@ -30,9 +28,12 @@ final class ServerAccount {
   /**
    * Returns the least privileged account that can reach all of {@code paths}. A path under a
    * private directory such as /root needs a capability.
+   *
+   * @param ownFile a file that this process created
    */
-  static ServerAccount chooseAccount(List<String> paths) throws IOException, InterruptedException {
-    if (!IS_ROOT) {
+  static ServerAccount chooseAccount(Path ownFile, List<String> paths)
+      throws IOException, InterruptedException {
+    if (!belongsToRoot(ownFile)) {
       return new ServerAccount(List.of());
     }
     List<ServerAccount> candidates = new ArrayList<>(List.of(new ServerAccount(SWITCH_USER)));
@@ -64,9 +65,14 @@ final class ServerAccount {
         == 0;
   }
 
-  /** Makes {@code file} belong to the account. */
+  /** The JDK's UnixSystem reports uid 0 for any user without a passwd entry, as in containers. */
+  private static boolean belongsToRoot(Path file) throws IOException {
+    return Files.getAttribute(file, "unix:uid").equals(0);
+  }
+
+  /** Makes {@code file}, which this process created, belong to the account. */
   static void transferOwnership(Path file) throws IOException {
-    if (IS_ROOT) {
+    if (belongsToRoot(file)) {
       Files.setAttribute(file, "unix:uid", NOBODY);
       Files.setAttribute(file, "unix:gid", NOBODY);
     }

@@ -90,6 +90,7 @@ public final class SqlServerLauncher {
         commands.listInitCommands(programs, directory, accountFile, spec.settings());
     ServerAccount account =
         ServerAccount.chooseAccount(
+            parent,
             Stream.concat(Stream.of(directory.toString()), serverCommand.stream())
                 .filter(word -> word.startsWith("/"))
                 .toList());
