@@ -40,8 +40,11 @@ public final class IsofarmProcess implements AutoCloseable {
       throws IOException {
     stdout = Files.createTempFile(directory, "stdout", ".txt");
     stderr = Files.createTempFile(directory, "stderr", ".txt");
+    // A test runner that a shell started in the background ignores SIGINT, and so would its child.
     List<String> command =
-        Stream.concat(Stream.of(launcher), Arrays.stream(arguments)).map(Object::toString).toList();
+        Stream.concat(Stream.of("env", "--default-signal=INT", launcher), Arrays.stream(arguments))
+            .map(Object::toString)
+            .toList();
     ProcessBuilder builder = new ProcessBuilder(command);
     builder.environment().putAll(environment);
     process =

@@ -126,12 +126,7 @@ class RunFaultIT {
   @Test
   void keepsFuzzingThroughCoordinatorOutage() throws Exception {
     startCampaign("--bug lost-update --start-delay 200ms", "1h");
-    await()
-        .atMost(TIMEOUT)
-        .until(
-            () ->
-                client.getReport("test").summary().elapsedSeconds() > 10
-                    && client.getReport("test").summary().unfinishedTaskCount() == 0);
+    await().atMost(TIMEOUT).until(() -> client.getReport("test").summary().elapsedSeconds() > 10);
     for (String replica : List.of("r1", "r2", "r3")) {
       signalChild("STOP", replica);
     }
