@@ -23,7 +23,12 @@ whether a cold start is necessary.
 `GateSimulation` runs the real `RecoveryGate` on a textbook Raft with no clock, 4,000 steps a seed. It checks election
 safety, leader completeness, state machine safety, catch-up before opening, and recovery after the faults end.
 
-@SIM@
+| Gate | Seeds for each size | Violations, 3 replicas | Violations, 5 replicas |
+|---|---|---|---|
+| The real one | 50,000 | 0, with 80,965 recovered rollbacks | 0, with 57,135 |
+| None | 10,000 | 2,696 | 2,718 |
+| Counts a closed replica's acknowledgements (the prototype's hole) | 10,000 | 0 | 12 |
+| Cold start with a majority instead of all members | 10,000 | 215 | 11 |
 
 ## What went wrong on the way
 

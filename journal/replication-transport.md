@@ -23,4 +23,12 @@ watchdog thread therefore closes sockets that make no progress or whose thread w
 
 ## What each choice gains
 
-@ABLATE@
+No ablation was recorded, so the gain of each choice by itself is unknown. The figures of the whole are in
+docs/performance/coordinator.md.
+
+## Addresses
+
+Ratis stores each member's address in the log, and the sender used that. `run` allocates new ports at each start, so with
+an earlier `--out` the three replicas dialled each other's old ports and waited for a leader forever. Storing the ports
+in the output directory would fail whenever another program had taken one. A configured address now overrides the logged
+one of the same id. That is safe because every connection checks the certificate and the id of the replica that answers.
