@@ -11,16 +11,22 @@ record CycleClass(String name, String adyaClass, ConsistencyModel weakestViolate
   static final String LOST_UPDATE = "lost-update";
 
   static CycleClass classifyCycle(History history, List<Dependency> cycle) {
-    int predicateCount = countEdges(cycle, EdgeType.PREDICATE_RW);
-    CycleClass base = classifyDataEdges(history, cycle, predicateCount);
+    int typeMask = 0;
+    int vulnerableCount = 0;
+    for (int index = 0; index < cycle.size(); index++) {
+      Dependency edge = cycle.get(index);
+      typeMask |= 1 << edge.type().ordinal();
+      vulnerableCount += edge.isVulnerable() ? 1 : 0;
+    }
+    CycleClass base = classifyDataEdges(history, cycle, typeMask, vulnerableCount);
     boolean needsSerializability = base.adyaClass.startsWith("G2");
-    if (countEdges(cycle, EdgeType.REALTIME) > 0) {
+    if (hasType(typeMask, EdgeType.REALTIME)) {
       return base.addOrder(
           "realtime",
           needsSerializability
               ? ConsistencyModel.STRICT_SERIALIZABLE
               : ConsistencyModel.STRONG_SNAPSHOT_ISOLATION);
-    } else if (countEdges(cycle, EdgeType.PROCESS) > 0) {
+    } else if (hasType(typeMask, EdgeType.PROCESS)) {
       return base.addOrder(
           "process",
           needsSerializability
@@ -31,21 +37,20 @@ record CycleClass(String name, String adyaClass, ConsistencyModel weakestViolate
   }
 
   private static CycleClass classifyDataEdges(
-      History history, List<Dependency> cycle, int predicateCount) {
-    int rwCount = countEdges(cycle, EdgeType.RW) + predicateCount;
-    if (rwCount == 0) {
-      return countEdges(cycle, EdgeType.WR) == 0
+      History history, List<Dependency> cycle, int typeMask, int vulnerableCount) {
+    boolean hasPredicate = hasType(typeMask, EdgeType.PREDICATE_RW);
+    if (!hasPredicate && !hasType(typeMask, EdgeType.RW)) {
+      return !hasType(typeMask, EdgeType.WR)
           ? new CycleClass("dirty-write", "G0", ConsistencyModel.READ_COMMITTED)
           : new CycleClass("circular-information-flow", "G1c", ConsistencyModel.READ_COMMITTED);
     }
-    boolean hasPredicate = predicateCount > 0;
     String singleClass = hasPredicate ? "G-single" : "G-single-item";
     boolean isSingleKey = isSingleKeyConflict(history, cycle);
     ConsistencyModel model = ConsistencyModel.SNAPSHOT_ISOLATION;
-    if (isSingleKey && countEdges(cycle, EdgeType.WR) == 0) {
+    if (isSingleKey && !hasType(typeMask, EdgeType.WR)) {
       // Both transactions write the key, so of two rw edges one is also ww.
       return new CycleClass(LOST_UPDATE, singleClass, model);
-    } else if (countVulnerableEdges(cycle) <= 1) {
+    } else if (vulnerableCount <= 1) {
       String rereadName = hasPredicate ? "phantom" : "non-repeatable-read";
       return new CycleClass(isSingleKey ? rereadName : "read-skew", singleClass, model);
     } else if (!hasAdjacentRw(cycle)) {
@@ -79,19 +84,7 @@ record CycleClass(String name, String adyaClass, ConsistencyModel weakestViolate
     return false;
   }
 
-  private static int countVulnerableEdges(List<Dependency> cycle) {
-    int count = 0;
-    for (Dependency edge : cycle) {
-      count += edge.isVulnerable() ? 1 : 0;
-    }
-    return count;
-  }
-
-  private static int countEdges(List<Dependency> cycle, EdgeType type) {
-    int count = 0;
-    for (Dependency edge : cycle) {
-      count += edge.type() == type ? 1 : 0;
-    }
-    return count;
+  private static boolean hasType(int typeMask, EdgeType type) {
+    return (typeMask & (1 << type.ordinal())) != 0;
   }
 }

@@ -33,8 +33,11 @@ final class CycleSimplifier {
 
   List<Dependency> simplifyWalk(List<Dependency> walk) {
     List<Dependency> cycle = walk;
-    if (cycle.size() > 2) {
-      cycle = mergeEdges(extractSimpleCycle(walk));
+    if (cycle.size() > 3) {
+      cycle = extractSimpleCycle(cycle);
+    }
+    if (cycle.size() > 2 && mayMergeEdges(cycle)) {
+      cycle = mergeEdges(cycle);
     }
     if (CycleClass.isSingleKeyConflict(history, cycle)) {
       return cycle;
@@ -53,7 +56,7 @@ final class CycleSimplifier {
   private static List<Dependency> extractSimpleCycle(List<Dependency> walk) {
     boolean hasAdjacentRw = CycleClass.hasAdjacentRw(walk);
     List<Dependency> path = new ArrayList<>();
-    Int2IntOpenHashMap indexOfVertex = new Int2IntOpenHashMap();
+    Int2IntOpenHashMap indexOfVertex = new Int2IntOpenHashMap(walk.size());
     for (Dependency edge : walk) {
       indexOfVertex.put(edge.from(), path.size());
       path.add(edge);
@@ -69,6 +72,16 @@ final class CycleSimplifier {
     throw new IllegalStateException("the walk is not closed: " + walk);
   }
 
+  /** Every merge needs a ww edge or an order edge. */
+  private static boolean mayMergeEdges(List<Dependency> cycle) {
+    for (Dependency edge : cycle) {
+      if (edge.type() == EdgeType.WW || edge.type().isOrder()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Bypasses the transactions that only pass on an order which their neighbors prove directly. */
   private List<Dependency> mergeEdges(List<Dependency> cycle) {
     boolean mayJoinRw = CycleClass.hasAdjacentRw(cycle);
@@ -76,7 +89,7 @@ final class CycleSimplifier {
     // A round cannot merge across its start, so the second round starts one edge later.
     for (int round = 0; round < 2; round++) {
       List<Dependency> merged = new ArrayList<>();
-      Int2IntOpenHashMap indexOfKey = new Int2IntOpenHashMap(2);
+      Int2IntOpenHashMap indexOfKey = new Int2IntOpenHashMap(edges.size());
       for (int index = 1; index <= edges.size(); index++) {
         Dependency edge = edges.get(index % edges.size());
         Dependency following =

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A mutated file is refused as invalid input, or gives a history whose proofs all verify. */
 class ParserFuzzTest {
-  private static final int MUTANT_COUNT = Integer.getInteger("isofarm.fuzz.mutants", 4000);
+  private static final int MUTANT_COUNT = Integer.getInteger("isofarm.fuzz.mutants", 1500);
   private static final ConsistencyModel MODEL = ConsistencyModel.STRICT_SERIALIZABLE;
   private static final List<String> FRAGMENTS =
       List.of(

@@ -4,6 +4,7 @@ import static isofarm.history.table.History.NONE;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -21,6 +22,7 @@ final class Components {
   /** Per state: its 1-based index in {@code openStates} while open, then a negative label. */
   private final int[] labels;
 
+  private final BitSet cyclicVertices = new BitSet();
   private final List<int[]> components = new ArrayList<>();
   private final IntArrayList openStates = new IntArrayList();
   private final IntArrayList boundaries = new IntArrayList();
@@ -31,7 +33,7 @@ final class Components {
   Components(Subgraph subgraph, BitSet vertices) {
     this.subgraph = subgraph;
     this.vertices = vertices;
-    labels = new int[subgraph.getStateCount()];
+    labels = new int[2 * vertices.length()];
     // Most edges lead to later transactions, so descending roots keep the path short. A cycle of
     // the product graph has no adjacent rw edges, so it contains an even state.
     for (int vertex = vertices.length() - 1;
@@ -43,13 +45,22 @@ final class Components {
     }
   }
 
+  Subgraph getSubgraph() {
+    return subgraph;
+  }
+
+  /** Returns the vertices of all components. */
+  BitSet getCyclicVertices() {
+    return cyclicVertices;
+  }
+
   /** Returns the states of each component. */
   List<int[]> listComponents() {
     return components;
   }
 
   boolean areConnected(int memberState, int otherState) {
-    return labels[memberState] == labels[otherState];
+    return otherState < labels.length && labels[memberState] == labels[otherState];
   }
 
   private void visitStates(int root) {
@@ -94,7 +105,11 @@ final class Components {
     int start = boundaries.popInt() - 1;
     int label = ACYCLIC;
     if (openStates.size() - start > 1) {
-      components.add(openStates.subList(start, openStates.size()).toIntArray());
+      int[] states = Arrays.copyOfRange(openStates.elements(), start, openStates.size());
+      for (int member : states) {
+        cyclicVertices.set(member >> 1);
+      }
+      components.add(states);
       label -= components.size();
     }
     while (openStates.size() > start) {

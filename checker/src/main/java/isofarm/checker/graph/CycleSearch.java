@@ -27,14 +27,14 @@ public final class CycleSearch {
   private static final int WR_MASK = createMask(EdgeType.WR);
 
   private final DependencyGraph graph;
-  private final BitSet cyclicVertices;
+  private final ModelRules rules;
   private final PathSearch pathSearch;
   private final Consumer<List<Dependency>> consumer;
 
   private CycleSearch(
-      DependencyGraph graph, BitSet cyclicVertices, Consumer<List<Dependency>> consumer) {
+      DependencyGraph graph, ModelRules rules, Consumer<List<Dependency>> consumer) {
     this.graph = graph;
-    this.cyclicVertices = cyclicVertices;
+    this.rules = rules;
     this.consumer = consumer;
     pathSearch = new PathSearch(graph);
   }
@@ -42,53 +42,58 @@ public final class CycleSearch {
   public static void findCycles(
       DependencyGraph graph, ConsistencyModel model, Consumer<List<Dependency>> consumer) {
     ModelRules rules = ModelRules.forModel(model);
-    int dataMask = WW_MASK | WR_MASK | rules.rwMask();
-    BitSet cyclicVertices =
-        findCyclicVertices(
-            new Subgraph(graph, dataMask | rules.getOrderMask(), rules.allowsAdjacentRw()));
+    BitSet allVertices = new BitSet();
+    allVertices.set(0, graph.getVertexCount());
+    Components forbidden = findForbidden(graph, rules, rules.getOrderMask(), allVertices);
+    BitSet cyclicVertices = forbidden.getCyclicVertices();
     if (cyclicVertices.isEmpty()) {
       return;
     }
-    CycleSearch search = new CycleSearch(graph, cyclicVertices, consumer);
-    search.searchClasses(rules, 0);
+    CycleSearch search = new CycleSearch(graph, rules, consumer);
     if (rules.includesProcessOrder()) {
-      search.searchClasses(rules, createMask(EdgeType.PROCESS));
+      search.searchClasses(findForbidden(graph, rules, 0, cyclicVertices));
     }
     if (rules.includesRealTimeOrder()) {
-      search.searchClasses(rules, rules.getOrderMask());
+      search.searchClasses(
+          findForbidden(graph, rules, createMask(EdgeType.PROCESS), cyclicVertices));
     }
+    search.searchClasses(forbidden);
   }
 
-  private static BitSet findCyclicVertices(Subgraph subgraph) {
-    BitSet allVertices = new BitSet();
-    allVertices.set(0, subgraph.graph().getVertexCount());
-    BitSet cyclicVertices = new BitSet();
-    for (int[] states : new Components(subgraph, allVertices).listComponents()) {
-      for (int state : states) {
-        cyclicVertices.set(state >> 1);
-      }
-    }
-    return cyclicVertices;
+  /** Returns the components of the cycles that {@code rules} forbid with these order edges. */
+  private static Components findForbidden(
+      DependencyGraph graph, ModelRules rules, int orderMask, BitSet vertices) {
+    int typeMask = WW_MASK | WR_MASK | rules.rwMask() | orderMask;
+    return new Components(new Subgraph(graph, typeMask, rules.allowsAdjacentRw()), vertices);
   }
 
   /** Searches for G0, G1c, G-single and G-nonadjacent, and G2, in that order. */
-  private void searchClasses(ModelRules rules, int orderMask) {
-    int flowMask = WW_MASK | WR_MASK | orderMask;
-    int allMask = flowMask | rules.rwMask();
-    searchSubgraph(new Subgraph(graph, WW_MASK | orderMask, false), WW_MASK, 0, 0);
-    searchSubgraph(new Subgraph(graph, flowMask, false), WR_MASK, 0, 0);
+  private void searchClasses(Components forbidden) {
+    int allMask = forbidden.getSubgraph().typeMask();
+    int flowMask = allMask & ~RW_MASK;
+    boolean forbidsG2 = rules.rwMask() != 0 && !rules.allowsAdjacentRw();
+    Components nonAdjacent = forbidsG2 ? narrowComponents(forbidden, allMask, true) : forbidden;
+    Components flow = narrowComponents(nonAdjacent, flowMask, false);
+    searchComponents(narrowComponents(flow, flowMask & ~WR_MASK, false), WW_MASK, 0, 0);
+    searchComponents(flow, WR_MASK, 0, 0);
     if (rules.rwMask() != 0) {
-      searchSubgraph(new Subgraph(graph, allMask, true), RW_MASK, flowMask, flowMask);
+      searchComponents(nonAdjacent, RW_MASK, flowMask, flowMask);
     }
-    if (rules.rwMask() != 0 && !rules.allowsAdjacentRw()) {
-      searchSubgraph(new Subgraph(graph, allMask, false), RW_MASK, RW_MASK, allMask);
+    if (forbidsG2) {
+      searchComponents(forbidden, RW_MASK, RW_MASK, allMask);
     }
   }
 
+  /** Returns the components of a subgraph whose cycles are all cycles of {@code outer}. */
+  private Components narrowComponents(Components outer, int typeMask, boolean forbidsAdjacentRw) {
+    return new Components(
+        new Subgraph(graph, typeMask, forbidsAdjacentRw), outer.getCyclicVertices());
+  }
+
   /** From each seed, tries the preferred masks unless they are 0, and then the whole subgraph. */
-  private void searchSubgraph(
-      Subgraph subgraph, int seedMask, int preferredSecondMask, int preferredLaterMask) {
-    Components components = new Components(subgraph, cyclicVertices);
+  private void searchComponents(
+      Components components, int seedMask, int preferredSecondMask, int preferredLaterMask) {
+    Subgraph subgraph = components.getSubgraph();
     Scope whole = new Scope(subgraph, components, subgraph.typeMask(), subgraph.typeMask());
     Scope preferred = new Scope(subgraph, components, preferredSecondMask, preferredLaterMask);
     for (int[] states : components.listComponents()) {

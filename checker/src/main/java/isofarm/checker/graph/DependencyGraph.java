@@ -4,7 +4,6 @@ import static isofarm.history.table.History.NONE;
 
 import isofarm.history.proof.EdgeType;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -26,7 +25,8 @@ public final class DependencyGraph {
   private static final int FIELD_COUNT = 4;
 
   private final int transactionCount;
-  private final IntArrayList firstEdges;
+  private int[] firstEdges;
+  private int vertexCount;
   private final BitSet updatingReads = new BitSet();
   private int[] fields;
   private byte[] typeBits;
@@ -34,9 +34,9 @@ public final class DependencyGraph {
 
   public DependencyGraph(int transactionCount, int expectedEdgeCount) {
     this.transactionCount = transactionCount;
-    int[] emptyLists = new int[transactionCount];
-    Arrays.fill(emptyLists, NONE);
-    firstEdges = IntArrayList.wrap(emptyLists);
+    vertexCount = transactionCount;
+    firstEdges = new int[transactionCount];
+    Arrays.fill(firstEdges, NONE);
     fields = new int[expectedEdgeCount * FIELD_COUNT];
     typeBits = new byte[expectedEdgeCount];
   }
@@ -56,8 +56,9 @@ public final class DependencyGraph {
   }
 
   public int addRelay() {
-    firstEdges.add(NONE);
-    return firstEdges.size() - 1;
+    firstEdges = IntArrays.grow(firstEdges, vertexCount + 1);
+    firstEdges[vertexCount] = NONE;
+    return vertexCount++;
   }
 
   /** Adds an edge from a transaction to another transaction or to a relay. Ignores a self-loop. */
@@ -74,17 +75,20 @@ public final class DependencyGraph {
 
   private void appendEdge(int from, int to, int typeBit, int fromAccess, int toAccess) {
     int offset = edgeCount * FIELD_COUNT;
-    fields = IntArrays.grow(fields, offset + FIELD_COUNT);
-    typeBits = ByteArrays.grow(typeBits, edgeCount + 1);
+    if (edgeCount == typeBits.length) {
+      typeBits = ByteArrays.grow(typeBits, edgeCount + 1);
+      fields = Arrays.copyOf(fields, typeBits.length * FIELD_COUNT);
+    }
     fields[offset + TARGET] = to;
-    fields[offset + NEXT] = firstEdges.set(from, edgeCount);
+    fields[offset + NEXT] = firstEdges[from];
+    firstEdges[from] = edgeCount;
     fields[offset + FROM_ACCESS] = fromAccess;
     fields[offset + TO_ACCESS] = toAccess;
     typeBits[edgeCount++] = (byte) typeBit;
   }
 
   public int getVertexCount() {
-    return firstEdges.size();
+    return vertexCount;
   }
 
   public boolean isRelay(int vertex) {
@@ -93,7 +97,7 @@ public final class DependencyGraph {
 
   /** Returns the most recently added edge that leaves {@code vertex}, or {@code NONE}. */
   public int getFirstEdge(int vertex) {
-    return firstEdges.getInt(vertex);
+    return firstEdges[vertex];
   }
 
   public int getNextEdge(int edge) {

@@ -4,17 +4,25 @@ import static isofarm.history.table.History.NONE;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** A reusable breadth-first search for the shortest closed walk through one edge. */
 final class PathSearch {
+  private static final int STATE = 0;
+  private static final int EDGE = 1;
+  private static final int PARENT = 2;
+  private static final int FIELD_COUNT = 3;
+
   private final DependencyGraph graph;
   private final int[] visitEpochs;
   private int epoch;
   private int stepCount;
-  private final IntArrayList queuedStates = new IntArrayList();
-  private final IntArrayList queuedEdges = new IntArrayList();
-  private final IntArrayList queuedParents = new IntArrayList();
+
+  /** Per entry: a state, the edge that reached it, and the offset of the entry that it leaves. */
+  private int[] queue = new int[16 * FIELD_COUNT];
+
+  private int queueEnd;
 
   /**
    * What a search may use.
@@ -32,13 +40,11 @@ final class PathSearch {
   /** Returns a closed walk that starts with {@code seedEdge}, or an empty list. */
   List<Dependency> findWalk(Scope scope, int origin, int seedEdge, int stepLimit) {
     epoch++;
-    queuedStates.clear();
-    queuedEdges.clear();
-    queuedParents.clear();
+    queueEnd = 0;
     enqueueState(scope.subgraph().followEdge(origin, seedEdge), seedEdge, NONE);
     stepCount = 0;
-    for (int head = 0; head < queuedStates.size(); head++) {
-      int state = queuedStates.getInt(head);
+    for (int head = 0; head < queueEnd; head += FIELD_COUNT) {
+      int state = queue[head + STATE];
       int mask = (head == 0 ? scope.secondMask() : scope.laterMask()) | DependencyGraph.RELAY_BIT;
       for (int edge = graph.getFirstEdge(state >> 1);
           edge != NONE;
@@ -69,15 +75,19 @@ final class PathSearch {
 
   private void enqueueState(int state, int edge, int parent) {
     visitEpochs[state] = epoch;
-    queuedStates.add(state);
-    queuedEdges.add(edge);
-    queuedParents.add(parent);
+    if (queueEnd == queue.length) {
+      queue = Arrays.copyOf(queue, 2 * queueEnd);
+    }
+    queue[queueEnd + STATE] = state;
+    queue[queueEnd + EDGE] = edge;
+    queue[queueEnd + PARENT] = parent;
+    queueEnd += FIELD_COUNT;
   }
 
   private List<Dependency> traceWalk(int originVertex) {
     IntArrayList edges = new IntArrayList();
-    for (int entry = queuedStates.size() - 1; entry != NONE; entry = queuedParents.getInt(entry)) {
-      edges.push(queuedEdges.getInt(entry));
+    for (int entry = queueEnd - FIELD_COUNT; entry != NONE; entry = queue[entry + PARENT]) {
+      edges.push(queue[entry + EDGE]);
     }
     List<Dependency> walk = new ArrayList<>(edges.size());
     int from = originVertex;

@@ -12,10 +12,6 @@ import isofarm.history.proof.EdgeType;
 record Subgraph(DependencyGraph graph, int typeMask, boolean forbidsAdjacentRw) {
   static final int RW_MASK = DependencyGraph.createMask(EdgeType.RW, EdgeType.PREDICATE_RW);
 
-  int getStateCount() {
-    return 2 * graph.getVertexCount();
-  }
-
   int getFirstEdge(int state) {
     return graph.getFirstEdge(state >> 1);
   }
