@@ -9,7 +9,10 @@ import isofarm.api.finding.Shape;
 import isofarm.api.work.Task;
 import isofarm.config.InconclusiveException;
 import isofarm.history.finding.Counterexample;
+import isofarm.target.CpuAffinity;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -26,9 +29,18 @@ final class FloodScenario {
   private final LongAdder uploadCount = new LongAdder();
   private final LongAdder uploadedBytes = new LongAdder();
 
-  FloodScenario(int shapeCount, long seed) throws InterruptedException {
+  FloodScenario(int shapeCount, long seed) throws InterruptedException, ExecutionException {
     this.shapeCount = shapeCount;
-    rareHistory = SyntheticData.recordHistory(RARE_OPERATION_COUNT, seed);
+    // A run is several times faster when it shares one core with its target. Threads inherit the
+    // affinity of their creator, so the pinned thread must not be the one that starts the workers.
+    FutureTask<Counterexample> recording =
+        new FutureTask<>(
+            () -> {
+              CpuAffinity.pinCurrentThread(CpuAffinity.listAllowedCores().get(0));
+              return SyntheticData.recordHistory(RARE_OPERATION_COUNT, seed);
+            });
+    new Thread(recording, "recorder").start();
+    rareHistory = recording.get();
   }
 
   /** Settles one sighting whose shape follows a skewed distribution. */
