@@ -11,6 +11,7 @@ import isofarm.history.proof.EdgeType;
 import isofarm.history.proof.Observation;
 import isofarm.history.proof.Proof;
 import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
 import isofarm.history.step.Transactions;
@@ -67,6 +68,21 @@ class ProofMutationTest {
             ProofVerifier.verifyProof(
                 Notation.parseSteps(history + " 3:d:x 3:u"), MODEL, writeSkew))
         .contains("a delete may explain the nil read of an rw edge");
+  }
+
+  @Test
+  void keepsTheOutcomeOfAnUncitedDeleteInTheProofPrefix() {
+    List<Step> steps = Notation.parseSteps("3:d:x 3:c 1:r:x 2:r:y 1:w:y:1 2:w:x:2 1:c 2:c 4:x");
+    int deleteCommitIndex = 2;
+    int delay = steps.size() - 1 - deleteCommitIndex;
+    steps.set(
+        deleteCommitIndex,
+        new Step(3, Request.COMMIT, new Reply.Failure("ABORTED conflict"), delay));
+    Anomaly writeSkew = Checker.checkSteps(steps, MODEL).anomalies().get(0);
+    int lastIndex = Transactions.splitSteps(steps).findLastProofStep(writeSkew.proof());
+
+    assertThat(ProofVerifier.verifyProof(steps.subList(0, lastIndex + 1), MODEL, writeSkew))
+        .isEmpty();
   }
 
   private static List<Step> markUnknown(List<Step> steps, long id) {

@@ -71,6 +71,23 @@ public final class Transactions {
     for (long id : proof.listTransactions()) {
       lastIndex = Math.max(lastIndex, getTransaction(id).endIndex());
     }
+    // A prefix that cut off the reply to a COMMIT would let its delete explain a cited nil read.
+    List<Observation> evidence = proof.listEvidence();
+    for (Transaction transaction : transactions) {
+      if (transaction.id() > lastIndex) {
+        break;
+      } else if (transaction.endIndex() > lastIndex && deletesCitedKey(transaction, evidence)) {
+        lastIndex = transaction.endIndex();
+      }
+    }
     return lastIndex;
+  }
+
+  private static boolean deletesCitedKey(Transaction transaction, List<Observation> evidence) {
+    return transaction.operations().stream()
+        .map(Statement::request)
+        .filter(request -> request.verb() == Verb.DELETE)
+        .anyMatch(
+            delete -> evidence.stream().anyMatch(cited -> cited.key().equals(delete.first())));
   }
 }
