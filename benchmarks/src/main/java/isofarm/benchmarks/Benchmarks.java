@@ -14,6 +14,7 @@ import isofarm.benchmarks.search.SearchBenchmark;
 import isofarm.benchmarks.shrinker.DriftBenchmark;
 import isofarm.benchmarks.shrinker.FloodBenchmark;
 import isofarm.benchmarks.shrinker.GroupingBenchmark;
+import isofarm.benchmarks.shrinker.KillBenchmark;
 import isofarm.benchmarks.shrinker.LargeHistoryBenchmark;
 import isofarm.benchmarks.shrinker.ParallelBenchmark;
 import isofarm.benchmarks.standin.StandinBenchmark;
@@ -50,6 +51,7 @@ public final class Benchmarks {
     commandLine.addSubcommand(new DriftBenchmark());
     commandLine.addSubcommand(new FloodBenchmark());
     commandLine.addSubcommand(new GroupingBenchmark());
+    commandLine.addSubcommand(new KillBenchmark());
     commandLine.addSubcommand(new LargeHistoryBenchmark());
     commandLine.addSubcommand(new ParallelBenchmark());
     // Real databases.

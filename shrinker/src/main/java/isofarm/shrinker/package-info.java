@@ -15,7 +15,9 @@
  *   <li>Show that each single removal is absent, or continue from the one that is not.
  * </ol>
  *
- * <p>{@link isofarm.shrinker.Triage} runs the first two stages within a time budget.
+ * <p>{@link isofarm.shrinker.Triage} runs the first two stages within a time budget, on the
+ * sightings that {@code NoveltyModel} ranks highest. Both reduce the result once more, to the
+ * {@code Symptom} that names its group.
  */
 @NullMarked
 package isofarm.shrinker;

@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import isofarm.benchmarks.CampaignBenchmark;
-import isofarm.config.Json;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Label;
 import isofarm.history.format.CaseFormat;
@@ -110,18 +109,7 @@ public final class FloodBenchmark implements Callable<Integer> {
             ? build.withNoise("--drift", drift)
             : build.withNoise("--drift", drift, "--features", features);
     Path campaign =
-        Files.write(
-            directory.resolve("campaign.yaml"),
-            Json.MAPPER.writeValueAsBytes(
-                Map.of(
-                    "target",
-                    Map.of("command", noisy.buildCommand()),
-                    "isolation",
-                    build.createCampaign().isolation().toString(),
-                    "duration",
-                    duration,
-                    "drain_timeout",
-                    drainTimeout)));
+        noisy.writeCampaign(directory, Map.of("duration", duration, "drain_timeout", drainTimeout));
     return CampaignBenchmark.runCampaign(
         directory, 1, List.of(campaign.toString(), "--seed", Long.toString(seed)));
   }

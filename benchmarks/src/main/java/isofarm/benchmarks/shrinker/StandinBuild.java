@@ -20,10 +20,14 @@ import isofarm.standin.engine.Bug;
 import isofarm.standin.engine.EngineKind;
 import isofarm.target.Instance;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** One configuration of the stand-in. {@code noise} holds its noise options. */
 record StandinBuild(EngineKind engine, List<Bug> bugs, List<String> noise) {
@@ -61,6 +65,18 @@ record StandinBuild(EngineKind engine, List<Bug> bugs, List<String> noise) {
         TargetSpec.forCommand(buildCommand()),
         IsolationLevel.parseName(level),
         ConsistencyModel.parseName(level));
+  }
+
+  /** Writes the campaign file of this build into {@code directory}, and returns it. */
+  Path writeCampaign(Path directory) throws IOException {
+    return writeCampaign(directory, Map.of());
+  }
+
+  Path writeCampaign(Path directory, Map<String, String> furtherSettings) throws IOException {
+    Map<String, Object> settings = new HashMap<>(furtherSettings);
+    settings.put("target", Map.of("command", buildCommand()));
+    settings.put("isolation", engine.getStrongestLevel().getProtocolName());
+    return Files.write(directory.resolve("campaign.yaml"), Json.MAPPER.writeValueAsBytes(settings));
   }
 
   /** Starts no instance in advance, so that {@code slotCount} slots use that many cores. */
