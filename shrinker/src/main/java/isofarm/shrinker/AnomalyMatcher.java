@@ -1,5 +1,6 @@
 package isofarm.shrinker;
 
+import isofarm.shrinker.edit.ProofMapping;
 import isofarm.checker.Checker;
 import isofarm.checker.verifier.ProofVerifier;
 import isofarm.config.ConsistencyModel;
@@ -33,16 +34,18 @@ final class AnomalyMatcher implements ReplayMatcher {
 
   private static final Reply UNKNOWN_OUTCOME = new Reply.Failure("UNKNOWN");
 
-  /** A case of up to this many steps must show its anomaly in a check of its whole history. */
+  /** In a history of up to this many steps, no transaction is masked to find a cycle. */
   private static final int UNMASKED_STEP_LIMIT = 100;
 
   private final ConsistencyModel model;
+  private final Recording referenceRecording;
   private final Anomaly reference;
   private final IntSet ownTransactionIds;
   private final Criterion criterion;
 
   AnomalyMatcher(ConsistencyModel model, Recording reference, Criterion criterion) {
     this.model = model;
+    this.referenceRecording = reference;
     this.reference = reference.anomaly();
     this.ownTransactionIds = reference.getProofTransactionIds();
     this.criterion = criterion;
@@ -54,13 +57,16 @@ final class AnomalyMatcher implements ReplayMatcher {
     Schedule recorded = schedule.mapReplay(replay);
     List<Anomaly> anomalies = Checker.checkSteps(replay.steps(), model).anomalies();
     Optional<Recording> match = chooseMatch(recorded, anomalies);
-    if (match.isPresent()
-        || anomalies.isEmpty()
-        || reference.proof().cycle().isEmpty()
-        || recorded.countSteps() <= UNMASKED_STEP_LIMIT) {
+    if (match.isPresent() || anomalies.isEmpty() || reference.proof().cycle().isEmpty()) {
       return match;
     }
-    return chooseMatch(recorded, checkOwnTransactions(recorded));
+    // The checker reports a sample of the cycles, so others can displace the reference's.
+    return chooseMatch(recorded, ProofMapping.mapCycle(referenceRecording, recorded).stream().toList())
+        .or(
+            () ->
+                recorded.countSteps() <= UNMASKED_STEP_LIMIT
+                    ? Optional.empty()
+                    : chooseMatch(recorded, checkOwnTransactions(recorded)));
   }
 
   private Optional<Recording> chooseMatch(Schedule recorded, List<Anomaly> anomalies) {
@@ -94,8 +100,8 @@ final class AnomalyMatcher implements ReplayMatcher {
   }
 
   /**
-   * The checker reports a bounded number of anomalies, so others can displace the reference's. A
-   * transaction with an unknown outcome is no cycle vertex, but its writes are still explained.
+   * Checks the reference's transactions alone. A transaction with an unknown outcome is no cycle
+   * vertex, but its writes are still explained.
    */
   private List<Anomaly> checkOwnTransactions(Schedule recorded) {
     List<Step> masked = new ArrayList<>(recorded.getSteps());

@@ -42,6 +42,7 @@ final class CutSearch {
   private final int maximumAttempts;
   private final List<Candidate> candidates = new ArrayList<>();
   private final List<Schedule> untriedCuts = new ArrayList<>();
+  private int stepLimit = Integer.MAX_VALUE;
   private @Nullable Hit bestHit;
 
   CutSearch(
@@ -52,9 +53,11 @@ final class CutSearch {
     this.maximumAttempts = maximumAttempts;
   }
 
-  Optional<Hit> searchCuts(Cuts cuts) throws InterruptedException {
+  /** Widens no further once a cut has more than {@code maximumSteps} steps. */
+  Optional<Hit> searchCuts(Cuts cuts, int maximumSteps) throws InterruptedException {
     Iterator<Supplier<Schedule>> remaining = cuts.listCuts().iterator();
     addCut(remaining.next().get());
+    stepLimit = maximumSteps;
     // The first attempt runs alone: it usually succeeds, and then nothing else is worth a start.
     runner.runTrials(List.of(findCheapest().orElseThrow().createTrial()).iterator());
     runner.runTrials(() -> bestHit == null ? chooseTrial(remaining) : null);
@@ -64,7 +67,12 @@ final class CutSearch {
   /** Builds a wider cut only once each narrower one has had an attempt. */
   private @Nullable Trial chooseTrial(Iterator<Supplier<Schedule>> remaining) {
     while (remaining.hasNext() && untriedCuts.isEmpty()) {
-      addCut(remaining.next().get());
+      Schedule cut = remaining.next().get();
+      if (cut.countSteps() > stepLimit) {
+        remaining.forEachRemaining(unused -> {});
+      } else {
+        addCut(cut);
+      }
     }
     return findCheapest().map(Candidate::createTrial).orElse(null);
   }

@@ -31,6 +31,10 @@ final class Grouping {
 
   private static final List<String> WITNESS_FEATURES = List.of("bystander", "delete", "scan");
 
+  /** Any of these can put the rows into the range that a scan needs. */
+  private static final String ROW_FEATURES =
+      "bystander|several-bystanders|long-transaction|delete|.*-writes-other-key";
+
   private Grouping() {}
 
   static String computeGroupKey(NormalForm form) {
@@ -65,6 +69,10 @@ final class Grouping {
     if (Collections.disjoint(
         features, List.of("long-transaction", "many-bystanders", "lock-wait"))) {
       addOperationFeatures(symptom, features);
+    }
+    if (features.contains("scan")
+        && features.removeIf(feature -> feature.matches(ROW_FEATURES))) {
+      features.add("rows");
     }
     return features;
   }

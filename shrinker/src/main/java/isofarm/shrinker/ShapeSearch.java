@@ -36,6 +36,9 @@ final class ShapeSearch {
 
   private static final int CUT_ATTEMPTS = 3;
 
+  /** A longer cut could not be reduced within the statements that a sighting gets. */
+  private static final int MAXIMUM_CUT_STEPS = 2000;
+
   /** The shapes per family among which sightings without a normal form are spread. */
   private static final int NOVEL_BUCKET_COUNT = 2;
 
@@ -70,7 +73,7 @@ final class ShapeSearch {
               model, new Recording(history.getSchedule(), anomaly), Criterion.OWN_TYPE);
       Optional<CutSearch.Hit> hit =
           new CutSearch(runner, matcher, EnumSet.of(ReplayMode.ACCELERATED), CUT_ATTEMPTS)
-              .searchCuts(new Cuts(history, anomaly.proof()));
+              .searchCuts(new Cuts(history, anomaly.proof()), MAXIMUM_CUT_STEPS);
       if (hit.isPresent()) {
         reduction =
             new Reduction(

@@ -33,6 +33,15 @@ public final class Triage {
    */
   private static final int STATEMENT_ALLOWANCE = 5000;
 
+  /** Within the budget, a sighting may use this many statements. */
+  private static final int STATEMENT_LIMIT = 10_000;
+
+  /**
+   * A violation with no cycle does not cite the writers that it needs, so its reduction costs more
+   * than its size suggests, and its case cannot be confirmed.
+   */
+  private static final int ACYCLIC_COST_FACTOR = 16;
+
   /** No sighting gets more time than this, so that a slow target's findings are not held back. */
   private static final Duration SIGHTING_TIMEOUT = Duration.ofMinutes(2);
 
@@ -174,11 +183,12 @@ public final class Triage {
   }
 
   private double computePriority(Sighting sighting) {
-    return novelty.computeNovelty(sighting.features()) / sighting.stepCount();
+    int costFactor = sighting.anomaly().proof().cycle().isEmpty() ? ACYCLIC_COST_FACTOR : 1;
+    return novelty.computeNovelty(sighting.features()) / costFactor / sighting.stepCount();
   }
 
   private void enforceBudget(ReplayCost cost, long startNanos, long deadline) {
-    if ((cost.statementCount() > STATEMENT_ALLOWANCE && isElapsed(deadline))
+    if (cost.statementCount() > (isElapsed(deadline) ? STATEMENT_ALLOWANCE : STATEMENT_LIMIT)
         || isElapsed(startNanos + SIGHTING_TIMEOUT.toNanos())) {
       throw new BudgetExceededException();
     }

@@ -138,6 +138,16 @@ class TriageTest {
   }
 
   @Test
+  void triggerInALongWindowIsFoundWithoutReplayingTheWindow() throws Exception {
+    InMemoryBuild wide = InMemoryBuild.withBugs(Bug.LAST_COMMIT_ONLY);
+    String script = LOST_UPDATE.replace("2 COMMIT;", "2 COMMIT; " + createFiller("during", 3000));
+
+    Offer offer = triageScript(script, wide, wide, UNLIMITED).offers().get(0);
+
+    assertThat(offer.shape()).startsWith("write-overlap+bystander|");
+  }
+
+  @Test
   void cutIsWidenedToATransactionOutsideTheProof() throws Exception {
     InMemoryBuild wide = InMemoryBuild.withBugs(Bug.LAST_COMMIT_ONLY);
     String script = LOST_UPDATE.replace("2 COMMIT;", "2 COMMIT; " + createFiller("during", 5));

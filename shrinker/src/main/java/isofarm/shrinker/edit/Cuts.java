@@ -1,5 +1,10 @@
 package isofarm.shrinker.edit;
 
+import java.util.function.BinaryOperator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Comparator;
+import java.util.Arrays;
 import isofarm.history.proof.Observation;
 import isofarm.history.proof.Proof;
 import isofarm.history.step.Request;
@@ -56,9 +61,15 @@ public final class Cuts {
     Predicate<Transaction> sharesKey = transaction -> accessesAnyKey(transaction, proofKeys);
 
     List<Supplier<Schedule>> cuts = new ArrayList<>();
-    cuts.add(() -> history.selectTransactions(proofTransactions.stream(), 0, -1));
-    cuts.add(() -> cutHistory(transaction -> false, windowStart));
-    cuts.add(() -> cutHistory(overlapsWindow(0).and(sharesKey), windowStart));
+    cuts.add(() -> history.selectTransactions(proofTransactions.stream(), 0, -1, false));
+    cuts.add(() -> cutSparsely(Stream.empty()));
+    cuts.add(() -> cutSparsely(streamWindowWriters(proofKeys)));
+    cuts.add(() -> cutSparsely(Stream.concat(streamWindowWriters(proofKeys), streamNeighbors())));
+    cuts.add(() -> cutSparsely(streamTransactions(overlapsWindow(0).and(sharesKey))));
+    cuts.add(
+        () ->
+            cutSparsely(
+                Stream.concat(streamTransactions(overlapsWindow(0).and(sharesKey)), streamNeighbors())));
     cuts.add(() -> cutHistory(overlapsWindow(0), windowStart));
     cuts.add(() -> cutHistory(overlapsWindow(0).or(sharesKey), windowStart));
     IntStream.iterate(
@@ -86,7 +97,40 @@ public final class Cuts {
                 .flatMap(transaction -> transaction.operations().stream())
                 .map(operation -> operation.request().first()))
         .distinct()
-        .flatMap(key -> history.findLastWriter(key, windowStart).stream());
+        .flatMap(
+            key ->
+                history.listWriters(key).stream()
+                    .filter(writer -> writer.endIndex() < windowStart)
+                    .max(Comparator.comparingInt(Transaction::endIndex))
+                    .stream());
+  }
+
+  private Stream<Transaction> streamWindowWriters(NavigableSet<String> keys) {
+    return keys.stream().flatMap(key -> history.listWriters(key).stream()).filter(overlapsWindow(0));
+  }
+
+  /** Returns the last other writing transaction to commit before each step of the proof's. */
+  private Stream<Transaction> streamNeighbors() {
+    int[] proofIndexes =
+        proofTransactions.stream()
+            .flatMapToInt(transaction -> transaction.stepIndexes().intStream())
+            .sorted()
+            .toArray();
+    Map<Integer, Transaction> lastByGap = new HashMap<>();
+    streamTransactions(overlapsWindow(0).and(Transaction::isCommitted))
+        .filter(each -> each.endIndex() < windowEnd)
+        .filter(each -> each.operations().stream().anyMatch(one -> one.request().verb().isWrite()))
+        .forEach(
+            each ->
+                lastByGap.merge(
+                    Arrays.binarySearch(proofIndexes, each.endIndex()),
+                    each,
+                    BinaryOperator.maxBy(Comparator.comparingInt(Transaction::endIndex))));
+    return lastByGap.values().stream();
+  }
+
+  private Stream<Transaction> streamTransactions(Predicate<Transaction> isKept) {
+    return history.getTransactions().listTransactions().stream().filter(isKept);
   }
 
   private boolean accessesAnyKey(Transaction transaction, NavigableSet<String> keys) {
@@ -106,10 +150,15 @@ public final class Cuts {
    */
   private Schedule cutHistory(Predicate<Transaction> isKept, int maintenanceStart) {
     return history.selectTransactions(
-        Stream.concat(
-            Stream.concat(proofTransactions.stream(), streamLastWriters()),
-            history.getTransactions().listTransactions().stream().filter(isKept)),
-        maintenanceStart,
-        windowEnd);
+        addProof(streamTransactions(isKept)), maintenanceStart, windowEnd, /* isThinned= */ false);
+  }
+
+  /** Like {@link #cutHistory}, with a size that does not grow with the length of the window. */
+  private Schedule cutSparsely(Stream<Transaction> kept) {
+    return history.selectTransactions(addProof(kept), windowStart, windowEnd, /* isThinned= */ true);
+  }
+
+  private Stream<Transaction> addProof(Stream<Transaction> kept) {
+    return Stream.concat(Stream.concat(proofTransactions.stream(), streamLastWriters()), kept);
   }
 }

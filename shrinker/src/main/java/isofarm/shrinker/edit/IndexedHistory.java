@@ -1,5 +1,6 @@
 package isofarm.shrinker.edit;
 
+import java.util.Arrays;
 import isofarm.history.step.Statement;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
@@ -50,14 +51,12 @@ public final class IndexedHistory {
     return transactions;
   }
 
-  /** Returns the last committed writer of {@code key} that ended before step {@code endIndex}. */
-  Optional<Transaction> findLastWriter(String key, int endIndex) {
+  /** Returns the committed transactions that wrote {@code key}. */
+  List<Transaction> listWriters(String key) {
     if (committedWriters == null) {
       committedWriters = indexCommittedWriters();
     }
-    return committedWriters.getOrDefault(key, List.of()).stream()
-        .filter(writer -> writer.endIndex() < endIndex)
-        .max(Comparator.comparingInt(Transaction::endIndex));
+    return committedWriters.getOrDefault(key, List.of());
   }
 
   private Map<String, List<Transaction>> indexCommittedWriters() {
@@ -77,8 +76,10 @@ public final class IndexedHistory {
   /**
    * Returns the {@code kept} transactions, which may repeat, and the maintenance tasks that start
    * between the step indexes {@code maintenanceStart} and {@code maintenanceEnd}, inclusive.
+   *
+   * @param isThinned keeps only the last run of each task between two kept steps
    */
-  Schedule selectTransactions(Stream<Transaction> kept, int maintenanceStart, int maintenanceEnd) {
+  Schedule selectTransactions(Stream<Transaction> kept, int maintenanceStart, int maintenanceEnd, boolean isThinned) {
     IntSet indexes = new IntOpenHashSet();
     IntSet sessions = new IntOpenHashSet();
     kept.forEach(
@@ -86,9 +87,17 @@ public final class IndexedHistory {
           indexes.addAll(transaction.stepIndexes());
           sessions.add(transaction.session());
         });
+    int[] keptIndexes = indexes.intStream().sorted().toArray();
+    Map<String, Integer> taskStarts = new HashMap<>();
     for (int index : maintenanceIndexes) {
-      int startIndex = transactions.getStatementStart(index);
-      if (maintenanceStart <= startIndex && startIndex <= maintenanceEnd) {
+      if (maintenanceStart <= index && index <= maintenanceEnd && schedule.getVerb(index) == Verb.MAINTAIN) {
+        int gap = isThinned ? Arrays.binarySearch(keptIndexes, index) : index;
+        taskStarts.put(gap + " " + schedule.getSteps().get(index).request().first(), index);
+      }
+    }
+    IntSet keptTasks = new IntOpenHashSet(taskStarts.values());
+    for (int index : maintenanceIndexes) {
+      if (keptTasks.contains(transactions.getStatementStart(index))) {
         indexes.add(index);
         sessions.add(schedule.getSteps().get(index).session());
       }
