@@ -1,6 +1,5 @@
 package isofarm.shrinker;
 
-import isofarm.shrinker.edit.ProofMapping;
 import isofarm.checker.Checker;
 import isofarm.checker.verifier.ProofVerifier;
 import isofarm.config.ConsistencyModel;
@@ -10,6 +9,7 @@ import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
 import isofarm.history.step.Transactions;
 import isofarm.scheduler.replay.Replay;
+import isofarm.shrinker.edit.ProofMapping;
 import isofarm.shrinker.edit.Recording;
 import isofarm.shrinker.edit.Schedule;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -57,14 +57,19 @@ final class AnomalyMatcher implements ReplayMatcher {
     Schedule recorded = schedule.mapReplay(replay);
     List<Anomaly> anomalies = Checker.checkSteps(replay.steps(), model).anomalies();
     Optional<Recording> match = chooseMatch(recorded, anomalies);
-    if (match.isPresent() || anomalies.isEmpty() || reference.proof().cycle().isEmpty()) {
+    boolean hasCycle = !reference.proof().cycle().isEmpty();
+    // A search must not keep a violation with no cycle where the checker proves a cycle instead.
+    if (match.isPresent()
+        || anomalies.isEmpty()
+        || (!hasCycle && criterion != Criterion.SIGNATURE)) {
       return match;
     }
-    // The checker reports a sample of the cycles, so others can displace the reference's.
-    return chooseMatch(recorded, ProofMapping.mapCycle(referenceRecording, recorded).stream().toList())
+    // The checker reports a sample of the anomalies, so others can displace the reference's.
+    return chooseMatch(
+            recorded, ProofMapping.mapProof(referenceRecording, recorded).stream().toList())
         .or(
             () ->
-                recorded.countSteps() <= UNMASKED_STEP_LIMIT
+                !hasCycle || recorded.countSteps() <= UNMASKED_STEP_LIMIT
                     ? Optional.empty()
                     : chooseMatch(recorded, checkOwnTransactions(recorded)));
   }

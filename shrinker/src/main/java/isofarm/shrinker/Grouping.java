@@ -1,7 +1,6 @@
 package isofarm.shrinker;
 
 import isofarm.config.EnumNames;
-import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Observation;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
@@ -41,7 +40,7 @@ final class Grouping {
     for (Recording symptom : form.symptoms()) {
       SortedSet<String> features = listSymptomFeatures(symptom);
       if (!features.isEmpty()) {
-        return formatKey(form, symptom.anomaly(), features);
+        return formatKey(form, symptom.anomaly().anomaly(), features);
       }
     }
     // A symptom that needs nothing may be normal on this target, so the whole case describes the
@@ -52,14 +51,19 @@ final class Grouping {
     if (!form.symptoms().isEmpty()
         && !form.symptoms().get(0).anomaly().anomaly().equals(normalName)) {
       features.removeAll(WITNESS_FEATURES);
-      return formatKey(form, form.symptoms().get(0).anomaly(), features);
+      return formatKey(form, form.symptoms().get(0).anomaly().anomaly(), features);
+    }
+    if (features.contains("lock-wait") && form.recording().anomaly().isConfirmable()) {
+      // The wait hides the symptom, and with it the cause of the many types and queues that follow.
+      features.removeAll(List.of("bystander", "yield"));
+      return formatKey(form, "cycle", features);
     }
     if (features.isEmpty()
         && !dependsOnNames
         && form.recording().anomaly().proof().cycle().size() > 2) {
       features.add(hasReadOnlyMember(form.recording()) ? "read-only-member" : "long-cycle");
     }
-    return formatKey(form, form.recording().anomaly(), features);
+    return formatKey(form, form.recording().anomaly().anomaly(), features);
   }
 
   /** Returns what {@code symptom}, a recording of {@link SymptomMatcher}, needs. */
@@ -70,15 +74,14 @@ final class Grouping {
         features, List.of("long-transaction", "many-bystanders", "lock-wait"))) {
       addOperationFeatures(symptom, features);
     }
-    if (features.contains("scan")
-        && features.removeIf(feature -> feature.matches(ROW_FEATURES))) {
+    if (features.contains("scan") && features.removeIf(feature -> feature.matches(ROW_FEATURES))) {
       features.add("rows");
     }
     return features;
   }
 
-  private static String formatKey(NormalForm form, Anomaly anomaly, SortedSet<String> features) {
-    StringBuilder key = new StringBuilder(anomaly.anomaly());
+  private static String formatKey(NormalForm form, String head, SortedSet<String> features) {
+    StringBuilder key = new StringBuilder(head);
     features.forEach(feature -> key.append('+').append(feature));
     return key + (form.dependsOnKeys() ? "+key" : "") + (form.dependsOnValues() ? "+value" : "");
   }

@@ -108,7 +108,9 @@ final class ScheduleSearch {
       AnomalyMatcher matcher = new AnomalyMatcher(model, recording, Criterion.OWN_TYPE);
       Optional<CutSearch.Hit> hit =
           new CutSearch(runner, matcher, EnumSet.of(mode, ReplayMode.FRESH), CUT_ATTEMPTS)
-              .searchCuts(new Cuts(new IndexedHistory(source.steps()), source.anomaly().proof()), Integer.MAX_VALUE);
+              .searchCuts(
+                  new Cuts(new IndexedHistory(source.steps()), source.anomaly().proof()),
+                  Integer.MAX_VALUE);
       if (hit.isPresent()) {
         if (hit.get().mode() == ReplayMode.FRESH) {
           checkpoints.saveCheckpoint(hit.get().recording());

@@ -1,10 +1,5 @@
 package isofarm.shrinker.edit;
 
-import java.util.function.BinaryOperator;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Comparator;
-import java.util.Arrays;
 import isofarm.history.proof.Observation;
 import isofarm.history.proof.Proof;
 import isofarm.history.step.Request;
@@ -12,9 +7,14 @@ import isofarm.history.step.Statement;
 import isofarm.history.step.Transaction;
 import isofarm.history.step.Transactions;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -69,7 +69,8 @@ public final class Cuts {
     cuts.add(
         () ->
             cutSparsely(
-                Stream.concat(streamTransactions(overlapsWindow(0).and(sharesKey)), streamNeighbors())));
+                Stream.concat(
+                    streamTransactions(overlapsWindow(0).and(sharesKey)), streamNeighbors())));
     cuts.add(() -> cutHistory(overlapsWindow(0), windowStart));
     cuts.add(() -> cutHistory(overlapsWindow(0).or(sharesKey), windowStart));
     IntStream.iterate(
@@ -106,7 +107,9 @@ public final class Cuts {
   }
 
   private Stream<Transaction> streamWindowWriters(NavigableSet<String> keys) {
-    return keys.stream().flatMap(key -> history.listWriters(key).stream()).filter(overlapsWindow(0));
+    return keys.stream()
+        .flatMap(key -> history.listWriters(key).stream())
+        .filter(overlapsWindow(0));
   }
 
   /** Returns the last other writing transaction to commit before each step of the proof's. */
@@ -155,7 +158,8 @@ public final class Cuts {
 
   /** Like {@link #cutHistory}, with a size that does not grow with the length of the window. */
   private Schedule cutSparsely(Stream<Transaction> kept) {
-    return history.selectTransactions(addProof(kept), windowStart, windowEnd, /* isThinned= */ true);
+    return history.selectTransactions(
+        addProof(kept), windowStart, windowEnd, /* isThinned= */ true);
   }
 
   private Stream<Transaction> addProof(Stream<Transaction> kept) {

@@ -1,6 +1,5 @@
 package isofarm.shrinker.edit;
 
-import java.util.Arrays;
 import isofarm.history.step.Statement;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
@@ -11,11 +10,10 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,7 +77,8 @@ public final class IndexedHistory {
    *
    * @param isThinned keeps only the last run of each task between two kept steps
    */
-  Schedule selectTransactions(Stream<Transaction> kept, int maintenanceStart, int maintenanceEnd, boolean isThinned) {
+  Schedule selectTransactions(
+      Stream<Transaction> kept, int maintenanceStart, int maintenanceEnd, boolean isThinned) {
     IntSet indexes = new IntOpenHashSet();
     IntSet sessions = new IntOpenHashSet();
     kept.forEach(
@@ -90,7 +89,9 @@ public final class IndexedHistory {
     int[] keptIndexes = indexes.intStream().sorted().toArray();
     Map<String, Integer> taskStarts = new HashMap<>();
     for (int index : maintenanceIndexes) {
-      if (maintenanceStart <= index && index <= maintenanceEnd && schedule.getVerb(index) == Verb.MAINTAIN) {
+      if (maintenanceStart <= index
+          && index <= maintenanceEnd
+          && schedule.getVerb(index) == Verb.MAINTAIN) {
         int gap = isThinned ? Arrays.binarySearch(keptIndexes, index) : index;
         taskStarts.put(gap + " " + schedule.getSteps().get(index).request().first(), index);
       }

@@ -11,19 +11,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** Moves the cycle of a recording to another schedule that has the cited steps. */
+/** Moves the proof of a recording to another schedule that has the cited steps. */
 public final class ProofMapping {
   private ProofMapping() {}
 
   /** Returns the anomaly with the indexes of {@code target}. The caller must verify it. */
-  public static Optional<Anomaly> mapCycle(Recording source, Schedule target) {
+  public static Optional<Anomaly> mapProof(Recording source, Schedule target) {
     Anomaly anomaly = source.anomaly();
     List<Edge> cycle = new ArrayList<>();
     for (Edge edge : anomaly.proof().cycle()) {
-      List<Observation> evidence = new ArrayList<>();
-      for (Observation observation : edge.evidence()) {
-        mapObservation(source.schedule(), observation, target).ifPresent(evidence::add);
-      }
+      List<Observation> evidence = mapObservations(source.schedule(), edge.evidence(), target);
       int from = target.findIndex(source.schedule().getId((int) edge.from()));
       int to = target.findIndex(source.schedule().getId((int) edge.to()));
       if (from < 0 || to < 0 || evidence.size() < edge.evidence().size()) {
@@ -31,13 +28,26 @@ public final class ProofMapping {
       }
       cycle.add(new Edge(from, to, edge.type(), edge.key(), evidence));
     }
+    List<Observation> observations =
+        mapObservations(source.schedule(), anomaly.proof().observations(), target);
+    if (observations.size() < anomaly.proof().observations().size()) {
+      return Optional.empty();
+    }
     return Optional.of(
         new Anomaly(
             anomaly.anomaly(),
             anomaly.adyaClass(),
             anomaly.signature(),
             anomaly.weakestViolatedModel(),
-            new Proof(cycle, List.of())));
+            new Proof(cycle, observations)));
+  }
+
+  /** Leaves out the observations whose steps {@code target} lacks. */
+  private static List<Observation> mapObservations(
+      Schedule source, List<Observation> observations, Schedule target) {
+    return observations.stream()
+        .flatMap(observation -> mapObservation(source, observation, target).stream())
+        .toList();
   }
 
   private static Optional<Observation> mapObservation(
