@@ -1,0 +1,95 @@
+package isofarm.benchmarks.fault.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A small correct record passes, and each change that breaks a guarantee is reported. */
+class RecordCheckerTest {
+  /** One call on each line: the process, the time in seconds, the route, the request, the reply. */
+  private static final String CALLS =
+      """
+      a | 1 | POST /v1/leases | {} | {task:{type:'fuzz',task_id:1,campaign_id:'c1',seed:7}}
+      a | 2 | POST /v1/campaigns/c1/findings | {shape:{key:'s'},finding:{sha256:'h'}} | {id:'f'}
+      b | 3 | POST /v1/campaigns/c1/offers | {shapes:[{key:'s'}]} | {decisions:['duplicate']}
+      a | 4 | POST /v1/leases | {} | {task:{type:'shrink',task_id:2,campaign_id:'c1',finding_id:'f'}}
+      a | 5 | POST /v1/findings/f/checkpoints | {counterexample:{size:{operation_count:6}}} | {operation_count:6}
+      b | 70 | POST /v1/leases | {} | {task:{type:'fuzz',task_id:3,campaign_id:'c1',seed:7}}
+      b | 71 | POST /v1/results | {task_id:3,result:{type:'fuzzed',statistics:{statement_count:10}}} | 'recorded'
+      a | 72 | POST /v1/results | {task_id:1,result:{type:'fuzzed',statistics:{statement_count:12}}} | 'fenced'
+      b | 73 | POST /v1/leases | {} | {task:{type:'shrink',task_id:4,campaign_id:'c1',finding_id:'f',has_checkpoint:true}}
+      b | 74 | POST /v1/results | {task_id:4,result:{type:'shrunk',shrunk_case:{counterexample:{size:{operation_count:4}},minimality:{},replays:{runs:20,hits:20}}}} | 'recorded'
+      o | 80 | GET /v1/campaigns/c1/seeds | {} | {counts:{issued:1,completed:1},ranges:[{first_seed:7,count:1,state:'completed'}]}
+      o | 81 | GET /v1/campaigns/c1/report | {} | {summary:{id:'c1',state:'finished',totals:{seed_count:1,statistics:{statement_count:10}}},cases:[{id:'f',label:'confirmed',size:{operation_count:4},replays:{runs:20,hits:20}}]}
+      o | 82 | GET /v1/campaigns/c1/findings | {} | [{id:'f',campaign_id:'c1',history_hash:'h',state:'published',best_size:{operation_count:4},confirmation:{label:'confirmed',replays:{runs:10,hits:9}}}]
+      o | 83 | GET /v1/findings/f/history | {} | {sha256:'h'}
+      """;
+
+  @TempDir Path directory;
+
+  @Test
+  void acceptsCorrectRecord() throws IOException {
+    assertThat(findViolations(CALLS)).isEmpty();
+  }
+
+  @ParameterizedTest(name = "{2}")
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '"',
+      textBlock =
+          """
+      [{id:'f',campaign => [{id:'g',campaign => P1 every later list has an acknowledged finding
+      {} | {sha256:'h'} => {} | {sha256:'x'} => P1 a download returns the uploaded bytes
+      GET /v1/findings/f/history => GET /v1/status => P1 a history can be downloaded at the end
+      b | 3 | => b | 0 | => P1 a duplicate has a saved finding of its shape
+      hits:9 => hits:8 => P3 a finding is flaky unless
+      hits:20 => hits:19 => P3 a case is flaky unless
+      'fenced' => 'recorded' => P4 at most one result of a seed is recorded
+      statement_count:10}}},cases => statement_count:22}}},cases => P4 the totals count no result twice
+      statement_count:10}}},cases => statement_count:0}}},cases => P4 the totals include every recorded result
+      first_seed:7 => first_seed:8 => P4 a recorded seed is completed in every later ledger
+      issued:1 => issued:2 => P4 a ledger accounts for every issued seed
+      10}}} | 'recorded' => 10}}} | 'fenced' => P4 a worker reported each completed seed
+      b | 70 | => b | 50 | => P4 a task is reassigned only after the lease timeout
+      'shrink',task_id:4 => 'shrink',task_id:3 => P4 a task id is leased once
+      has_checkpoint:true => has_checkpoint:false => P5 a reassigned shrink resumes from the checkpoint
+      best_size:{operation_count:4} => best_size:{operation_count:5} => P5 the best schedule or case never grows
+      } | {operation_count:6} => } | {operation_count:9} => P5 a checkpoint is stored unless
+      state:'published' => state:'queued' => P5 a campaign without unfinished tasks has shrunk
+      minimality:{}, => group_key:'g', => P5 a worker reported each published case as 1-minimal
+      """)
+  void reportsViolation(String correctText, String wrongText, String expectedRule)
+      throws IOException {
+    assertThat(findViolations(CALLS.replace(correctText, wrongText)))
+        .anyMatch(violation -> violation.startsWith(expectedRule));
+  }
+
+  private List<String> findViolations(String calls) throws IOException {
+    Map<String, String> logs = new HashMap<>();
+    for (String call : calls.lines().toList()) {
+      String[] fields = call.replaceAll("(\\w+):", "'$1':").split(" \\| ", -1);
+      long micros = Long.parseLong(fields[1]) * 1_000_000;
+      String lines =
+          """
+          {'event':'request','time_micros':%1$d,'call':%1$d,'route':'%2$s','body':%3$s}
+          {'event':'reply','time_micros':%4$d,'call':%1$d,'body':%5$s}
+          """
+              .formatted(micros, fields[2], fields[3], micros + 1000, fields[4]);
+      logs.merge(fields[0], lines, String::concat);
+    }
+    for (Map.Entry<String, String> log : logs.entrySet()) {
+      Files.writeString(
+          directory.resolve(log.getKey() + ".jsonl"),
+          ("{'event':'start'}\n" + log.getValue()).replace('\'', '"'));
+    }
+    return new RecordChecker(Duration.ofSeconds(60), Duration.ZERO, true)
+        .checkDirectory(directory)
+        .listViolations();
+  }
+}
