@@ -91,7 +91,12 @@ final class FindingRules {
   static ScheduleSize saveCheckpoint(FarmState state, Command.SaveCheckpoint checkpoint) {
     FindingRecord finding = state.getFinding(checkpoint.findingId());
     if (finding.state != FindingState.PUBLISHED) {
+      int previousCount = finding.checkpointCount;
       finding.offerCheckpoint(checkpoint.schedule(), checkpoint.taskId());
+      Lease lease = state.leases.get(checkpoint.taskId());
+      if (lease != null && finding.checkpointCount > previousCount) {
+        lease.hasStoredCheckpoint = true;
+      }
       if (checkpoint.confirmation() != null) {
         finding.offerConfirmed(
             new CaseRef(checkpoint.schedule(), Label.CONFIRMED, checkpoint.confirmation(), false));

@@ -15,6 +15,9 @@ final class Lease {
   /** The number of consecutive heartbeats that did not list this lease. */
   int omissionCount;
 
+  /** Whether this lease has stored a smaller checkpoint. */
+  boolean hasStoredCheckpoint;
+
   /** The immutable part. */
   record Grant(Job job, String workerId, String requestId, long startMillis) {}
 

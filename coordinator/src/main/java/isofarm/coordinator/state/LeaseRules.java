@@ -123,7 +123,9 @@ final class LeaseRules {
   /** Ends a lease, and requeues its job or, after too many failures, records it as failed. */
   static void failLease(FarmState state, Lease lease, String cause) {
     endLease(state, lease);
-    Job job = new Job(lease.getTask(), lease.grant.job().failureCount() + 1);
+    // A shrink that advances outlasts any number of lost workers (P5). Checkpoints only shrink.
+    int earlierCount = lease.hasStoredCheckpoint ? 0 : lease.grant.job().failureCount();
+    Job job = new Job(lease.getTask(), earlierCount + 1);
     if (job.failureCount() < Job.MAX_FAILURE_COUNT) {
       requeueJob(state, job);
     } else {

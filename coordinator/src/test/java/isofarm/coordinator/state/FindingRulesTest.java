@@ -38,6 +38,20 @@ class FindingRulesTest {
   }
 
   @Test
+  void shrinkThatAdvancesOutlastsAnyNumberOfLostWorkers() {
+    String id = farm.addFinding(campaignId, "shape");
+    for (int attempt = 0; attempt < 2 * Job.MAX_FAILURE_COUNT; attempt++) {
+      // The seeds give shrinks their share of the slot time.
+      List<Task> tasks = farm.leaseTasks("worker-" + attempt, 4);
+      assertThat(tasks.get(0)).isInstanceOf(Task.Shrink.class);
+      farm.saveCheckpoint(id, tasks.get(0).taskId(), 100 - attempt, null);
+      farm.advanceSeconds(60);
+    }
+
+    assertThat(farm.getReport(campaignId).pending().get(0).state()).isEqualTo(FindingState.QUEUED);
+  }
+
+  @Test
   void smallerFlakyCaseDoesNotDisplaceTheConfirmedSchedule() {
     String id = farm.addFinding(campaignId, "shape");
     Task task = farm.leaseTask("a");
