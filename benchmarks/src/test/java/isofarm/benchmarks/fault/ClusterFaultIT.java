@@ -23,14 +23,12 @@ class ClusterFaultIT {
   private static final long SEED = Long.getLong("isofarm.faultSeed", 1);
   private static final Duration LEASE_TIMEOUT =
       Duration.ofSeconds(Integer.getInteger("isofarm.faultLeaseSeconds", 8));
+  private static final int SHRINK_KILL_COUNT = Integer.getInteger("isofarm.faultShrinkKills", 0);
+  private static final String BUGS = System.getProperty("isofarm.faultBugs", "lost-update");
 
-  /** Short runs with few shapes, so that two cores can shrink every finding. */
-  private static final String CAMPAIGN_SETTINGS =
-      """
-      duration: 5s
-      operations: 300
-      disabled_features: [append, delete, scan, lock, maintain, yield]
-      """;
+  /** Few features give few shapes, so that two cores can shrink every finding. */
+  private static final String DISABLED_FEATURES =
+      System.getProperty("isofarm.faultDisabledFeatures", "append,delete,scan,lock,maintain,yield");
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
@@ -40,7 +38,7 @@ class ClusterFaultIT {
     System.out.println("logs and record: " + directory);
     Random random = new Random(SEED);
     try (FaultRun run = new FaultRun(directory, REPLICA_COUNT, SLOT_COUNT, LEASE_TIMEOUT, SEED)) {
-      run.startLoad(CAMPAIGN_SETTINGS);
+      run.startLoad(BUGS, DISABLED_FEATURES);
       for (int round = 0; round < ROUND_COUNT; round++) {
         List<Executable> faults = listFaults(run, round);
         Collections.shuffle(faults, random);
@@ -74,7 +72,10 @@ class ClusterFaultIT {
     for (WorkerActivity activity : WorkerActivity.values()) {
       faults.add(() -> run.killWorker(activity));
     }
-    faults.add(() -> run.pauseWorker());
+    for (int kill = 0; kill < SHRINK_KILL_COUNT; kill++) {
+      faults.add(() -> run.killWorker(WorkerActivity.CHECKPOINTING));
+    }
+    faults.add(run::pauseWorker);
     return faults;
   }
 }

@@ -71,16 +71,18 @@ final class FaultRun implements AutoCloseable {
   }
 
   /** Starts every process and the load, and keeps a copy of each disk for {@code OLD_DISK}. */
-  void startLoad(String campaignSettings) throws IOException, InterruptedException {
+  void startLoad(String bugs, String disabledFeatures) throws IOException, InterruptedException {
     Files.writeString(
         campaignFile,
         """
         target:
-          command: ["%s", standin, --port, "{port}", --data-dir, "{data_dir}", --engine, snapshot, --bug, lost-update]
+          command: ["%s", standin, --port, "{port}", --data-dir, "{data_dir}", --engine, snapshot, --bug, "%s"]
         isolation: snapshot-isolation
-        %s
+        duration: 5s
+        operations: 300
+        disabled_features: [%s]
         """
-            .formatted(FarmProcess.LAUNCHER, campaignSettings));
+            .formatted(FarmProcess.LAUNCHER, bugs, disabledFeatures));
     for (RecordedWorker worker : workers) {
       worker.getProcess().startProcess();
     }
