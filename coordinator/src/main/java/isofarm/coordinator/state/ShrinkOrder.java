@@ -12,8 +12,9 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * The order of a campaign's queued shrinks: first the predicted groups and then the anomaly types
- * with no shrink yet, and within those the small shapes, which are the cheapest, and the rare ones.
+ * The order of a campaign's queued shrinks: first those that lost their worker, then the predicted
+ * groups and then the anomaly types with no shrink yet, and within those the small shapes, which
+ * are the cheapest, and the rare ones.
  *
  * <p>Every started shrink changes the ranks of others, and a flood queues thousands. A lease
  * therefore ranks only both ends of the queue: the head, which a periodic sort fills, and the tail,
@@ -27,7 +28,8 @@ final class ShrinkOrder {
   private static final int JOBS_PER_INTERVAL_MILLI = 4;
 
   private static final Comparator<Rank> ORDER =
-      Comparator.comparing((Rank rank) -> !rank.isNovel())
+      Comparator.comparing((Rank rank) -> !rank.isInterrupted())
+          .thenComparing(rank -> !rank.isNovel())
           .thenComparing(rank -> rank.typeCount() > 0)
           .thenComparingInt(Rank::groupCount)
           .thenComparingInt(Rank::getExpectedSize)
@@ -40,7 +42,12 @@ final class ShrinkOrder {
    * A queued shrink, with the numbers of started shrinks of its anomaly type and predicted group.
    */
   record Rank(
-      int queueIndex, FindingRecord finding, int typeCount, int groupCount, long offerCount) {
+      int queueIndex,
+      FindingRecord finding,
+      boolean isInterrupted,
+      int typeCount,
+      int groupCount,
+      long offerCount) {
     boolean isNovel() {
       return groupCount == 0;
     }
@@ -92,6 +99,7 @@ final class ShrinkOrder {
           new Rank(
               rank.queueIndex(),
               finding,
+              rank.isInterrupted(),
               rank.typeCount() + takeTurn(typeTurns, finding.upload.anomaly()),
               rank.groupCount() + takeTurn(groupTurns, finding.getPredictedGroup()),
               rank.offerCount()));
@@ -115,6 +123,7 @@ final class ShrinkOrder {
     return new Rank(
         queueIndex,
         finding,
+        job.failureCount() > 0,
         campaign.startedShrinksByType.getOrDefault(finding.upload.anomaly(), 0) - ownCount,
         campaign.startedShrinksByGroup.getOrDefault(finding.getPredictedGroup(), 0) - ownCount,
         campaign.getShape(finding).offerCount);

@@ -121,7 +121,7 @@ final class TaskSelection {
                 state.getFinding(requireNonNull(job.getFindingId())).getPredictedGroup());
     return ShrinkOrder.findNextShrink(
             state, campaign, fullGroups.isEmpty() ? isEligible : isEligible.and(mayStart))
-        .filter(rank -> !needsNovel || rank.isNovel())
+        .filter(rank -> !needsNovel || rank.isNovel() || rank.isInterrupted())
         .map(rank -> new Choice(campaign, TaskKind.SHRINK, rank.queueIndex()));
   }
 

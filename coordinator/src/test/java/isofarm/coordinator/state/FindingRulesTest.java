@@ -120,6 +120,20 @@ class FindingRulesTest {
   }
 
   @Test
+  void shrinkOfDeadWorkerGoesBeforeQueuedOnes() {
+    farm.addFinding(campaignId, "common|0");
+    farm.addFinding(campaignId, "common|1");
+    farm.leaseTask("a");
+    Task.Shrink interrupted = (Task.Shrink) farm.leaseTask("dead");
+    for (int index = 0; index < 100; index++) {
+      farm.addFinding(campaignId, "other" + index + "|0");
+    }
+    farm.advanceSeconds(70, "a");
+
+    assertThat(((Task.Shrink) farm.leaseTask("a")).findingId()).isEqualTo(interrupted.findingId());
+  }
+
+  @Test
   void findingThatWasReducedFurtherIsAlsoShrunkAndGoesFirst() {
     String large = farm.addFinding(campaignId, new Shape("x|0", true, 7), "signature");
     String small = farm.addFinding(campaignId, new Shape("x|0", true, 4), "signature");
