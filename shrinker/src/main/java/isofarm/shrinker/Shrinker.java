@@ -88,7 +88,9 @@ public final class Shrinker {
     }
   }
 
-  /** Runs the series. A flaky schedule is replaced by an equally small one that is not. */
+  /**
+   * Runs the series. A flaky schedule is replaced by an equally small one that fails more often.
+   */
   private CaseSeries labelRecording(Recording recording) throws InterruptedException {
     progress.enterStage(Stage.CONFIRMING);
     CaseSeries series = runSeriesOnce(recording);
@@ -97,7 +99,8 @@ public final class Shrinker {
     }
     for (Recording alternative : listEquallySmallAlternatives(recording)) {
       CaseSeries alternativeSeries = runSeriesOnce(alternative);
-      if (alternativeSeries.isPassed()) {
+      if (RepeatPolicy.computeRate(alternativeSeries.getCounts())
+          > RepeatPolicy.computeRate(series.getCounts())) {
         return alternativeSeries;
       }
     }

@@ -12,6 +12,8 @@ import isofarm.history.finding.Finding;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.Minimality;
 import isofarm.history.finding.ReplayCounts;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.scheduler.replay.Replayer;
@@ -210,6 +212,24 @@ class ShrinkerTest {
 
     assertThat(finding.counterexample().anomaly().anomaly()).isEqualTo("changed-reread");
     assertMinimalFailure(build, result);
+  }
+
+  @Test
+  void abortByATimerBecomesARollbackEvenIfThatIsFlakyToo() throws Exception {
+    InMemoryBuild quiet = InMemoryBuild.withBugs(Bug.ABORT_ERASES_STAMP);
+    Counterexample recorded = quiet.recordFinding(ABORT_ERASES_STAMP).counterexample();
+    List<Step> steps = new ArrayList<>(recorded.steps());
+    steps.replaceAll(
+        step ->
+            step.request().equals(Request.ROLLBACK)
+                ? new Step(step.session(), Request.COMMIT, new Reply.Failure("ABORTED timer"), 0)
+                : step);
+    Finding finding = quiet.createFinding(new Counterexample(steps, recorded.anomaly()));
+
+    for (int seed = 0; seed < 25; seed++) {
+      Replayer noisy = InMemoryBuild.withBugs(Bug.ABORT_ERASES_STAMP).setDrift(0.3).setSeed(seed);
+      assertMinimalFailure(quiet, shrinkFinding(finding, noisy));
+    }
   }
 
   @Test
