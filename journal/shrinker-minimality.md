@@ -1,0 +1,36 @@
+# The cost of 1-minimality
+
+## The problem
+
+A floor of 50% and an error of one in a million take 20 replays of each removal. On fresh instances, cases of 6 to 10
+operations took 61 to 361 process starts, most of them above 220, against 21 for the label and the checkpoint. Starts
+were nearly all of a campaign's shrinking time.
+
+## Options
+
+| option | starts | verdict |
+| --- | --- | --- |
+| 20 fresh replays of each removal | 21 + 20 for each removal | the fallback |
+| enumerate all replies with the checker | 21 for a 4-operation case | kept; it predates these measurements, and decides few removals of larger cases |
+| repeat on one reused process | 21 + 1 for each removal | rejected without a run: a coin tossed once per process makes the repeats dependent, and the stated error false |
+| several removals in turn on each new process, on key prefixes, with the case as a control | median 41 over 200 shrinks at 3% drift | kept |
+
+A pack keeps 20 different processes for each removal, needs no `RESET`, and is an ordinary schedule, so it spreads over
+workers unchanged. Its assumption is that a removal which gives the same trace first on a fresh instance and later under a
+prefix, while the case still fails under a prefix, has the same chance to fail in both. `ShrinkerTest` checks that a
+removal that fails in half of the processes is found with each of 20 seeds.
+
+## The floor
+
+The floor used to drop after any miss in the case's series, so one timer abort raised a 259-operation case from 3 to 20
+replays for each of 516 removals. Only a removal's most frequent trace is evidence, so only misses that repeat one trace
+lower the floor now. Cases above 128 operations use 2 replays instead of 3.
+
+At 10% drift, 1 of 199 cases failed the audit. It needed an abort by a timer (1 of 20 runs), and its variant with
+`ROLLBACK` had been discarded for missing the series too. The variant that fails more often is now chosen.
+
+## Not built
+
+Retrying a transaction that the target aborted at random. Short cases do not need it, since diverged replays are replaced.
+A case of 780 statements at 3% drift has about two such aborts in each replay, so its removals seldom repeat a trace; by
+that estimate it stays pending.
