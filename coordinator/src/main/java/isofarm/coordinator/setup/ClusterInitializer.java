@@ -5,11 +5,10 @@ import static java.util.Objects.requireNonNull;
 import isofarm.api.status.Member;
 import isofarm.config.DurableFiles;
 import isofarm.config.Json;
+import isofarm.config.LoopbackPorts;
 import isofarm.replication.tls.CertificateAuthority;
 import isofarm.replication.tls.TlsFiles;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -18,7 +17,6 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Generates configuration directories. Existing tokens and certificates are never replaced. */
@@ -33,25 +31,13 @@ public final class ClusterInitializer {
 
   /** Returns members {@code r1} to {@code rN} on loopback ports that are free now. */
   public static List<Member> allocateLoopbackMembers(int replicaCount) throws IOException {
-    List<ServerSocket> sockets = new ArrayList<>();
-    try {
-      for (int index = 0; index < 2 * replicaCount; index++) {
-        sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-      }
-      return IntStream.range(0, replicaCount)
-          .mapToObj(
-              index ->
-                  new Member(
-                      "r" + (index + 1),
-                      "127.0.0.1",
-                      sockets.get(2 * index).getLocalPort(),
-                      sockets.get(2 * index + 1).getLocalPort()))
-          .toList();
-    } finally {
-      for (ServerSocket socket : sockets) {
-        socket.close();
-      }
+    List<Member> members = new ArrayList<>();
+    for (int number = 1; number <= replicaCount; number++) {
+      members.add(
+          new Member(
+              "r" + number, "127.0.0.1", LoopbackPorts.reservePort(), LoopbackPorts.reservePort()));
     }
+    return members;
   }
 
   /**
