@@ -51,7 +51,7 @@ strips a reader's own appends before it compares lists.
 
 ## A wrong guess
 
-Elle reports `G2-item-realtime` on `huge-scc`, and the checker did not. The history has thousands of unknown transactions, so
+Elle reports `G2-item-realtime` on `huge-scc`, and the checker did not. The history has unknown transactions, so
 the first explanation was the rule on unknown outcomes. Running Elle showed a cycle of 162 committed transactions. The real
 cause was the search bound; see [checker-cycle-search.md](checker-cycle-search.md).
 
@@ -64,7 +64,7 @@ The smallest miss with deletes was a lost update in which one transaction delete
 committed transaction overwrites is no committed state, so it no longer explains a nil read. That reduced the misses with deletes
 under serializable from 25 to 11 of 174.
 
-The rest need a case analysis over version orders, as in PolySI, and then there is no single cycle of observed edges to show.
+The rest need a case analysis over version orders, and then there is no single cycle of observed edges to show.
 That was not built. Two further rules were considered and not measured: ordering blind register writes by real time under strict
 models, and ignoring a delete that began after the reader ended. The second makes a formally serializable history invalid, and
 a campaign gets much of its effect from checking growing prefixes.
