@@ -10,6 +10,11 @@
   <artifactId>isofarm-cli</artifactId>
 
   <dependencies>
+    <!-- First on the class path: its classes cannot be archived, and finding them opens each earlier jar. -->
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
     <dependency>
       <groupId>isofarm</groupId>
       <artifactId>isofarm-coordinator</artifactId>
@@ -25,10 +30,6 @@
     <dependency>
       <groupId>isofarm</groupId>
       <artifactId>isofarm-standin</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
     </dependency>
     <dependency>
       <groupId>ch.qos.logback</groupId>
