@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import isofarm.checker.Checker;
 import isofarm.cli.IsofarmProcess.Result;
 import isofarm.cli.replay.LocalTarget;
+import isofarm.cli.replay.ReportCases;
 import isofarm.config.Campaign;
 import isofarm.config.CampaignFile;
 import isofarm.config.Json;
@@ -28,6 +29,8 @@ import org.awaitility.Awaitility;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** {@code shrink}, {@code replay} and {@code retest} on one lost update. */
 class ReplayIT {
@@ -144,7 +147,8 @@ class ReplayIT {
     Result result = runIsofarm(directory, "replay", caseFile, "--campaign", fixedCampaign);
 
     assertThat(result.exitCode()).isEqualTo(ExitCodes.NO_ANOMALY);
-    assertThat(result.stdout()).contains("absent", "first divergent step 8", "ABORTED");
+    assertThat(result.stdout())
+        .contains("absent", "first divergent step 8", "recorded OK, now ABORTED");
   }
 
   @Test
@@ -216,6 +220,22 @@ class ReplayIT {
         fixedCampaign,
         "--control",
         fixedCampaign);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"still-failing,1", "inconclusive,1", "fixed,0", "absent,0"})
+  void retestIncludesTheFailingCasesOfEarlierCampaigns(
+      String verdict, int expectedCaseCount, @TempDir Path laterReport) throws Exception {
+    Files.copy(caseFile, laterReport.resolve("case.json"));
+    Files.writeString(
+        laterReport.resolve("report.json"),
+        """
+        {"format": 1, "cases": [],
+         "groups": [{"retests": [{"result": {"verdict": "%s"}, "case": {"file": "case.json"}}]}]}
+        """
+            .formatted(verdict));
+
+    assertThat(ReportCases.readDirectory(laterReport).cases()).hasSize(expectedCaseCount);
   }
 
   private static void assertVerdict(String verdict, int exitCode, Object... options)

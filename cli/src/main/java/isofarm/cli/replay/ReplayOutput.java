@@ -7,9 +7,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import isofarm.config.Json;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.proof.Anomaly;
-import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.report.text.CaseText;
+import isofarm.report.timeline.StepText;
 import isofarm.shrinker.ReplayReport;
 import isofarm.shrinker.ReplayReport.Divergence;
 import isofarm.shrinker.ReplayReport.Outcome;
@@ -100,10 +100,6 @@ public final class ReplayOutput {
   }
 
   private static String describeResult(Step step) {
-    return formatReply(step.reply()) + (step.isBlocked() ? " after blocking" : "");
-  }
-
-  static String formatReply(Reply reply) {
-    return escapeLine(Json.MAPPER.valueToTree(reply).toString());
+    return StepText.formatReply(step.reply()) + (step.isBlocked() ? " after blocking" : "");
   }
 }

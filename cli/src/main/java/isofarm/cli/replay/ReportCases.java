@@ -2,6 +2,7 @@ package isofarm.cli.replay;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import isofarm.api.work.CaseVerdict;
 import isofarm.config.InvalidInputException;
 import isofarm.config.Json;
 import isofarm.history.finding.Case;
@@ -12,10 +13,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
-/** Reads the published cases of a report directory. */
+/** Reads the failing cases of a report directory. */
 public final class ReportCases {
   static final int FORMAT = 1;
+  private static final Set<String> PASSING_VERDICTS =
+      Set.of(CaseVerdict.FIXED.toString(), CaseVerdict.ABSENT.toString());
 
   private ReportCases() {}
 
@@ -30,13 +34,27 @@ public final class ReportCases {
     Path reportFile = directory.resolve(ReportPaths.JSON);
     ObjectNode report = readReport(reportFile);
     List<Case> cases = new ArrayList<>();
-    for (JsonNode entry : report.path("cases")) {
+    for (JsonNode entry : listCaseEntries(report)) {
       if (!entry.path("file").isTextual()) {
-        throw new InvalidInputException(reportFile + ": an entry of 'cases' has no 'file'");
+        throw new InvalidInputException(reportFile + ": a case has no 'file'");
       }
       cases.add(CaseFormat.readCase(directory.resolve(entry.path("file").asText())));
     }
     return new Content(cases, report.path("pending").size());
+  }
+
+  /** Returns the earlier campaigns' cases that may fail on the report's build, then its own. */
+  private static List<JsonNode> listCaseEntries(ObjectNode report) {
+    List<JsonNode> entries = new ArrayList<>();
+    for (JsonNode group : report.path("groups")) {
+      for (JsonNode retest : group.path("retests")) {
+        if (!PASSING_VERDICTS.contains(retest.at("/result/verdict").asText())) {
+          entries.add(retest.path("case"));
+        }
+      }
+    }
+    report.path("cases").forEach(entries::add);
+    return entries;
   }
 
   static ObjectNode readReport(Path reportFile) {

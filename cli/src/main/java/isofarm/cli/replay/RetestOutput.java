@@ -75,7 +75,7 @@ public record RetestOutput(String build, List<Entry> entries, int pendingCount) 
                   .forEach(entry -> text.append("  ").append(describeEntry(entry)).append('\n'));
             });
     if (entries.isEmpty()) {
-      text.append("The report has no published case.\n");
+      text.append("The report has no failing case.\n");
     }
     if (pendingCount > 0) {
       text.append("Pending findings, which were not retested: ").append(pendingCount).append('\n');

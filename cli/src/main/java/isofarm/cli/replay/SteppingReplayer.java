@@ -4,6 +4,7 @@ import static isofarm.report.table.ControlCharacters.escapeLine;
 
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
+import isofarm.report.timeline.StepText;
 import isofarm.scheduler.execution.Release;
 import isofarm.scheduler.replay.Replay;
 import isofarm.scheduler.replay.ReplayMode;
@@ -74,6 +75,6 @@ public final class SteppingReplayer implements Replayer, ReplayObserver {
 
   @Override
   public void observeReply(int session, Reply reply) {
-    System.err.println("  session " + session + " got " + ReplayOutput.formatReply(reply));
+    System.err.println("  session " + session + " got " + StepText.formatReply(reply));
   }
 }

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** Formats requests and replies to fit in a table cell. */
-final class StepText {
+public final class StepText {
   private static final int VALUE_LIMIT = 28;
   private static final int MESSAGE_LIMIT = 44;
   private static final int SQL_LIMIT = 400;
@@ -25,7 +25,7 @@ final class StepText {
         : request.listWords().stream().map(StepText::formatValue).collect(joining(" "));
   }
 
-  static String formatReply(Reply reply) {
+  public static String formatReply(Reply reply) {
     if (reply instanceof Reply.Status status) {
       return abbreviateText(status.text(), MESSAGE_LIMIT);
     } else if (reply instanceof Reply.Failure failure) {
