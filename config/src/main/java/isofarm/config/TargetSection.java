@@ -2,12 +2,18 @@ package isofarm.config;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Reads the {@code target} section of a campaign file. */
 final class TargetSection {
+  private static final Pattern MISSPELLED_DATA_DIRECTORY =
+      Pattern.compile("(?<!\\$)\\{(data-?dir|data[-_]?directory|DATA_?DIR)}");
+
   static final List<String> KEYS =
       List.of(
           "protocol",
@@ -69,9 +75,21 @@ final class TargetSection {
           "command",
           "neither command nor env contains \"{port}\", so the target cannot learn its port");
     }
+    rejectMisspelledPlaceholder(section, "command", target.command());
+    rejectMisspelledPlaceholder(section, "env", target.env().values());
     if (target.binDir() != null || !target.settings().isEmpty()) {
       throw section.describeKeyError(
           target.binDir() != null ? "bin_dir" : "settings", "applies only to SQL protocols");
+    }
+  }
+
+  /** Passed on literally, such a word would make all instances share one directory. */
+  private static void rejectMisspelledPlaceholder(
+      YamlSection section, String key, Collection<String> words) {
+    Matcher matcher = MISSPELLED_DATA_DIRECTORY.matcher(String.join(" ", words));
+    if (matcher.find()) {
+      throw section.describeKeyError(
+          key, "unknown placeholder " + matcher.group() + "; expected {data_dir}");
     }
   }
 

@@ -48,6 +48,14 @@ class CampaignFileTest {
   }
 
   @Test
+  void rejectsMisspelledDataDirectoryButNotShellVariable() throws IOException {
+    assertThatThrownBy(() -> readText(MINIMAL.replace("--port", "\"--dir={data-dir}\"")))
+        .hasMessageContaining("unknown placeholder {data-dir}; expected {data_dir}");
+    assertThat(readText(MINIMAL.replace("--port", "\"${DATA_DIR}\"")).target().command())
+        .contains("${DATA_DIR}");
+  }
+
+  @Test
   void keepsScalarsAsTyped() throws IOException {
     Campaign campaign =
         readText(
