@@ -70,7 +70,10 @@ public final class CommandRunner {
     if (isInvalidInput || failure instanceof InconclusiveException) {
       System.err.println("isofarm: " + failure.getMessage());
     } else if (failure instanceof IOException) {
-      System.err.println("isofarm: I/O error: " + failure);
+      // The name of a subclass, such as NoSuchFileException, is often the only statement of the
+      // cause.
+      boolean hasSubclass = failure.getClass() != IOException.class;
+      System.err.println("isofarm: I/O error: " + (hasSubclass ? failure : failure.getMessage()));
     } else if (failure instanceof OutOfMemoryError) {
       System.err.println("isofarm: out of memory; raise the limit, as in ISOFARM_JAVA_OPTS=-Xmx4g");
     } else {

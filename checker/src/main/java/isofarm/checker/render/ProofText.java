@@ -55,7 +55,14 @@ public final class ProofText {
       case PROCESS -> from + " ran before " + to + " in the same session";
       case REALTIME -> "the commit of " + from + " was acknowledged before " + to + " began";
       case WR -> cited.get(0) + ", and " + cited.get(1);
-      case WW -> cited.get(0) + ", " + cited.get(1) + ", and " + cited.get(2);
+      case WW ->
+          String.format(
+              "%s, %s, and %s, which has %s with no %s before it",
+              cited.get(0),
+              cited.get(1),
+              cited.get(2),
+              formatValue(edge.evidence().get(0)),
+              formatValue(edge.evidence().get(1)));
       case RW, PREDICATE_RW -> describeAntiDependency(edge, cited);
     };
   }
@@ -81,8 +88,7 @@ public final class ProofText {
   /** Returns what the operation did, such as {@code read x = "1,2,"}. */
   static String describeAction(Observation observation) {
     String key = escapeText(observation.key());
-    String value =
-        observation.value() == null ? "nil" : '"' + escapeText(observation.value()) + '"';
+    String value = formatValue(observation);
     if (observation.verb() == Verb.SCAN && observation.value() == null) {
       return "scanned a range without " + key;
     }
@@ -93,6 +99,10 @@ public final class ProofText {
       case SCAN -> "scanned " + key + " = " + value;
       default -> "read " + key + " = " + value;
     };
+  }
+
+  private static String formatValue(Observation observation) {
+    return observation.value() == null ? "nil" : '"' + escapeText(observation.value()) + '"';
   }
 
   private String describeConclusion(Anomaly anomaly) {

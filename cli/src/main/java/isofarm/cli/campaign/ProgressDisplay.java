@@ -1,5 +1,6 @@
 package isofarm.cli.campaign;
 
+import isofarm.api.campaign.CampaignState;
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.CampaignSummary;
 import isofarm.api.report.CaseSummary;
@@ -31,6 +32,10 @@ final class ProgressDisplay {
       }
     }
     CampaignSummary summary = report.summary();
+    if (summary.state() == CampaignState.QUEUED) {
+      showStatus("queued: waiting for a worker with a free slot, or for an earlier campaign");
+      return;
+    }
     showStatus(
         summary.state()
             + " "
@@ -44,7 +49,10 @@ final class ProgressDisplay {
                 Formats.formatCount(
                     summary.totals().statistics().transactionCount(), "transaction"),
                 Formats.formatCount(summary.caseCount(), "case"),
-                report.pending().size() + " pending"));
+                report.pending().size() + " pending")
+            + (summary.state() == CampaignState.DRAINING
+                ? ", " + Formats.formatCount(summary.unfinishedTaskCount(), "unfinished task")
+                : ""));
   }
 
   void showStatus(String status) {

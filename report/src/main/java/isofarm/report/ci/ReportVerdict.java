@@ -48,13 +48,25 @@ public record ReportVerdict(Outcome outcome, String reason) {
 
   public static ReportVerdict judgeReport(CampaignReport report, Collection<FailOn> failOn) {
     ReportVerdict verdict = decideOutcome(report, failOn);
+    return report.summary().failure() != null
+        ? verdict
+        : new ReportVerdict(verdict.outcome(), verdict.reason() + describePassingGroups(report));
+  }
+
+  private static String describePassingGroups(CampaignReport report) {
     long fixedCount =
         report.groups().stream().filter(group -> group.status() == GroupStatus.FIXED).count();
-    return fixedCount == 0 || report.summary().failure() != null
-        ? verdict
-        : new ReportVerdict(
-            verdict.outcome(),
-            verdict.reason() + " Fixed: " + formatCount(fixedCount, "group") + ".");
+    long absentCount =
+        report.groups().stream()
+            .filter(group -> group.status() == GroupStatus.INCONCLUSIVE)
+            .filter(group -> !group.muted() && !isUndecided(group))
+            .count();
+    return (fixedCount == 0 ? "" : " Fixed: " + formatCount(fixedCount, "group") + ".")
+        + (absentCount == 0
+            ? ""
+            : " Absent, with no old build to confirm the fix (target.bundle keeps it): "
+                + formatCount(absentCount, "group")
+                + ".");
   }
 
   private static ReportVerdict decideOutcome(CampaignReport report, Collection<FailOn> failOn) {

@@ -137,6 +137,15 @@ class ReportVerdictTest {
     assertVerdict(FailOn.ANY, expectedExitCode, expectedExitCode == 0 ? "No anomaly" : "retest");
   }
 
+  @Test
+  void absentGroupWithoutControlNamesTheBundleKey() {
+    source.addRetest(
+        writeSkew,
+        GroupStatus.INCONCLUSIVE,
+        new TaskResult.Retested(CaseVerdict.ABSENT, "", new ReplayCounts(20, 0), null));
+    assertVerdict(FailOn.ANY, 0, "(target.bundle keeps it): 1 group.");
+  }
+
   private void assertVerdict(FailOn failOn, int expectedExitCode, String expectedReason) {
     ReportVerdict verdict = ReportVerdict.judgeReport(source.createReport(), List.of(failOn));
     assertThat(verdict.reason()).contains(expectedReason);
