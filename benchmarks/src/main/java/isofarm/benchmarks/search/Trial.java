@@ -88,9 +88,7 @@ final class Trial implements RunListener {
     return summarizeTrial(goal.shrinks() ? shrinkFirstFinding(campaign, workDirectory) : null);
   }
 
-  /**
-   * Returns the cost of publishing the first finding, or null if it gave no 1-minimal case in time.
-   */
+  /** Returns the cost of publishing the first finding, or null if there is no finding. */
   private TrialResult.@Nullable CaseCost shrinkFirstFinding(Campaign campaign, Path workDirectory)
       throws InterruptedException, ExecutionException {
     if (firstCounterexample == null) {
@@ -112,13 +110,13 @@ final class Trial implements RunListener {
       Future<ShrinkResult> future =
           thread.invokeAll(List.of(shrink), SHRINK_TIMEOUT_SECONDS, TimeUnit.SECONDS).get(0);
       if (future.isCancelled()) {
-        return null;
+        return new TrialResult.CaseCost(false, finishedRuns.statementCount(), measureSeconds());
       }
       ShrinkResult result = future.get();
-      return result instanceof ShrinkResult.Shrunk shrunk && shrunk.minimality() != null
-          ? new TrialResult.CaseCost(
-              finishedRuns.statementCount() + result.cost().statementCount(), measureSeconds())
-          : null;
+      return new TrialResult.CaseCost(
+          result instanceof ShrinkResult.Shrunk shrunk && shrunk.minimality() != null,
+          finishedRuns.statementCount() + result.cost().statementCount(),
+          measureSeconds());
     } finally {
       thread.shutdownNow();
     }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param statementCount the statements up to the end of the proof, divided by the sighting count
  * @param proofSeconds the time until the checker reported it, including instance starts
- * @param caseCost null if the finding was not shrunk or gave no 1-minimal case
+ * @param caseCost null if the finding was not shrunk
  */
 record TrialResult(
     String bug,
@@ -22,31 +22,22 @@ record TrialResult(
     int patternCount,
     RunStatistics statistics) {
   /** The cost of fuzzing, shrinking and confirming together. */
-  record CaseCost(long statementCount, double seconds) {}
+  record CaseCost(boolean isPublished, long statementCount, double seconds) {}
 
   /** Returns this trial with the cost of its case in place of that of its proof. */
   TrialResult toCaseResult() {
-    return caseCost == null
-        ? new TrialResult(
-            bug,
-            variant,
-            campaignSeed,
-            true,
-            statementCount,
-            proofSeconds,
-            null,
-            patternCount,
-            statistics)
-        : new TrialResult(
-            bug,
-            variant,
-            campaignSeed,
-            false,
-            (double) caseCost.statementCount(),
-            caseCost.seconds(),
-            caseCost,
-            patternCount,
-            statistics);
+    CaseCost cost =
+        caseCost == null ? new CaseCost(false, (long) statementCount, proofSeconds) : caseCost;
+    return new TrialResult(
+        bug,
+        variant,
+        campaignSeed,
+        !cost.isPublished(),
+        (double) cost.statementCount(),
+        cost.seconds(),
+        cost,
+        patternCount,
+        statistics);
   }
 
   String formatTsvLine() {
