@@ -77,8 +77,7 @@ final class RespClient implements AutoCloseable {
 
   /**
    * Reads from every connection that has input, or waits for one. A positive {@code timeoutNanos}
-   * is rounded up to {@link #POLL_RESOLUTION}. Shorter waits through {@code Thread.yield} cost a
-   * whole time slice each when the core is shared (journal/one-core.md).
+   * is rounded up to {@link #POLL_RESOLUTION}.
    */
   void readInput(long timeoutNanos) throws InterruptedException {
     try {

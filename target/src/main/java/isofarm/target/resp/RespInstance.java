@@ -39,6 +39,9 @@ final class RespInstance implements Instance, RawCommandSupport {
   private final List<Session> outstandingSessions = new ArrayList<>();
   private final Map<String, Integer> sessionNumbersByIdentifier = new HashMap<>();
 
+  private final CoreHandoff handoff = new CoreHandoff();
+  private boolean hasUnpolledRequest;
+
   /** Set once a commit may take effect at any later time, even after RESET. */
   private boolean hasUnknownCommit;
 
@@ -84,6 +87,7 @@ final class RespInstance implements Instance, RawCommandSupport {
     }
     session.state().acceptRequest(request);
     outstandingSessions.add(session);
+    hasUnpolledRequest = true;
     client.sendRequest(
         session.connection(), keyPrefix.addToRequest(request).listWords(), statementTimeout);
   }
@@ -112,9 +116,11 @@ final class RespInstance implements Instance, RawCommandSupport {
   @Override
   public boolean pollReplies(long timeoutNanos, ReplyConsumer consumer)
       throws InterruptedException {
-    if (timeoutNanos == 0 && outstandingSessions.size() == 1) {
-      client.readConnection(outstandingSessions.get(0).connection());
-      return deliverReplies(consumer);
+    boolean isFirstPoll = hasUnpolledRequest;
+    hasUnpolledRequest = false;
+    if (timeoutNanos == 0) {
+      return pollWithoutWaiting(consumer)
+          || (isFirstPoll && handoff.tryYield() && pollWithoutWaiting(consumer));
     }
     long deadlineNanos = System.nanoTime() + timeoutNanos;
     long remainingNanos = timeoutNanos;
@@ -126,6 +132,15 @@ final class RespInstance implements Instance, RawCommandSupport {
       }
     }
     return true;
+  }
+
+  private boolean pollWithoutWaiting(ReplyConsumer consumer) throws InterruptedException {
+    if (outstandingSessions.size() == 1) {
+      client.readConnection(outstandingSessions.get(0).connection());
+    } else {
+      client.readInput(0);
+    }
+    return deliverReplies(consumer);
   }
 
   @Override
