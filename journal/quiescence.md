@@ -39,6 +39,17 @@ exceeds the cost of a probe, and sleeps otherwise. Counts for one run of 100,000
 | serializable | 159,612 | 2,738 | 1,828 | 4 | 12,761 |
 | locking | 152,535 | 18,680 | 17,919 | 20 | 70,975 |
 
+Removing the yield altogether went too far. On an idle machine the locking engine then sustained 15,700-18,500
+statements a second, against 16,400-19,200 at `929acaf`. The suspect was a server that does not preempt its client,
+which makes every first read miss and costs a needless probe. Running the stand-in under `chrt -b` forces that. One
+yield after a miss came back, suspended for 32 times its duration whenever it takes over 0.7 ms:
+
+| 153,368 statements on the locking engine | no yield | guarded yield |
+| --- | --- | --- |
+| server never preempts: probes | 136,600, 136,500 | 72,500, 76,600 |
+| server never preempts: seconds | 14.1, 16.0 | 10.8, 11.8 |
+| a busy loop on the core: seconds | 22.0 | 16.7 |
+
 Most probes repeat the question after a statement that ran while another was waiting. Skipping them after a successful
 data statement would be right for the stand-in, but wrong under wound-wait or early lock release, so only `BEGIN` skips it.
 
