@@ -23,8 +23,10 @@ Ratis refuses to start on a corrupt segment and never recovers from a failed wri
 3. **A follower with a full disk stayed open.** In a 12-round run with five replicas, every transfer to one follower failed
    for a minute while it reported itself healthy. Its own log output was lost to the same limit; the leader's log fits a
    snapshot that could not be stored. No data was at risk. Any failed write of a vote or snapshot now closes the replica.
-
-@LONG@
+4. **The test's own ports were not reserved.** A longer run failed at its first start, because a port that the test had
+   obtained and released was assigned again before the replica bound it. `run` chose its ports in the same way. Ports are
+   now left in TIME_WAIT: of 20,000 later binds, 149 took one of 50 released ports, and none took a reserved one. With
+   that, two rounds of every fault passed for 3 and for 5 replicas (seed 7).
 
 ## Hazards found by reading Ratis, guarded without a reproduction
 
