@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * What the calls of one client know about the leader. Thread-safe.
  *
  * <p>A failure or a hint only redirects later attempts. A call in progress is abandoned only once
- * another replica has itself answered as the leader, so that one failing request cannot abort the
- * uploads and downloads next to it.
+ * another replica has itself answered as the leader or the term has changed, so that one failing
+ * request cannot abort the uploads and downloads next to it.
  */
 final class LeaderLocator {
   static final Duration PROBE_INTERVAL = Duration.ofMillis(400);
@@ -38,6 +38,11 @@ final class LeaderLocator {
   private URI preferred;
   private @Nullable URI confirmedLeader;
   private long confirmedNanos;
+  private long knownTerm;
+
+  /** When a probe last showed a leader in a higher term than the one known. */
+  private long termChangeNanos;
+
   private long lastProbeNanos;
   private long standbyDueNanos;
   private int probeIndex;
@@ -50,6 +55,7 @@ final class LeaderLocator {
     this.prober = prober;
     this.nanoClock = nanoClock;
     preferred = endpoints.get(0);
+    termChangeNanos = nanoClock.getAsLong();
     scheduleStandbyProbes();
     lastProbeNanos = nanoClock.getAsLong();
   }
@@ -92,11 +98,15 @@ final class LeaderLocator {
     }
   }
 
-  /** Returns whether another replica has answered as the leader since {@code startNanos}. */
+  /**
+   * Returns whether, since {@code startNanos}, another replica has answered as the leader or a new
+   * term was seen. A replica that lost power can lead again, and has then forgotten its requests.
+   */
   synchronized boolean isSuperseded(URI endpoint, long startNanos) {
-    return confirmedLeader != null
-        && !confirmedLeader.equals(endpoint)
-        && confirmedNanos - startNanos > 0;
+    return termChangeNanos - startNanos > 0
+        || (confirmedLeader != null
+            && !confirmedLeader.equals(endpoint)
+            && confirmedNanos - startNanos > 0);
   }
 
   /** Asks one other replica for the leader, at most once per interval however many calls wait. */
@@ -133,6 +143,10 @@ final class LeaderLocator {
 
   private synchronized void finishProbe(
       URI endpoint, URI assumedLeader, @Nullable ReplicaSummary replica) {
+    if (replica != null && replica.leader() != null && replica.term() > knownTerm) {
+      termChangeNanos = knownTerm == 0 ? termChangeNanos : nanoClock.getAsLong();
+      knownTerm = replica.term();
+    }
     if (replica != null && replica.state() == ReplicaSummary.State.LEADER) {
       recordLeader(endpoint);
     } else if (replica != null && replica.leader() != null) {

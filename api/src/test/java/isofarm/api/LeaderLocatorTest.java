@@ -21,6 +21,7 @@ class LeaderLocatorTest {
   private final List<URI> probedEndpoints = new ArrayList<>();
   private final Map<URI, CompletableFuture<ReplicaSummary>> replies = new HashMap<>();
   private long nanos;
+  private long term = 1;
   private final LeaderLocator locator =
       new LeaderLocator(List.of(FIRST, SECOND, THIRD), this::recordProbe, () -> nanos);
 
@@ -67,6 +68,19 @@ class LeaderLocatorTest {
     assertThat(probedEndpoints).containsExactly(FIRST, THIRD);
   }
 
+  @Test
+  void callIsAbandonedWhenTheSameReplicaLeadsInNewTerm() {
+    probeAfterInterval();
+    answerProbe(SECOND, State.FOLLOWER, FIRST);
+    assertThat(locator.isSuperseded(FIRST, 0)).isFalse();
+
+    term++;
+    probeAfterInterval();
+    answerProbe(THIRD, State.FOLLOWER, FIRST);
+    assertThat(locator.isSuperseded(FIRST, 0)).isTrue();
+    assertThat(locator.isSuperseded(FIRST, nanos + 1)).isFalse();
+  }
+
   private void probeAfterInterval() {
     nanos += LeaderLocator.PROBE_INTERVAL.toNanos();
     locator.probeForLeader(FIRST);
@@ -80,6 +94,6 @@ class LeaderLocatorTest {
   private void answerProbe(URI endpoint, State state, URI leader) {
     replies
         .get(endpoint)
-        .complete(new ReplicaSummary("id", endpoint, state, 1, leader, null, 0, 0, 0, 0, 0));
+        .complete(new ReplicaSummary("id", endpoint, state, term, leader, null, 0, 0, 0, 0, 0));
   }
 }

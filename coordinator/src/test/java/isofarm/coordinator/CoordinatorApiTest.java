@@ -163,6 +163,18 @@ class CoordinatorApiTest {
   }
 
   @Test
+  void historyThatNoReplicaHasIsRefusedWithoutRetries() throws Exception {
+    FindingUpload upload = Samples.createUpload("shape", 99, Samples.createLostUpdate(7));
+    String id = cluster.worker.uploadFinding(campaignId, upload);
+    Files.writeString(
+        root.resolve("r1/blobs/" + BlobHash.computeHash(upload.finding()).hex()), "corrupt");
+
+    assertThatThrownBy(() -> cluster.worker.downloadFinding(id))
+        .isInstanceOf(ApiException.class)
+        .hasMessageContaining("no replica has blob");
+  }
+
+  @Test
   void bundleIsStoredByHash(@TempDir Path directory) throws Exception {
     Path file = Files.writeString(directory.resolve("bundle"), "content");
     String hash = BlobHash.computeHash(Files.readAllBytes(file)).hex();
@@ -184,7 +196,7 @@ class CoordinatorApiTest {
                 .worker
                 .postTrials(new TrialBatch("owner", List.of(trial), List.of()))
                 .helperCount())
-        .isEqualTo(3);
+        .isEqualTo(1);
 
     assertThat(
             cluster

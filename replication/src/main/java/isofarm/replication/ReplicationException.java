@@ -53,8 +53,16 @@ public abstract sealed class ReplicationException extends IOException {
   public static final class BlobNotFound extends ReplicationException {
     private static final long serialVersionUID = 1;
 
-    public BlobNotFound(BlobHash hash) {
-      super("no reachable replica has blob " + hash, null);
+    private final boolean isLost;
+
+    public BlobNotFound(BlobHash hash, boolean isLost) {
+      super((isLost ? "no replica" : "no reachable replica") + " has blob " + hash, null);
+      this.isLost = isLost;
+    }
+
+    /** Returns whether every member replied, so that a retry cannot find the blob. */
+    public boolean isLost() {
+      return isLost;
     }
   }
 }

@@ -3,11 +3,10 @@ package isofarm.benchmarks.replication;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import isofarm.benchmarks.replication.BenchmarkReplica.Request;
+import isofarm.config.LoopbackPorts;
 import isofarm.replication.tls.CertificateAuthority;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,12 +30,7 @@ final class BenchmarkGroup implements AutoCloseable {
     CertificateAuthority.openAuthority(root)
         .issueCertificate(root, "host", List.of(BenchmarkReplica.HOST));
     while (ports.size() < size) {
-      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-        String port = Integer.toString(socket.getLocalPort());
-        if (!ports.contains(port)) {
-          ports.add(port);
-        }
-      }
+      ports.add(Integer.toString(LoopbackPorts.reservePort()));
     }
   }
 

@@ -12,6 +12,7 @@ import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.Minimality;
 import isofarm.replication.BlobHash;
+import isofarm.replication.ReplicationException;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -51,7 +52,15 @@ public final class ScheduleStore {
 
   /** Returns the local file of a blob, after repairing it from a peer if necessary. */
   public Path fetchBlob(String hash) throws IOException {
-    return state.getReplica().fetchBlob(new BlobHash(hash));
+    try {
+      return state.getReplica().fetchBlob(new BlobHash(hash));
+    } catch (ReplicationException.BlobNotFound e) {
+      if (e.isLost()) {
+        // A retryable error would block the slot that needs the blob, and mark its worker offline.
+        throw new ApiException(ErrorCode.NOT_FOUND, e.getMessage() + " intact; restore a backup");
+      }
+      throw e;
+    }
   }
 
   /** Returns the file of a finding in {@code FindingFormat} form. */

@@ -42,8 +42,9 @@ public final class BlobFetcher {
 
   /** Returns the verified local file of the blob. */
   public Path fetchBlob(BlobHash hash) throws ReplicationException {
-    if (!files.verifyBlob(hash) && copyFromPeers(hash) != Result.FETCHED) {
-      throw new ReplicationException.BlobNotFound(hash);
+    Result result = files.verifyBlob(hash) ? Result.FETCHED : copyFromPeers(hash);
+    if (result != Result.FETCHED) {
+      throw new ReplicationException.BlobNotFound(hash, result == Result.ABSENT);
     }
     return files.getPath(hash);
   }
