@@ -3,8 +3,7 @@
 ## The problem
 
 A floor of 50% and an error of one in a million take 20 replays of each removal. On fresh instances, cases of 6 to 10
-operations took 61 to 361 process starts, most of them above 220, against 21 for the label and the checkpoint. Starts
-were nearly all of a campaign's shrinking time.
+operations took 61 to 361 process starts, most of them above 220, against 21 for the label and the checkpoint.
 
 ## Options
 

@@ -31,7 +31,7 @@ all three anomalies with 4 or 5 operations. These three were not measured apart.
 predicts the cost. A changed re-read cites one transaction of 4 steps and none of the writers, so it ranked first, and once
 the generator kept transactions open for thousands of steps, its window had tens of thousands. Two such sightings took 12
 of 21 s. Cuts now take the proof keys' writers, the last maintenance run and the last unrelated commit between two steps
-before they take the window. On one slot with 13 bugs, a 40 s run went from 21 triaged sightings to 106, in less time.
+before they take the window. On one slot with 13 bugs, a 40 s run went from 21 triaged sightings to about 100, in less time.
 
 **Key prefixes in place of `RESET`.** An instance without `RESET` is reused with a new prefix before every key. A bug that
 depends on key bytes then does not reproduce in triage and is uploaded as novel. With `--features none`, triaged sightings
