@@ -1,0 +1,127 @@
+package isofarm.cli.sql;
+
+import static isofarm.cli.IsofarmProcess.runIsofarm;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.cli.IsofarmProcess;
+import isofarm.config.Campaign;
+import isofarm.history.finding.Case;
+import isofarm.history.finding.Finding;
+import isofarm.history.format.CaseFormat;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The default search finds the known anomalies of real databases, and nothing in correct ones. */
+class RealAnomaliesIT {
+  private static final int CLEAN_RUN_COUNT = 3;
+
+  @TempDir Path directory;
+
+  @Test
+  void postgresql12HasG2ItemWhichCurrentReleaseFixes() throws Exception {
+    SqlExample faulty = SqlExample.POSTGRESQL_12_3;
+    SqlExample fixed = SqlExample.POSTGRESQL;
+    Path fixedFile = fixed.requireFile();
+    // Through a scan the same bug is G2, which this test would have to discard.
+    Campaign example = faulty.requireCampaign();
+    Campaign campaign = example.withSearch(example.search().withDisabledFeatures(List.of("scan")));
+    Finding finding =
+        SqlCases.fuzzUntil(campaign, directory, found -> found.containsKey("write-skew"))
+            .get("write-skew");
+    assertThat(finding.counterexample().anomaly().adyaClass()).isEqualTo("G2-item");
+    Path output = directory.resolve("out");
+    Path caseFile = SqlCases.shrinkFinding(faulty, finding, output);
+    assertThat(CaseFormat.readCase(caseFile).counterexample().steps())
+        .filteredOn(step -> step.request().verb().isOperation())
+        .hasSizeLessThanOrEqualTo(6);
+
+    IsofarmProcess.Result retest =
+        runIsofarm(
+            directory,
+            "retest",
+            output,
+            "--campaign",
+            fixedFile,
+            "--control",
+            faulty.requireFile(),
+            "--json");
+    assertThat(retest.exitCode()).as(retest.stderr()).isZero();
+    assertThat(retest.parseJson().at("/groups/0/verdict").asText()).isEqualTo("fixed");
+
+    checkScriptReproduces(faulty, caseFile);
+    String spec = runIsofarm(directory, "export", caseFile, "--format", "spec").stdout();
+    try (RunningServer faultyServer =
+            new RunningServer(faulty.requireCampaign().target(), directory);
+        RunningServer fixedServer =
+            new RunningServer(fixed.requireCampaign().target(), directory)) {
+      assertThat(ExportRunner.runSpec(spec, faultyServer, directory))
+          .contains("COMMIT")
+          .doesNotContain("ERROR");
+      assertThat(ExportRunner.runSpec(spec, fixedServer, directory))
+          .contains("ERROR:  could not serialize access");
+    }
+  }
+
+  /** A case takes about a hundred starts, which are slow on MySQL, so only one is shrunk there. */
+  @ParameterizedTest
+  @CsvSource({"MYSQL, 1", "MARIADB, 2"})
+  void innodbRepeatableReadHasLostUpdateAndReadSkew(SqlExample example, int caseCount)
+      throws Exception {
+    List<String> expected = List.of("lost-update", "read-skew");
+    Map<String, Finding> findings =
+        SqlCases.fuzzUntil(
+            example.requireCampaign(), directory, found -> found.keySet().containsAll(expected));
+    for (String anomaly : expected.subList(0, caseCount)) {
+      Path caseFile =
+          SqlCases.shrinkFinding(example, findings.get(anomaly), directory.resolve(anomaly));
+      checkScriptReproduces(example, caseFile);
+    }
+  }
+
+  @Test
+  void h2SerializableHasWriteSkew() throws Exception {
+    Finding finding =
+        SqlCases.fuzzUntil(
+                SqlExample.H2.requireCampaign(),
+                directory,
+                found -> found.containsKey("write-skew"))
+            .get("write-skew");
+    checkScriptReproduces(
+        SqlExample.H2, SqlCases.shrinkFinding(SqlExample.H2, finding, directory.resolve("out")));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"POSTGRESQL", "MARIADB_SNAPSHOT_ISOLATION"})
+  void correctDatabaseHasNoAnomaly(SqlExample example) throws InterruptedException {
+    AtomicInteger runCount = new AtomicInteger();
+    assertThat(
+            SqlCases.fuzzUntil(
+                    example.requireCampaign(),
+                    directory,
+                    found -> runCount.incrementAndGet() == CLEAN_RUN_COUNT)
+                .keySet())
+        .isEmpty();
+  }
+
+  private void checkScriptReproduces(SqlExample example, Path caseFile)
+      throws IOException, InterruptedException, SQLException {
+    Campaign campaign = example.requireCampaign();
+    Case exported = CaseFormat.readCase(caseFile);
+    String script = runIsofarm(directory, "export", caseFile).stdout();
+    try (RunningServer server = new RunningServer(campaign.target(), directory)) {
+      assertThat(ExportRunner.runScript(script, server))
+          .as(script)
+          .isNotEmpty()
+          .isEqualTo(ExportRunner.listRecordedResults(exported.counterexample().steps()));
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package isofarm.cli.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import isofarm.checker.Checker;
+import isofarm.cli.IsofarmProcess;
+import isofarm.config.Campaign;
+import isofarm.config.Json;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Finding;
+import isofarm.history.finding.RunOrigin;
+import isofarm.history.format.FindingFormat;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.step.Step;
+import isofarm.history.step.Transactions;
+import isofarm.scheduler.search.RunListener;
+import isofarm.scheduler.search.RunParameters;
+import isofarm.scheduler.search.RunResult;
+import isofarm.scheduler.search.SearchGuide;
+import isofarm.scheduler.search.SeedRunner;
+import isofarm.target.Instance;
+import isofarm.target.Target;
+import isofarm.target.Targets;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** Finds anomalies with the default search, and turns them into cases with {@code shrink}. */
+final class SqlCases {
+  private static final int OPERATIONS_PER_RUN = 4_000;
+
+  /** Over ten times the mean that the rarest expected anomaly needs. */
+  private static final int MAX_RUN_COUNT = 400;
+
+  private SqlCases() {}
+
+  /** Runs seeds from 1 until {@code isDone} accepts the first finding of each anomaly, by name. */
+  static Map<String, Finding> fuzzUntil(
+      Campaign campaign, Path directory, Predicate<Map<String, Finding>> isDone)
+      throws InterruptedException {
+    Map<String, Finding> findings = new HashMap<>();
+    SearchGuide guide = new SearchGuide(campaign);
+    try (Target target = Targets.openTarget(campaign.target(), directory)) {
+      for (long seed = 1; seed <= MAX_RUN_COUNT; seed++) {
+        RunParameters parameters =
+            guide.chooseParameters(seed).withLength(OPERATIONS_PER_RUN, Duration.ofMinutes(10));
+        try (Instance instance = target.startInstance()) {
+          RunResult result =
+              SeedRunner.runSeed(
+                  instance, Duration.ZERO, campaign, seed, parameters, RunListener.NONE);
+          assertThat(result.failure()).isNull();
+          assertThat(result.statistics().computeCommitRate()).isGreaterThan(0.3);
+          guide.acceptFeedback(parameters, result.feedback());
+          RunOrigin origin =
+              new RunOrigin(
+                  seed,
+                  Json.MAPPER.valueToTree(parameters),
+                  instance.getInfo().build(),
+                  campaign.target(),
+                  campaign.isolation(),
+                  campaign.model());
+          for (Anomaly anomaly : result.anomalies()) {
+            findings.computeIfAbsent(
+                anomaly.anomaly(), name -> createFinding(origin, result, anomaly));
+          }
+        }
+        if (isDone.test(findings)) {
+          return findings;
+        }
+      }
+    }
+    throw new AssertionError(MAX_RUN_COUNT + " runs found only " + findings.keySet());
+  }
+
+  /**
+   * Returns null unless the check of the prefix alone reports the signature, as a replay's does.
+   */
+  private static Finding createFinding(RunOrigin origin, RunResult result, Anomaly anomaly) {
+    int lastIndex = Transactions.splitSteps(result.steps()).findLastProofStep(anomaly.proof());
+    List<Step> prefix = result.steps().subList(0, lastIndex + 1);
+    boolean isReported =
+        Checker.checkSteps(prefix, origin.model())
+            .signatureCounts()
+            .containsKey(anomaly.signature());
+    return isReported ? new Finding(origin, new Counterexample(prefix, anomaly)) : null;
+  }
+
+  /**
+   * Shrinks {@code finding} into {@code output}, and returns the confirmed, minimal case's file.
+   */
+  static Path shrinkFinding(SqlExample example, Finding finding, Path output)
+      throws IOException, InterruptedException {
+    Path file = output.resolveSibling(output.getFileName() + ".finding");
+    FindingFormat.writeFinding(file, finding);
+    IsofarmProcess.Result result =
+        IsofarmProcess.runIsofarm(
+            output.getParent(),
+            "shrink",
+            file,
+            "--campaign",
+            example.requireFile(),
+            "--out",
+            output);
+    assertThat(result.exitCode()).as(result.stderr()).isEqualTo(1);
+    JsonNode row = Json.MAPPER.readTree(output.resolve("report.json").toFile()).get("cases").get(0);
+    assertThat(
+            List.of(
+                row.get("anomaly").asText(),
+                row.get("label").asText(),
+                row.get("minimal").asText()))
+        .containsExactly(finding.counterexample().anomaly().anomaly(), "confirmed", "true");
+    return output.resolve(row.get("file").asText());
+  }
+}
