@@ -14,6 +14,11 @@ public final class EnumNames {
 
   /** Parses {@code text} in any letter case, with hyphens, underscores or spaces between words. */
   public static <E extends Enum<E>> E parseName(Class<E> type, String description, String text) {
+    for (E constant : type.getEnumConstants()) {
+      if (constant.name().equals(text)) {
+        return constant; // Every step of a history file takes this path.
+      }
+    }
     String name = text.strip().toLowerCase(Locale.ROOT).replace('_', '-').replace(' ', '-');
     List<String> validNames = new ArrayList<>();
     for (E constant : type.getEnumConstants()) {

@@ -1,0 +1,82 @@
+# Making `check` fast as a whole process
+
+## Problem
+
+The goal is ten times Elle's speed from process start to exit, and thirty times for checking alone. Elle was built from source and
+run beside it: 18 to 39 s on 500,000 operations, and 5.4 s on `huge-scc`, which leaves half a second including the JVM's start.
+All timings come from a machine with a load average of 50 to 190 on 32 cores. Variants ran alternately; times are medians.
+
+The first profile, on the 42 MB list-append file: reading 975 ms and checking 496 ms cold, but 641 and 143 ms in a warm JVM.
+So reading was two thirds, and most of checking was the JIT compiler's warm-up and not the algorithm.
+
+## Reading
+
+| change | reading, ms |
+| --- | --- |
+| before | 1,010 |
+| tokens as `long`, an EDN scanner that needs no bounds test inside an atom, a second thread for tokenizing, plain arrays in the table | 840 |
+| the tokenizer thread reads no field of the pipeline object | 905 to 716, in a later run |
+
+The first step gained far less than expected, and a warm JVM still took 594 ms. The cause was false sharing: the consumer wrote
+its index for every token, in the cache line from which the producer loaded its tokenizer. The parts of the first step were not
+timed separately.
+
+The two threads are now balanced within 20%. The consumer's largest cost is following the list trie, one dependent load per element.
+Not built: a per-key cache of the last path, which could save at most that 20%; and splitting the file into chunks, which needs a
+safe split point in EDN with multi-line strings, and does not work for gzip.
+
+## JVM options
+
+Checking alone, in ms, without class-data sharing:
+
+| option | list-append | read committed | CPU of the process, read committed |
+| --- | --- | --- | --- |
+| default tiers | 458 | 1,289 | 5.4 s |
+| first tier only | 329 | 1,058 | 2.5 s |
+| optimizing tier for the reader only, by compiler directive | 334 | 1,097 | 3.4 s |
+| larger first-tier inlining limit | 463 | 1,425 | 5.9 s |
+| smaller optimizing-tier inlining limits | 464 | 1,085 | 3.9 s |
+| 32 MB young generation | 442 | 1,112 | 5.3 s |
+
+Code that collects a profile is slower than plain first-tier code, and the process ends before the optimized code arrives. On 5
+million operations the order reverses: 6.2 s with the default tiers and 10.4 s with the first tier only. The launcher therefore
+chooses by file size; its limit of 80 MB is interpolated between these two sizes. The small young generation is kept for memory:
+151 MB resident against 328. Transparent huge pages made both files slower.
+
+## Starting
+
+`huge-scc`, whole process, first tier only:
+
+| change | s |
+| --- | --- |
+| the JDK's own class-data archive | 1.24 |
+| a dynamic archive trained on `check` (chosen) | 1.04 |
+| a static archive | 0.90 |
+| dynamic archive, in a later run | 0.88 |
+| with picocli first on the class path | 0.86 |
+| and with its Groovy lookup disabled (chosen) | 0.70 |
+
+picocli's class files are too old for a dynamic archive, so they are loaded from the jar, and each lookup opened the 90 jars before
+it. Moving it forward gained nothing by itself, because it also searches every jar for Groovy. The static archive adds 3 s of CPU to
+each build, and an invalid one leaves the JVM with no archive at all (1.42 s), so it was not adopted. Excluding picocli's SQL and
+time converters gained nothing.
+
+## Searching
+
+Restricting each component search to the components of the next wider one, together with plain arrays for the queue and the adjacency
+heads, took the read committed file from 878 to 816 ms. What remains is cache misses in the breadth-first searches. Running the classes
+in parallel was not built: a slot has one core.
+
+## The check in a slot
+
+Converting steps to the table was 90% of a slot's check; the graph was 10%. Each key was hashed up to four times and each value twice.
+Remembering the key of each step, taking decimal values as their own tokens and replacing a tree map by a sorted array gave, in
+microseconds per step:
+
+| steps | correct engine | `lost-update` bug |
+| --- | --- | --- |
+| 2,000 | 0.16 to 0.11 | 0.23 to 0.17 |
+| 78,000 | 2.37 to 1.67 | 2.85 to 1.51 |
+
+The growth with size is cache misses on the step objects. A scan also had an entry for every key ever deleted in its range, which is
+quadratic for a queue and gives no edge; it now has one only for the deleted keys that its own transaction accesses.
