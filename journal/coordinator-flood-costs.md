@@ -37,3 +37,10 @@ oldest campaign, and the newest ran 1 seed while another ran 17. And four long s
 campaign queued for over 150 s. Ties now go to the campaign served least recently, and after 30 s without a slot a
 campaign takes the newest lease of the one that holds the most. I did not preempt down to equal shares: a preempted shrink
 keeps its checkpoint but repeats its minimality check.
+
+## A stall that probably was none
+
+The first floods with 20,000 shapes on an idle machine printed nothing after their start and hit their 130 s limit, three
+times, with little CPU use. I suspected a deadlock, a slow disk and the JVM's GC locker in turn, and could reproduce
+nothing on a busy machine, with or without TLS and frequent snapshots. The likely cause is the benchmark: it first records
+a real 500,000-operation run, and without pinning that is several times slower on an idle machine. It now pins that step.
