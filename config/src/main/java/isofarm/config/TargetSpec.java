@@ -1,5 +1,7 @@
 package isofarm.config;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -47,6 +49,11 @@ public record TargetSpec(
         DEFAULT_STOP_TIMEOUT,
         null,
         null);
+  }
+
+  /** Returns the number of instances that one worker may run at once. */
+  public int getMaxInstanceCount() {
+    return requireNonNullElse(maxInstances, Integer.MAX_VALUE);
   }
 
   /** Returns this target with its bundle already unpacked in {@code newDirectory}. */

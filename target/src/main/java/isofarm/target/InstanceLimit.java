@@ -4,19 +4,18 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Enforces {@code max_instances} over all pools of a target. An idle instance never keeps a caller
- * waiting: pools give up their idle instances while a caller needs a permit.
+ * Enforces {@code max_instances} over all pools of one or more targets. An idle instance never
+ * keeps a caller waiting: pools give up their idle instances while a caller needs a permit.
  */
-final class InstanceLimit {
+public final class InstanceLimit {
   private final Semaphore permits;
   private final AtomicInteger waiterCount = new AtomicInteger();
   private final List<InstancePool> pools = new CopyOnWriteArrayList<>();
 
-  InstanceLimit(@Nullable Integer maxInstances) {
-    permits = new Semaphore(maxInstances == null ? Integer.MAX_VALUE : maxInstances, true);
+  public InstanceLimit(int maxInstanceCount) {
+    permits = new Semaphore(maxInstanceCount, true);
   }
 
   void addPool(InstancePool pool) {

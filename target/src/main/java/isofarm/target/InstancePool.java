@@ -3,7 +3,6 @@ package isofarm.target;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -47,7 +46,7 @@ public final class InstancePool implements AutoCloseable {
 
   /** Returns {@code max_instances}, or the largest integer if there is no limit. */
   public int getMaxInstances() {
-    return Objects.requireNonNullElse(target.getSpec().maxInstances(), Integer.MAX_VALUE);
+    return target.getSpec().getMaxInstanceCount();
   }
 
   /**

@@ -13,7 +13,7 @@ public final class Target implements AutoCloseable {
 
   /** Creates a target that runs {@code cleanup} when it is closed. */
   public Target(TargetSpec spec, InstanceFactory factory, Runnable cleanup) {
-    this(spec, factory, cleanup, new InstanceLimit(spec.maxInstances()));
+    this(spec, factory, cleanup, new InstanceLimit(spec.getMaxInstanceCount()));
   }
 
   Target(TargetSpec spec, InstanceFactory factory, Runnable cleanup, InstanceLimit instanceLimit) {
@@ -21,6 +21,11 @@ public final class Target implements AutoCloseable {
     this.factory = factory;
     this.cleanup = cleanup;
     this.instanceLimit = instanceLimit;
+  }
+
+  /** Returns this target under {@code limit}, which other targets may share. */
+  public Target withInstanceLimit(InstanceLimit limit) {
+    return new Target(spec, factory, cleanup, limit);
   }
 
   public TargetSpec getSpec() {

@@ -40,7 +40,6 @@ final class Slot {
   private final WorkerState state;
   private final CoordinatorLink link;
   private final Outbox outbox;
-  private final Builds workerBuilds;
   private final SlotBuilds builds;
   private final ReplayTasks replayTasks;
   private final OfflineFuzzer offlineFuzzer;
@@ -53,19 +52,18 @@ final class Slot {
     this.state = state;
     this.link = link;
     this.outbox = outbox;
-    this.workerBuilds = workerBuilds;
     builds = new SlotBuilds(workerBuilds);
     replayTasks = new ReplayTasks(link, builds, state);
     offlineFuzzer = new OfflineFuzzer(state, outbox, builds);
-    trialHelper = new TrialHelper(link, builds, state.getIdentity().id(), state.getTrialIds());
+    trialHelper =
+        new TrialHelper(index, link, builds, state.getIdentity().id(), state.getTrialIds());
   }
 
   /** Runs until the worker stops. */
   void runSlot() throws InterruptedException {
     try (builds) {
       while (!state.isStopping()) {
-        boolean isEnabled = index < Math.min(state.getSlotCount(), workerBuilds.countUsableSlots());
-        if (!isEnabled || outbox.isFull()) {
+        if (index >= state.countUsableSlots() || outbox.isFull()) {
           queueUnreported();
           waitIdle(PAUSE);
         } else if (!leaseAndRunTask()) {
@@ -81,7 +79,8 @@ final class Slot {
   /** Returns false if the coordinator is unavailable. */
   private boolean leaseAndRunTask() throws InterruptedException {
     LeaseRequest request =
-        new LeaseRequest(state.getIdentity(), state.createUniqueId(), unreported, LEASE_WAIT);
+        new LeaseRequest(
+            state.getIdentity(), index, state.createUniqueId(), unreported, LEASE_WAIT);
     Optional<LeaseReply> answer;
     try {
       answer = link.tryCall(client -> client.leaseTask(request));
@@ -151,9 +150,6 @@ final class Slot {
       throws IOException, InterruptedException {
     Task task = held.getTask();
     SlotInstances instances = builds.getInstances(task.campaignId());
-    if (index >= instances.pool().getMaxInstances()) {
-      return CompletableFuture.completedFuture(new TaskResult.Released());
-    }
     if (task instanceof Task.Fuzz fuzz) {
       offlineFuzzer.rememberTask(fuzz);
       return new FuzzRun(instances, outbox, held, fuzz).runSeed();

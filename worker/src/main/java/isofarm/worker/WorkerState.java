@@ -23,6 +23,7 @@ final class WorkerState {
   private final AtomicLong offlineResultCount = new AtomicLong();
   private volatile List<String> fuzzingCampaignIds = List.of();
   private volatile int slotCount;
+  private volatile int slotLimit = Integer.MAX_VALUE;
   private volatile boolean isStopping;
 
   WorkerState(String host, int slotCount) {
@@ -31,7 +32,7 @@ final class WorkerState {
   }
 
   WorkerIdentity getIdentity() {
-    return new WorkerIdentity(id, host, slotCount);
+    return new WorkerIdentity(id, host, countUsableSlots());
   }
 
   /** Returns an identifier that is unique in the cluster. */
@@ -49,6 +50,11 @@ final class WorkerState {
 
   int getSlotCount() {
     return slotCount;
+  }
+
+  /** Returns the number of slots that the campaigns' {@code max_instances} can keep busy. */
+  int countUsableSlots() {
+    return Math.min(slotCount, slotLimit);
   }
 
   void setSlotCount(int count) {
@@ -89,6 +95,7 @@ final class WorkerState {
 
   void applyReply(HeartbeatReply reply) {
     fuzzingCampaignIds = reply.fuzzingCampaignIds();
+    slotLimit = reply.slotLimit();
     Stream.concat(reply.droppedTaskIds().stream(), reply.expiringTaskIds().stream())
         .map(tasks::get)
         .filter(Objects::nonNull)

@@ -9,10 +9,12 @@ import java.util.List;
  * @param droppedTaskIds tasks whose lease has ended: stop them; their findings are still accepted
  * @param expiringTaskIds fuzz tasks whose campaign stopped fuzzing: end the run and report it
  * @param fuzzingCampaignIds the campaigns that the worker may fuzz during a coordinator outage
+ * @param slotLimit the number of a worker's slots that some active campaign can use
  * @param interval the time until the next heartbeat
  */
 public record HeartbeatReply(
     List<Long> droppedTaskIds,
     List<Long> expiringTaskIds,
     List<String> fuzzingCampaignIds,
+    int slotLimit,
     Duration interval) {}

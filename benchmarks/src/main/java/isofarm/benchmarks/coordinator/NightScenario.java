@@ -99,7 +99,7 @@ final class NightScenario {
     TaskReport previous = null;
     while (remainingCount.getAndDecrement() > 0) {
       LeaseRequest request =
-          new LeaseRequest(identity, Long.toString(System.nanoTime()), previous, Duration.ZERO);
+          new LeaseRequest(identity, 0, Long.toString(System.nanoTime()), previous, Duration.ZERO);
       LeaseReply reply = leaseTask(request);
       countStatus(reply.previousStatus());
       previous =

@@ -58,6 +58,7 @@ public sealed interface Command {
    */
   record LeaseTask(
       WorkerIdentity worker,
+      int slotIndex,
       String requestId,
       @Nullable RecordResult previous,
       Map<String, RunParameters> proposals)

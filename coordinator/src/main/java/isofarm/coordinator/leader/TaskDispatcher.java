@@ -78,6 +78,7 @@ public final class TaskDispatcher {
     Command.LeaseTask command =
         new Command.LeaseTask(
             request.worker(),
+            request.slotIndex(),
             request.requestId(),
             prepared == null ? null : prepared.command(),
             steering.proposeParameters());
@@ -142,7 +143,8 @@ public final class TaskDispatcher {
   }
 
   private StateView.Work findWork(LeaseRequest request) {
-    return state.readLocal(view -> view.findWork(request.worker().id(), request.requestId()));
+    return state.readLocal(
+        view -> view.findWork(request.worker().id(), request.slotIndex(), request.requestId()));
   }
 
   private ResultIntake.Prepared prepareResult(TaskReport report) throws IOException {

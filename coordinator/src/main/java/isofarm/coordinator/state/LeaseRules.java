@@ -53,7 +53,7 @@ final class LeaseRules {
       return granted;
     }
     CampaignRules.startCampaigns(state);
-    return TaskSelection.selectJob(state, worker.identity.id())
+    return TaskSelection.selectJob(state, worker.identity.id(), request.slotIndex())
         .flatMap(choice -> takeJob(choice, request.proposals()))
         .map(job -> grantLease(state, worker, request.requestId(), job));
   }

@@ -81,12 +81,12 @@ public final class StateView {
         .collect(Collectors.toSet());
   }
 
-  public Work findWork(String workerId, String requestId) {
+  public Work findWork(String workerId, int slotIndex, String requestId) {
     WorkerRecord worker = state.workers.get(workerId);
     if (worker != null && LeaseRules.findGrantedTask(state, worker, requestId).isPresent()) {
       return Work.OTHER;
     }
-    return TaskSelection.selectJob(state, workerId)
+    return TaskSelection.selectJob(state, workerId, slotIndex)
         .map(choice -> choice.kind() == TaskKind.FUZZ ? Work.FUZZ : Work.OTHER)
         .orElse(Work.NONE);
   }
@@ -133,12 +133,17 @@ public final class StateView {
             .filter(campaign -> campaign.state == CampaignState.FUZZING)
             .map(CampaignRecord::getId)
             .toList();
+    int slotLimit =
+        state.listActiveCampaigns().stream()
+            .mapToInt(campaign -> campaign.getCampaign().target().getMaxInstanceCount())
+            .max()
+            .orElse(Integer.MAX_VALUE);
     long intervalMillis =
         Math.min(
             Math.max(MIN_HEARTBEAT_MILLIS, HEARTBEAT_MILLIS_PER_WORKER * state.workers.size()),
             state.timeouts.lease().toMillis() / HEARTBEATS_PER_LEASE_TIMEOUT);
     return new HeartbeatReply(
-        droppedIds, expiringIds, fuzzingIds, Duration.ofMillis(intervalMillis));
+        droppedIds, expiringIds, fuzzingIds, slotLimit, Duration.ofMillis(intervalMillis));
   }
 
   /**

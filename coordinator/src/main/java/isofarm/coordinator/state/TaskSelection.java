@@ -50,7 +50,7 @@ final class TaskSelection {
     }
   }
 
-  static Optional<Choice> selectJob(FarmState state, String workerId) {
+  static Optional<Choice> selectJob(FarmState state, String workerId, int slotIndex) {
     List<CampaignRecord> runnable = new ArrayList<>(CampaignRules.listRunnableCampaigns(state));
     runnable.sort(
         Comparator.comparingInt((CampaignRecord campaign) -> campaign.jobs.countLeased())
@@ -59,6 +59,7 @@ final class TaskSelection {
     // With one suspect per worker, a job that kills workers does not use up other jobs' attempts.
     Predicate<Job> isEligible = job -> !job.isSuspect() || !holdsSuspect(state, workerId);
     return runnable.stream()
+        .filter(campaign -> slotIndex < campaign.getCampaign().target().getMaxInstanceCount())
         .filter(campaign -> !isBackingOff(state, campaign, workerId))
         .flatMap(campaign -> selectInCampaign(state, campaign, slotCount, isEligible).stream())
         .findFirst();

@@ -4,6 +4,7 @@ import static isofarm.coordinator.state.FarmDriver.SEED_OUTCOME;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.campaign.Submission;
 import isofarm.api.work.FailureKind;
@@ -12,6 +13,7 @@ import isofarm.api.work.ResultStatus;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.config.Campaign;
+import isofarm.config.Json;
 import isofarm.config.TargetSpec;
 import isofarm.coordinator.Samples;
 import isofarm.coordinator.command.Outcome;
@@ -31,6 +33,31 @@ class CampaignRulesTest {
       new TaskResult.Failed(FailureKind.FAILED_SETUP, "no such file");
 
   private final FarmDriver farm = new FarmDriver();
+
+  @Test
+  void slotBeyondMaxInstancesGetsOnlyOtherCampaigns() {
+    TargetSpec limitedTarget =
+        Json.MAPPER.convertValue(
+            Json.MAPPER.<ObjectNode>valueToTree(Samples.TARGET).put("max_instances", 1),
+            TargetSpec.class);
+    String limited =
+        farm.submitCampaign(
+            Samples.createCampaign(Duration.ofHours(1)).withTarget(limitedTarget), null, false);
+    assertThat(farm.leaseTask("a").campaignId()).isEqualTo(limited);
+    farm.slotIndex = 1;
+    assertThat(farm.leaseTask("a")).isNull();
+    assertThat(readSlotLimit()).isEqualTo(1);
+
+    String unlimited = farm.submitCampaign(Duration.ofHours(1));
+    assertThat(farm.leaseTasks("a", 4)).extracting(Task::campaignId).containsOnly(unlimited);
+    assertThat(readSlotLimit()).isEqualTo(Integer.MAX_VALUE);
+  }
+
+  private int readSlotLimit() {
+    return farm.machine
+        .readState(view -> view.answerHeartbeat(farm.createHeartbeat("a", 0)))
+        .slotLimit();
+  }
 
   @Test
   void clockStartsAtTheFirstLeaseAndCampaignFinishesOnceDrained() {

@@ -57,6 +57,7 @@ final class FarmDriver {
   Instant time = START;
   int slotCount = 8;
   private final Map<String, Set<Long>> heldTaskIds = new TreeMap<>();
+  int slotIndex;
   private long counter;
 
   <T> T apply(Command command, Class<T> type) {
@@ -105,7 +106,8 @@ final class FarmDriver {
         .forEach(id -> proposals.put(id, PARAMETERS));
     Task task =
         apply(
-                new Command.LeaseTask(createIdentity(workerId), requestId, null, proposals),
+                new Command.LeaseTask(
+                    createIdentity(workerId), slotIndex, requestId, null, proposals),
                 LeaseReply.class)
             .task();
     if (task != null) {

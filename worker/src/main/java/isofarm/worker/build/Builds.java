@@ -1,9 +1,8 @@
 package isofarm.worker.build;
 
-import static java.util.Objects.requireNonNullElse;
-
 import isofarm.api.campaign.CampaignDefinition;
 import isofarm.config.TargetSpec;
+import isofarm.target.InstanceLimit;
 import isofarm.target.Targets;
 import isofarm.worker.outbox.CoordinatorLink;
 import java.io.IOException;
@@ -25,6 +24,11 @@ public final class Builds implements AutoCloseable {
   private final ReentrantLock lock = new ReentrantLock();
   private final Map<String, Build> builds = new ConcurrentHashMap<>();
   private final Map<String, Integer> holderCounts = new ConcurrentHashMap<>();
+
+  /**
+   * By {@code max_instances}. A build shares its limit with its control and with earlier builds.
+   */
+  private final Map<Integer, InstanceLimit> instanceLimits = new ConcurrentHashMap<>();
 
   public Builds(CoordinatorLink link, Path workerDirectory, long cacheLimit) {
     this.link = link;
@@ -63,15 +67,6 @@ public final class Builds implements AutoCloseable {
     }
   }
 
-  /** Returns how many slots the open builds' {@code max_instances} can keep busy. */
-  public int countUsableSlots() {
-    return builds.values().stream()
-        .mapToInt(
-            build -> requireNonNullElse(build.target().getSpec().maxInstances(), Integer.MAX_VALUE))
-        .max()
-        .orElse(Integer.MAX_VALUE);
-  }
-
   private Build openBuild(CampaignDefinition definition) throws IOException, InterruptedException {
     TargetSpec spec = definition.campaign().target();
     String hash = definition.bundleHash();
@@ -83,7 +78,11 @@ public final class Builds implements AutoCloseable {
               .collect(Collectors.toSet());
       spec = spec.withUnpackedBundle(bundles.fetchBundle(hash, usedHashes));
     }
-    return new Build(definition, Targets.openTarget(spec, instanceDirectory));
+    return new Build(
+        definition,
+        Targets.openTarget(spec, instanceDirectory)
+            .withInstanceLimit(
+                instanceLimits.computeIfAbsent(spec.getMaxInstanceCount(), InstanceLimit::new)));
   }
 
   @Override

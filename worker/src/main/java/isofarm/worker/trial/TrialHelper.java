@@ -6,6 +6,7 @@ import isofarm.api.trial.TrialResult;
 import isofarm.history.format.StepCodec;
 import isofarm.scheduler.replay.Replayer;
 import isofarm.worker.build.SlotBuilds;
+import isofarm.worker.build.SlotInstances;
 import isofarm.worker.outbox.CoordinatorLink;
 import java.io.IOException;
 import java.time.Duration;
@@ -26,13 +27,19 @@ public final class TrialHelper {
    */
   private static final Duration CLAIM_WAIT = Duration.ofMillis(500);
 
+  private final int slotIndex;
   private final CoordinatorLink link;
   private final SlotBuilds builds;
   private final String workerId;
   private final Set<String> runningTrialIds;
 
   public TrialHelper(
-      CoordinatorLink link, SlotBuilds builds, String workerId, Set<String> runningTrialIds) {
+      int slotIndex,
+      CoordinatorLink link,
+      SlotBuilds builds,
+      String workerId,
+      Set<String> runningTrialIds) {
+    this.slotIndex = slotIndex;
     this.link = link;
     this.builds = builds;
     this.workerId = workerId;
@@ -62,7 +69,11 @@ public final class TrialHelper {
 
   private byte[] replayTrial(Trial trial) throws InterruptedException {
     try {
-      Replayer replayer = builds.getInstances(trial.campaignId()).replayer();
+      SlotInstances instances = builds.getInstances(trial.campaignId());
+      if (slotIndex >= instances.getCampaign().target().getMaxInstanceCount()) {
+        return TrialCodec.FAILURE;
+      }
+      Replayer replayer = instances.replayer();
       return TrialCodec.encodeReplay(
           replayer.replaySchedule(StepCodec.decodeSteps(trial.schedule()), trial.mode()).get());
     } catch (IOException | ExecutionException | RuntimeException e) {
