@@ -1,5 +1,6 @@
 package isofarm.shrinker;
 
+import isofarm.checker.Checker;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
@@ -82,10 +83,21 @@ public final class Shrinker {
               recording.toCounterexample().countOperations(), series.getUndivergedCounts());
       AbsenceCheck.Result removals = checkRemovals(recording, minimality);
       if (removals.reproduction() == null) {
-        return createResult(series, removals.isDiverged() ? null : minimality);
+        boolean isMinimal = !removals.isDiverged() && isReportedByChecker(recording);
+        return createResult(series, isMinimal ? minimality : null);
       }
       search.continueFrom(removals.reproduction(), series.getCounts());
     }
+  }
+
+  /**
+   * Returns false if only the finding's own proof shows the anomaly type, because the checker
+   * reports a simpler cycle instead. That proof is lost with any step that it cites, so the
+   * removals say nothing about minimality.
+   */
+  private boolean isReportedByChecker(Recording recording) {
+    return Checker.checkSteps(recording.schedule().getSteps(), model).anomalies().stream()
+        .anyMatch(anomaly -> anomaly.anomaly().equals(recording.anomaly().anomaly()));
   }
 
   /**

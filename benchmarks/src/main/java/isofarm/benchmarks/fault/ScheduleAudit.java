@@ -68,7 +68,7 @@ final class ScheduleAudit {
             () ->
                 new Outcome(
                     "P5 a stored checkpoint fails",
-                    audit.failsOn(sibling.origin().target().command()),
+                    audit.provesOn(sibling.origin().target().command(), checkpoint.anomaly()),
                     file));
       }
     }

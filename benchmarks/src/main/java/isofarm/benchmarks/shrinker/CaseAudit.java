@@ -2,10 +2,12 @@ package isofarm.benchmarks.shrinker;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import isofarm.checker.Checker;
+import isofarm.checker.verifier.ProofVerifier;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.Json;
 import isofarm.history.finding.Case;
 import isofarm.history.format.CaseFormat;
+import isofarm.history.proof.Anomaly;
 import isofarm.history.step.Step;
 import isofarm.history.step.StepJson;
 import java.io.IOException;
@@ -32,6 +34,12 @@ public final class CaseAudit {
 
   public boolean failsOn(List<String> standinCommand) throws IOException {
     return givesAnomaly(standinCommand, steps);
+  }
+
+  /** Returns whether the verifier accepts {@code stored} on the replies of a new replay. */
+  public boolean provesOn(List<String> standinCommand, Anomaly stored) throws IOException {
+    return ProofVerifier.verifyProof(replaySchedule(standinCommand, steps), model, stored)
+        .isEmpty();
   }
 
   /** Returns whether no removal of one operation, transaction or maintenance step still fails. */
@@ -67,12 +75,16 @@ public final class CaseAudit {
 
   private boolean givesAnomaly(List<String> standinCommand, List<JsonNode> schedule)
       throws IOException {
-    List<Step> history =
+    return Checker.checkSteps(replaySchedule(standinCommand, schedule), model).anomalies().stream()
+        .anyMatch(found -> found.anomaly().equals(anomaly));
+  }
+
+  private static List<Step> replaySchedule(List<String> standinCommand, List<JsonNode> schedule)
+      throws IOException {
+    return StepJson.resolveDelays(
         PlainReplay.replaySteps(standinCommand, schedule).stream()
             .map(step -> Json.MAPPER.convertValue(step, Step.class))
-            .toList();
-    return Checker.checkSteps(StepJson.resolveDelays(history), model).anomalies().stream()
-        .anyMatch(found -> found.anomaly().equals(anomaly));
+            .toList());
   }
 
   private static String getCommand(JsonNode step) {
