@@ -109,6 +109,6 @@ themselves to their current core before they start it, as does `replay` for a lo
 
 ## What is left
 
-The kernel's 21 µs would allow about 85% of the roofline. Reaching 60% takes a third off the remaining time, which is
+The kernel's 23 µs a statement would allow about 85% of the roofline. Reaching 60% takes about 40% off the remaining time, which is
 spread thinly. Sending several statements in one round trip would do it, but the protocol allows one outstanding request
 for each connection and no order between connections, so only the stand-in would gain.
