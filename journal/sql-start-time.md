@@ -3,7 +3,7 @@
 ## Problem
 
 Confirming a case and checking its minimality take dozens of fresh instances, so shrinking a SQL finding is mostly process
-starts and stops: a fresh replay cost 330 ms on PostgreSQL and 2 s on MySQL, against 5-10 ms after a reset.
+starts and stops: a fresh replay cost 350 ms on PostgreSQL and 2 s on MySQL, against 5-10 ms after a reset.
 
 ## Changes
 
@@ -45,3 +45,7 @@ thread CPU times over the first 100,000 statements of a process were 14.4 s in t
 thread, with probes and checking, and about 40 microseconds a statement in the session threads. Running statements that
 cannot block on the executor's thread would save part of those 40 of 310 microseconds, and would serialize raced commits,
 so it was not built.
+
+The JIT cost is a warm-up. In successive 25 s periods of one process on a loaded machine, isofarm's own CPU time per
+statement was 288, 124, 86 and 78 microseconds; with `-XX:TieredStopAtLevel=1` it was 111, 87, 111 and 120. The client
+compiler alone therefore wins only a SQL campaign of about a minute, and the worker's options were left as they are.

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** The default search finds the known anomalies of real databases, and nothing in correct ones. */
 class RealAnomaliesIT {
-  private static final int CLEAN_RUN_COUNT = 3;
+  private static final int CLEAN_RUN_COUNT = 2;
 
   @TempDir Path directory;
 

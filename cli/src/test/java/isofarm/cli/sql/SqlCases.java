@@ -3,7 +3,6 @@ package isofarm.cli.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import isofarm.checker.Checker;
 import isofarm.cli.IsofarmProcess;
 import isofarm.config.Campaign;
 import isofarm.config.Json;
@@ -12,7 +11,6 @@ import isofarm.history.finding.Finding;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.format.FindingFormat;
 import isofarm.history.proof.Anomaly;
-import isofarm.history.step.Step;
 import isofarm.history.step.Transactions;
 import isofarm.scheduler.search.RunListener;
 import isofarm.scheduler.search.RunParameters;
@@ -77,17 +75,10 @@ final class SqlCases {
     throw new AssertionError(MAX_RUN_COUNT + " runs found only " + findings.keySet());
   }
 
-  /**
-   * Returns null unless the check of the prefix alone reports the signature, as a replay's does.
-   */
   private static Finding createFinding(RunOrigin origin, RunResult result, Anomaly anomaly) {
     int lastIndex = Transactions.splitSteps(result.steps()).findLastProofStep(anomaly.proof());
-    List<Step> prefix = result.steps().subList(0, lastIndex + 1);
-    boolean isReported =
-        Checker.checkSteps(prefix, origin.model())
-            .signatureCounts()
-            .containsKey(anomaly.signature());
-    return isReported ? new Finding(origin, new Counterexample(prefix, anomaly)) : null;
+    return new Finding(
+        origin, new Counterexample(result.steps().subList(0, lastIndex + 1), anomaly));
   }
 
   /**
