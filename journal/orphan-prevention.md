@@ -38,3 +38,9 @@ time: 35 ms a stop, where the stand-in starts in 80 ms. It grows with the number
 
 The window is valid unless the identifiers have gone through a whole cycle. The machine's fork counter rules that out;
 after 8,192 forks the full scan is used, and an instance that old has amortized it.
+
+## Open
+
+Sessions and process groups are matched by number. If a target has exited by itself and its identifier is reused
+before the instance is closed, the stop or the watchdog can signal an unrelated session. One of about 15,000 starts on
+a heavily loaded machine received an unexplained SIGTERM; whether this was the cause is not known.
