@@ -26,7 +26,9 @@ replays for each of 516 removals. Only a removal's most frequent trace is eviden
 lower the floor now. Cases above 128 operations use 2 replays instead of 3.
 
 At 10% drift, 1 of 199 cases failed the audit. It needed an abort by a timer (1 of 20 runs), and its variant with
-`ROLLBACK` had been discarded for missing the series too. The variant that fails more often is now chosen.
+`ROLLBACK` had been discarded for missing the series too. The variant that fails more often is now chosen. Two of 100
+cases at 30% drift, from before that change, had the same cause. Afterwards one of those two seeds passed the audit, and
+the other did not finish within 110 s on one core; noise is unseeded, so this is weak evidence.
 
 ## Not built
 
