@@ -201,7 +201,7 @@ class CoordinatorApiTest {
     assertThat(
             cluster
                 .worker
-                .leaseTask(new LeaseRequest(TestCluster.WORKER, 0, "r", null, Duration.ZERO))
+                .leaseTask(new LeaseRequest(TestCluster.WORKER, 0, false, "r", null, Duration.ZERO))
                 .trial()
                 .id())
         .isEqualTo("t1");

@@ -99,7 +99,8 @@ final class TestCluster implements AutoCloseable {
 
   Task leaseTask() throws InterruptedException {
     return worker
-        .leaseTask(new LeaseRequest(WORKER, 0, UUID.randomUUID().toString(), null, Duration.ZERO))
+        .leaseTask(
+            new LeaseRequest(WORKER, 0, false, UUID.randomUUID().toString(), null, Duration.ZERO))
         .task();
   }
 

@@ -2,6 +2,7 @@ package isofarm.worker;
 
 import isofarm.api.work.Heartbeat;
 import isofarm.api.work.Task;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class HeldTask {
   private final Task task;
   private final AtomicLong progress = new AtomicLong();
+  private final long startNanos = System.nanoTime();
   private volatile boolean isEnding;
   private @Nullable Thread interruptibleThread;
 
@@ -18,6 +20,10 @@ final class HeldTask {
 
   Task getTask() {
     return task;
+  }
+
+  boolean isRunLongerThan(Duration duration) {
+    return task instanceof Task.Fuzz && System.nanoTime() - startNanos > duration.toNanos();
   }
 
   void recordProgress() {

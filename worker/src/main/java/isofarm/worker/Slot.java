@@ -26,7 +26,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Leases and runs one task at a time. */
+/**
+ * Leases and runs one task at a time. Each worker also has a standby slot, which takes only shrinks
+ * and trials, so that those do not wait for the end of a long run.
+ */
 final class Slot {
   private static final Logger LOGGER = LoggerFactory.getLogger(Slot.class);
   private static final Duration LEASE_WAIT = Duration.ofSeconds(5);
@@ -35,6 +38,9 @@ final class Slot {
 
   /** A slot without work for this long stops its instances. */
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
+
+  /** The index of the standby slot in the constructor. */
+  static final int STANDBY_INDEX = -1;
 
   private final int index;
   private final WorkerState state;
@@ -55,15 +61,14 @@ final class Slot {
     builds = new SlotBuilds(workerBuilds);
     replayTasks = new ReplayTasks(link, builds, state);
     offlineFuzzer = new OfflineFuzzer(state, outbox, builds);
-    trialHelper =
-        new TrialHelper(index, link, builds, state.getIdentity().id(), state.getTrialIds());
+    trialHelper = new TrialHelper(link, builds, state.getIdentity().id(), state.getTrialIds());
   }
 
   /** Runs until the worker stops. */
   void runSlot() throws InterruptedException {
     try (builds) {
       while (!state.isStopping()) {
-        if (index >= state.countUsableSlots() || outbox.isFull()) {
+        if (!isNeeded() || outbox.isFull()) {
           queueUnreported();
           waitIdle(PAUSE);
         } else if (!leaseAndRunTask()) {
@@ -76,11 +81,28 @@ final class Slot {
     }
   }
 
+  private boolean isStandby() {
+    return index == STANDBY_INDEX;
+  }
+
+  private boolean isNeeded() {
+    return isStandby() ? state.needsStandbySlot() : index < state.countUsableSlots();
+  }
+
+  private int getLeaseIndex() {
+    return isStandby() ? state.countUsableSlots() : index;
+  }
+
   /** Returns false if the coordinator is unavailable. */
   private boolean leaseAndRunTask() throws InterruptedException {
     LeaseRequest request =
         new LeaseRequest(
-            state.getIdentity(), index, state.createUniqueId(), unreported, LEASE_WAIT);
+            state.getIdentity(),
+            getLeaseIndex(),
+            isStandby(),
+            state.createUniqueId(),
+            unreported,
+            LEASE_WAIT);
     Optional<LeaseReply> answer;
     try {
       answer = link.tryCall(client -> client.leaseTask(request));
@@ -106,7 +128,7 @@ final class Slot {
     if (reply.task() != null) {
       runTask(state.holdTask(reply.task()));
     } else if (reply.trial() != null) {
-      trialHelper.replayTrials(reply.trial());
+      trialHelper.replayTrials(reply.trial(), request.slotIndex());
     } else {
       waitIdle(reply.retryAfter());
       return true;

@@ -117,6 +117,7 @@ public final class Worker implements AutoCloseable {
 
   private void superviseSlots() throws IOException, InterruptedException {
     SlotScaler scaler = new SlotScaler(config.slotCount(), config.maxSlotCount());
+    startSlot(Slot.STANDBY_INDEX);
     int startedCount = 0;
     while (!state.isStopping()) {
       for (; startedCount < state.getSlotCount(); startedCount++) {
@@ -142,8 +143,9 @@ public final class Worker implements AutoCloseable {
   private void startSlot(int index) {
     startThread(
         () -> {
-          if (index < config.cores().size()) {
-            CpuAffinity.pinCurrentThread(config.cores().get(index));
+          int coreIndex = Math.max(0, index);
+          if (coreIndex < config.cores().size()) {
+            CpuAffinity.pinCurrentThread(config.cores().get(coreIndex));
           }
           new Slot(index, state, link, outbox, builds).runSlot();
         });

@@ -4,6 +4,7 @@ import isofarm.api.work.Heartbeat;
 import isofarm.api.work.HeartbeatReply;
 import isofarm.api.work.Task;
 import isofarm.api.work.WorkerIdentity;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,6 +16,9 @@ import java.util.stream.Stream;
 
 /** What the slots and the heartbeat thread of one worker share. */
 final class WorkerState {
+  /** A run of this age will probably not end soon enough for a waiting shrink. */
+  private static final Duration LONG_RUN_AGE = Duration.ofSeconds(3);
+
   private final String id = UUID.randomUUID().toString();
   private final String host;
   private final Map<Long, HeldTask> tasks = new ConcurrentHashMap<>();
@@ -55,6 +59,16 @@ final class WorkerState {
   /** Returns the number of slots that the campaigns' {@code max_instances} can keep busy. */
   int countUsableSlots() {
     return Math.min(slotCount, slotLimit);
+  }
+
+  /**
+   * Returns whether every slot is in a long run, and {@code max_instances} permits one more
+   * instance; see journal/farm-scale.md.
+   */
+  boolean needsStandbySlot() {
+    return slotCount < slotLimit
+        && tasks.values().stream().filter(task -> task.isRunLongerThan(LONG_RUN_AGE)).count()
+            >= slotCount;
   }
 
   void setSlotCount(int count) {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param slotIndex the slot's index in its worker, from 0; only slots below a campaign's {@code
  *     max_instances} get its tasks
+ * @param standby whether the slot is an extra one beside long runs; it gets only shrinks and trials
  * @param requestId unique within the worker; a repeated request returns the same task
  * @param previous the result of the slot's previous task, which is recorded first
  * @param maxWait how long the coordinator may delay a reply without work; at most 30 s
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record LeaseRequest(
     WorkerIdentity worker,
     int slotIndex,
+    boolean standby,
     String requestId,
     @Nullable TaskReport previous,
     Duration maxWait) {}

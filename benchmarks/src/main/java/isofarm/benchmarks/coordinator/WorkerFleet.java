@@ -125,7 +125,7 @@ final class WorkerFleet implements AutoCloseable {
         long startNanos = System.nanoTime();
         LeaseReply reply =
             client.leaseTask(
-                new LeaseRequest(identity, 0, String.valueOf(number), previous, LEASE_WAIT));
+                new LeaseRequest(identity, 0, false, String.valueOf(number), previous, LEASE_WAIT));
         recordReply(startNanos, previous, reply.previousStatus());
         previous = reply.task() == null ? null : runTask(reply.task());
       }

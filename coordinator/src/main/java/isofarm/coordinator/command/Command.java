@@ -59,6 +59,7 @@ public sealed interface Command {
   record LeaseTask(
       WorkerIdentity worker,
       int slotIndex,
+      boolean standby,
       String requestId,
       @Nullable RecordResult previous,
       Map<String, RunParameters> proposals)

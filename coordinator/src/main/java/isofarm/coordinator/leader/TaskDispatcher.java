@@ -37,6 +37,7 @@ public final class TaskDispatcher {
   private final TrialQueue trials;
   private final HeartbeatBuffer heartbeats;
   private final WaitQueue idleSlots = new WaitQueue();
+  private final WaitQueue standbySlots = new WaitQueue();
 
   TaskDispatcher(
       ReplicatedState state,
@@ -79,6 +80,7 @@ public final class TaskDispatcher {
         new Command.LeaseTask(
             request.worker(),
             request.slotIndex(),
+            request.standby(),
             request.requestId(),
             prepared == null ? null : prepared.command(),
             steering.proposeParameters());
@@ -115,12 +117,14 @@ public final class TaskDispatcher {
 
   /** Wakes only as many slots as there is work for. */
   public void wakeIdleSlots() {
-    idleSlots.wakeWaiters(
-        (long) state.readLocal(StateView::countAvailableTasks) + trials.countClaimable());
+    int trialCount = trials.countClaimable();
+    idleSlots.wakeWaiters((long) state.readLocal(StateView::countAvailableTasks) + trialCount);
+    standbySlots.wakeWaiters((state.readLocal(StateView::hasStandbyTask) ? 1 : 0) + trialCount);
   }
 
   void wakeAllSlots() {
     idleSlots.wakeAllWaiters();
+    standbySlots.wakeAllWaiters();
   }
 
   /**
@@ -131,7 +135,7 @@ public final class TaskDispatcher {
     BooleanSupplier hasWork =
         () -> trials.countClaimable() > 0 || findWork(request) != StateView.Work.NONE;
     Duration remainder = POLL_INTERVAL.minus(request.maxWait());
-    return idleSlots
+    return (request.standby() ? standbySlots : idleSlots)
         .addWaiter(hasWork, request.maxWait())
         .thenApply(
             isWoken ->
@@ -143,8 +147,7 @@ public final class TaskDispatcher {
   }
 
   private StateView.Work findWork(LeaseRequest request) {
-    return state.readLocal(
-        view -> view.findWork(request.worker().id(), request.slotIndex(), request.requestId()));
+    return state.readLocal(view -> view.findWork(request));
   }
 
   private ResultIntake.Prepared prepareResult(TaskReport report) throws IOException {

@@ -53,7 +53,8 @@ final class LeaseRules {
       return granted;
     }
     CampaignRules.startCampaigns(state);
-    return TaskSelection.selectJob(state, worker.identity.id(), request.slotIndex())
+    return TaskSelection.selectJob(
+            state, worker.identity.id(), request.slotIndex(), request.standby())
         .flatMap(choice -> takeJob(choice, request.proposals()))
         .map(job -> grantLease(state, worker, request.requestId(), job));
   }

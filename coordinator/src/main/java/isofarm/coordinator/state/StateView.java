@@ -5,6 +5,7 @@ import isofarm.api.campaign.CampaignState;
 import isofarm.api.finding.Shape;
 import isofarm.api.work.Heartbeat;
 import isofarm.api.work.HeartbeatReply;
+import isofarm.api.work.LeaseRequest;
 import isofarm.api.work.Task;
 import isofarm.coordinator.command.CaseRef;
 import isofarm.coordinator.command.Command;
@@ -81,12 +82,14 @@ public final class StateView {
         .collect(Collectors.toSet());
   }
 
-  public Work findWork(String workerId, int slotIndex, String requestId) {
+  public Work findWork(LeaseRequest request) {
+    String workerId = request.worker().id();
     WorkerRecord worker = state.workers.get(workerId);
-    if (worker != null && LeaseRules.findGrantedTask(state, worker, requestId).isPresent()) {
+    if (worker != null
+        && LeaseRules.findGrantedTask(state, worker, request.requestId()).isPresent()) {
       return Work.OTHER;
     }
-    return TaskSelection.selectJob(state, workerId, slotIndex)
+    return TaskSelection.selectJob(state, workerId, request.slotIndex(), request.standby())
         .map(choice -> choice.kind() == TaskKind.FUZZ ? Work.FUZZ : Work.OTHER)
         .orElse(Work.NONE);
   }
@@ -98,6 +101,11 @@ public final class StateView {
             .mapToInt(campaign -> campaign.jobs.countQueued())
             .sum()
         : Integer.MAX_VALUE;
+  }
+
+  /** Returns whether some standby slot would receive a shrink now. */
+  public boolean hasStandbyTask() {
+    return TaskSelection.selectJob(state, "", 0, true).isPresent();
   }
 
   /** Returns how many slots may replay trials without taking the share of fuzzing. */

@@ -50,7 +50,8 @@ final class TaskSelection {
     }
   }
 
-  static Optional<Choice> selectJob(FarmState state, String workerId, int slotIndex) {
+  static Optional<Choice> selectJob(
+      FarmState state, String workerId, int slotIndex, boolean isStandby) {
     List<CampaignRecord> runnable = new ArrayList<>(CampaignRules.listRunnableCampaigns(state));
     runnable.sort(
         Comparator.comparingInt((CampaignRecord campaign) -> campaign.jobs.countLeased())
@@ -62,6 +63,7 @@ final class TaskSelection {
         .filter(campaign -> slotIndex < campaign.getCampaign().target().getMaxInstanceCount())
         .filter(campaign -> !isBackingOff(state, campaign, workerId))
         .flatMap(campaign -> selectInCampaign(state, campaign, slotCount, isEligible).stream())
+        .filter(choice -> !isStandby || choice.kind() == TaskKind.SHRINK)
         .findFirst();
   }
 

@@ -53,6 +53,20 @@ class CampaignRulesTest {
     assertThat(readSlotLimit()).isEqualTo(Integer.MAX_VALUE);
   }
 
+  @Test
+  void standbySlotGetsShrinksButNoSeeds() {
+    String id = farm.submitCampaign(Duration.ofHours(1));
+    farm.leaseTask("a");
+    farm.isStandby = true;
+    assertThat(farm.leaseTask("a")).isNull();
+    assertThat(farm.machine.<Boolean>readState(StateView::hasStandbyTask)).isFalse();
+
+    String findingId = farm.addFinding(id, "shape");
+    assertThat(farm.machine.<Boolean>readState(StateView::hasStandbyTask)).isTrue();
+    assertThat(((Task.Shrink) farm.leaseTask("a")).findingId()).isEqualTo(findingId);
+    assertThat(farm.leaseTask("a")).isNull();
+  }
+
   private int readSlotLimit() {
     return farm.machine
         .readState(view -> view.answerHeartbeat(farm.createHeartbeat("a", 0)))

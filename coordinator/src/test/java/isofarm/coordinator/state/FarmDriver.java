@@ -58,6 +58,7 @@ final class FarmDriver {
   int slotCount = 8;
   private final Map<String, Set<Long>> heldTaskIds = new TreeMap<>();
   int slotIndex;
+  boolean isStandby;
   private long counter;
 
   <T> T apply(Command command, Class<T> type) {
@@ -107,7 +108,7 @@ final class FarmDriver {
     Task task =
         apply(
                 new Command.LeaseTask(
-                    createIdentity(workerId), slotIndex, requestId, null, proposals),
+                    createIdentity(workerId), slotIndex, isStandby, requestId, null, proposals),
                 LeaseReply.class)
             .task();
     if (task != null) {

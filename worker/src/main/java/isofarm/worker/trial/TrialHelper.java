@@ -27,33 +27,27 @@ public final class TrialHelper {
    */
   private static final Duration CLAIM_WAIT = Duration.ofMillis(500);
 
-  private final int slotIndex;
   private final CoordinatorLink link;
   private final SlotBuilds builds;
   private final String workerId;
   private final Set<String> runningTrialIds;
 
   public TrialHelper(
-      int slotIndex,
-      CoordinatorLink link,
-      SlotBuilds builds,
-      String workerId,
-      Set<String> runningTrialIds) {
-    this.slotIndex = slotIndex;
+      CoordinatorLink link, SlotBuilds builds, String workerId, Set<String> runningTrialIds) {
     this.link = link;
     this.builds = builds;
     this.workerId = workerId;
     this.runningTrialIds = runningTrialIds;
   }
 
-  public void replayTrials(Trial firstTrial) throws InterruptedException {
+  public void replayTrials(Trial firstTrial, int slotIndex) throws InterruptedException {
     Optional<Trial> next = Optional.of(firstTrial);
     while (next.isPresent()) {
       Trial trial = next.get();
       runningTrialIds.add(trial.id());
       try {
         long startNanos = System.nanoTime();
-        TrialResult result = new TrialResult(trial.id(), replayTrial(trial));
+        TrialResult result = new TrialResult(trial.id(), replayTrial(trial, slotIndex));
         Duration replayTime = Duration.ofNanos(System.nanoTime() - startNanos);
         // The next burst follows the slowest replay of this one, which may take as long again.
         Duration maxWait =
@@ -67,7 +61,7 @@ public final class TrialHelper {
     }
   }
 
-  private byte[] replayTrial(Trial trial) throws InterruptedException {
+  private byte[] replayTrial(Trial trial, int slotIndex) throws InterruptedException {
     try {
       SlotInstances instances = builds.getInstances(trial.campaignId());
       if (slotIndex >= instances.getCampaign().target().getMaxInstanceCount()) {
