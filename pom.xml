@@ -270,7 +270,7 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <forkCount>0.15C</forkCount>
+          <forkCount>0.2C</forkCount>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <systemPropertyVariables>
             <isofarm.root>${maven.multiModuleProjectDirectory}</isofarm.root>
