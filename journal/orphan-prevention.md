@@ -39,8 +39,25 @@ time: 35 ms a stop, where the stand-in starts in 80 ms. It grows with the number
 The window is valid unless the identifiers have gone through a whole cycle. The machine's fork counter rules that out;
 after 8,192 forks the full scan is used, and an instance that old has amortized it.
 
-## Open
+## Reused identifiers
 
-Sessions and process groups are matched by number. If a target has exited by itself and its identifier is reused
-before the instance is closed, the stop or the watchdog can signal an unrelated session. One of about 15,000 starts on
-a heavily loaded machine received an unexplained SIGTERM; whether this was the cause is not known.
+The first version matched sessions and process groups by number for as long as an instance was open. The kernel reserves
+that number only while the session has a member, so after a target had exited by itself, the stop or the watchdog could
+signal an unrelated session. One of about 15,000 starts on a loaded machine received an unexplained SIGTERM; whether
+this was the cause is not known.
+
+| option | result |
+| --- | --- |
+| signal only marked processes | rejected: PostgreSQL and Redis overwrite their environment with the process title |
+| an idle process in the session reserves the number | rejected: it is orphaned, so it stays a zombie in a container whose init does not reap |
+| a shell as the session's leader until the close | rejected: it drops variables whose names are not shell identifiers, and hides the exit status |
+| trust the session while a member is older than the leader's exit | rejected: loses an unmarked worker that a background server forks later |
+| **release the number when the session is empty or has another leader** | chosen |
+
+`ProcessSession` polls every 50 ms, but only from the leader's exit to the release, which also deletes the watchdog's
+`pid` file. Both sides compare the leader's start time before they signal, and each signal from the JVM checks the start
+time of its recipient. A normal stop ends before the first poll: 60 replays on one core took 10.2, 11.4 and 9.3 s before,
+and 10.5, 10.4 and 7.9 s after, alternating, at a load average near 100.
+
+A wrong signal still needs all of this between two polls: the session empties, its number is reused, and the new owner
+starts a session, forks and exits.

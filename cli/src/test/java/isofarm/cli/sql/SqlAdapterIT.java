@@ -180,7 +180,8 @@ class SqlAdapterIT {
     callRequest(1, BEGIN);
     callRequest(1, new Request(Verb.PUT, "k", "1"));
     long pid =
-        Long.parseLong(Files.readString(instance.getDataDirectory().resolveSibling("pid")).strip());
+        Long.parseLong(
+            Files.readString(instance.getDataDirectory().resolveSibling("pid")).split(" ", 2)[0]);
     ProcessHandle root = ProcessHandle.of(pid).orElseThrow();
     root.descendants().toList().forEach(ProcessHandle::destroyForcibly);
     root.onExit().join();

@@ -42,6 +42,7 @@ public final class TargetProcess implements AutoCloseable {
   private int port;
   private boolean usesPort;
   private @Nullable Process process;
+  private @Nullable ProcessTree tree;
 
   TargetProcess(ProcessLauncher launcher, Path directory, String marker) {
     this.launcher = launcher;
@@ -74,8 +75,11 @@ public final class TargetProcess implements AutoCloseable {
             .directory(launcher.getWorkingDirectory().toFile())
             .redirectErrorStream(true)
             .start();
+    ProcessSession session =
+        ProcessSession.trackSession(process, pidWindow, directory.resolve("pid"));
+    tree = new ProcessTree(session, marker);
     log.followStream(process.getInputStream());
-    Files.writeString(directory.resolve("pid"), process.pid() + "\n");
+    session.writePidFile();
   }
 
   /** Returns the loopback address for which {@code {port}} stands. */
@@ -149,7 +153,7 @@ public final class TargetProcess implements AutoCloseable {
     Set<String> sockets = ListeningSockets.findSockets(port);
     return ListeningSockets.isOpenIn(getProcess().pid(), sockets)
         || getTree().listProcesses().stream()
-            .anyMatch(pid -> ListeningSockets.isOpenIn(pid, sockets));
+            .anyMatch(member -> ListeningSockets.isOpenIn(member.pid(), sockets));
   }
 
   private Process getProcess() {
@@ -157,7 +161,7 @@ public final class TargetProcess implements AutoCloseable {
   }
 
   private ProcessTree getTree() {
-    return new ProcessTree(getProcess().pid(), marker, pidWindow);
+    return requireNonNull(tree);
   }
 
   /**
@@ -168,12 +172,14 @@ public final class TargetProcess implements AutoCloseable {
     if (isClosed.getAndSet(true)) {
       return;
     }
-    if (process != null) {
-      getTree().stopProcesses(launcher.getSpec().stopTimeout());
+    if (tree != null) {
+      tree.stopProcesses(launcher.getSpec().stopTimeout());
     }
     try {
       placeholders.close();
-      Files.deleteIfExists(directory.resolve("pid"));
+      if (tree != null) {
+        tree.session().releaseIdentifier();
+      }
       if (launcher.keepsData()) {
         log.awaitEndOfStream();
         Files.writeString(directory.resolve("target.log"), log.readText());

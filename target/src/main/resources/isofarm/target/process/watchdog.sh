@@ -4,10 +4,22 @@ directory=$1 marker=$2 remaining_polls=$3 data_policy=$4
 trap '' HUP INT TERM
 read -r _
 
+# Succeeds if process group $1 has a member, and no leader but the one that started at tick $2.
+is_original_group() {
+  status=$(cat "/proc/$1/stat")
+  kill -0 "-$1" && { [ -z "$status" ] || [ "$(echo "${status##*) }" | cut -d' ' -f20)" = "$2" ]; }
+}
+
 # The process groups of running commands, and every process that inherited the marker.
 list_processes() {
   for pid_file in "$directory"/*/pid; do
-    [ -f "$pid_file" ] && read -r group <"$pid_file" && kill -0 "-$group" && echo "-$group"
+    [ -f "$pid_file" ] || continue
+    if read -r group start_ticks <"$pid_file" && is_original_group "$group" "$start_ticks"; then
+      echo "-$group"
+    else
+      # The kernel may give the identifier to an unrelated group from now on.
+      rm -f -- "$pid_file"
+    fi
   done
   grep -lsF "$marker" /proc/[0-9]*/environ | cut -d/ -f3
 }
