@@ -7,7 +7,8 @@ import java.util.List;
  * The coordinator's instructions to a worker.
  *
  * @param droppedTaskIds tasks whose lease has ended: stop them; their findings are still accepted
- * @param expiringTaskIds fuzz tasks whose campaign stopped fuzzing: end the run and report it
+ * @param expiringTaskIds fuzz tasks whose campaign stopped fuzzing or needs the slot: end the run
+ *     and report it
  * @param fuzzingCampaignIds the campaigns that the worker may fuzz during a coordinator outage
  * @param slotLimit the number of a worker's slots that some active campaign can use
  * @param interval the time until the next heartbeat

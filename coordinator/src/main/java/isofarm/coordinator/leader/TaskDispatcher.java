@@ -56,7 +56,8 @@ public final class TaskDispatcher {
     validateWorker(heartbeat.worker());
     heartbeats.addHeartbeat(heartbeat);
     trials.renewClaims(heartbeat.trialIds());
-    return state.readLocal(view -> view.answerHeartbeat(heartbeat));
+    int trialCount = trials.countClaimable();
+    return state.readLocal(view -> view.answerHeartbeat(heartbeat, trialCount));
   }
 
   public CompletableFuture<LeaseReply> leaseTask(LeaseRequest request) throws IOException {

@@ -1,14 +1,45 @@
 package isofarm.coordinator.state;
 
 import isofarm.api.campaign.CampaignState;
+import isofarm.api.work.Task;
 import java.util.Comparator;
 import java.util.List;
 
-/** Frees a slot for a campaign that has none, because a shrink can hold one for hours. */
+/** Frees slots for waiting work, because a shrink or a slow target's run can hold one for hours. */
 final class PreemptionRules {
   private static final long STARVATION_TIMEOUT_MILLIS = 30_000;
 
+  /** A younger run has not amortized the start of a slow target. */
+  private static final long MIN_YIELDING_RUN_MILLIS = 120_000;
+
+  /** Most of a long queue may not start yet, so only one slot in this many is freed at a time. */
+  private static final int SLOTS_PER_YIELD = 8;
+
   private PreemptionRules() {}
+
+  /**
+   * Returns whether {@code lease} is a run that should end early, because shrinks or {@code
+   * trialCount} trials wait, and {@code max_instances} may leave them no standby slot. The oldest
+   * runs yield, so the choice stays the same until they have ended.
+   */
+  static boolean shouldYield(FarmState state, Lease lease, int trialCount) {
+    CampaignRecord campaign = state.getCampaign(lease.getTask().campaignId());
+    if (!(lease.getTask() instanceof Task.Fuzz)
+        || campaign.getCampaign().target().maxInstances() == null
+        || state.getNow() - lease.grant.startMillis() < MIN_YIELDING_RUN_MILLIS) {
+      return false;
+    }
+    int shrinkCount =
+        TaskSelection.hasStartableShrink(state)
+            ? Math.min(
+                campaign.jobs.getQueue(TaskKind.SHRINK).size(),
+                1 + state.liveSlotCount / SLOTS_PER_YIELD)
+            : 0;
+    return state.listLeases(campaign).stream()
+        .filter(each -> each.getTask() instanceof Task.Fuzz)
+        .limit((long) shrinkCount + trialCount)
+        .anyMatch(lease::equals);
+  }
 
   static void preemptForStarvedCampaigns(FarmState state) {
     List<CampaignRecord> runnable = CampaignRules.listRunnableCampaigns(state);

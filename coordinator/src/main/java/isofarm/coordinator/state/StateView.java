@@ -105,7 +105,7 @@ public final class StateView {
 
   /** Returns whether some standby slot would receive a shrink now. */
   public boolean hasStandbyTask() {
-    return TaskSelection.selectJob(state, "", 0, true).isPresent();
+    return TaskSelection.hasStartableShrink(state);
   }
 
   /** Returns how many slots may replay trials without taking the share of fuzzing. */
@@ -125,14 +125,16 @@ public final class StateView {
   }
 
   /** Answers a heartbeat. A lease never restarts, so stale state cannot drop a valid task. */
-  public HeartbeatReply answerHeartbeat(Heartbeat heartbeat) {
+  public HeartbeatReply answerHeartbeat(Heartbeat heartbeat, int waitingTrialCount) {
     List<Long> droppedIds = new ArrayList<>();
     List<Long> expiringIds = new ArrayList<>();
     for (Heartbeat.HeldTask held : heartbeat.tasks()) {
       Lease lease = state.leases.get(held.taskId());
       if (lease == null && held.taskId() < state.nextTaskId) {
         droppedIds.add(held.taskId());
-      } else if (lease != null && hasFuzzingEnded(lease)) {
+      } else if (lease != null
+          && (hasFuzzingEnded(lease)
+              || PreemptionRules.shouldYield(state, lease, waitingTrialCount))) {
         expiringIds.add(held.taskId());
       }
     }

@@ -67,6 +67,10 @@ final class TaskSelection {
         .findFirst();
   }
 
+  static boolean hasStartableShrink(FarmState state) {
+    return selectJob(state, "", 0, true).isPresent();
+  }
+
   /** Returns the share of the slots for replay tasks and their trials while a campaign fuzzes. */
   static double computeReplayShare(FarmState state) {
     for (Lease lease : state.leases.values()) {

@@ -34,15 +34,39 @@ class CampaignRulesTest {
 
   private final FarmDriver farm = new FarmDriver();
 
-  @Test
-  void slotBeyondMaxInstancesGetsOnlyOtherCampaigns() {
+  private String submitOneInstanceCampaign() {
     TargetSpec limitedTarget =
         Json.MAPPER.convertValue(
             Json.MAPPER.<ObjectNode>valueToTree(Samples.TARGET).put("max_instances", 1),
             TargetSpec.class);
-    String limited =
-        farm.submitCampaign(
-            Samples.createCampaign(Duration.ofHours(1)).withTarget(limitedTarget), null, false);
+    return farm.submitCampaign(
+        Samples.createCampaign(Duration.ofHours(1)).withTarget(limitedTarget), null, false);
+  }
+
+  @Test
+  void oldestRunsOfAOneInstanceTargetYieldToWaitingReplays() {
+    String id = submitOneInstanceCampaign();
+    long older = farm.leaseTask("a").taskId();
+    long newer = farm.leaseTask("a").taskId();
+    farm.advanceSeconds(119, "a");
+    assertThat(listExpiringIds(2)).isEmpty();
+    farm.advanceSeconds(2, "a");
+    assertThat(listExpiringIds(0)).isEmpty();
+
+    farm.addFinding(id, "shape");
+    assertThat(listExpiringIds(0)).containsExactly(older);
+    assertThat(listExpiringIds(1)).containsExactly(older, newer);
+  }
+
+  private List<Long> listExpiringIds(int trialCount) {
+    return farm.machine
+        .readState(view -> view.answerHeartbeat(farm.createHeartbeat("a", 0), trialCount))
+        .expiringTaskIds();
+  }
+
+  @Test
+  void slotBeyondMaxInstancesGetsOnlyOtherCampaigns() {
+    String limited = submitOneInstanceCampaign();
     assertThat(farm.leaseTask("a").campaignId()).isEqualTo(limited);
     farm.slotIndex = 1;
     assertThat(farm.leaseTask("a")).isNull();
@@ -69,7 +93,7 @@ class CampaignRulesTest {
 
   private int readSlotLimit() {
     return farm.machine
-        .readState(view -> view.answerHeartbeat(farm.createHeartbeat("a", 0)))
+        .readState(view -> view.answerHeartbeat(farm.createHeartbeat("a", 0), 0))
         .slotLimit();
   }
 
@@ -85,7 +109,7 @@ class CampaignRulesTest {
     assertThat(
             farm.machine
                 .<HeartbeatReply>readState(
-                    view -> view.answerHeartbeat(farm.createHeartbeat("a", 0)))
+                    view -> view.answerHeartbeat(farm.createHeartbeat("a", 0), 0))
                 .expiringTaskIds())
         .containsExactly(task.taskId());
     farm.reportOutcome("a", task, SEED_OUTCOME);

@@ -57,7 +57,7 @@ class LeaseRulesTest {
     assertThat(
             farm.machine
                 .<HeartbeatReply>readState(
-                    view -> view.answerHeartbeat(farm.createHeartbeat("a", 0)))
+                    view -> view.answerHeartbeat(farm.createHeartbeat("a", 0), 0))
                 .droppedTaskIds())
         .containsExactly(first.taskId());
     assertThat(farm.reportOutcome("a", first, SEED_OUTCOME)).isEqualTo(ResultStatus.FENCED);
