@@ -16,7 +16,6 @@ import isofarm.benchmarks.shrinker.FloodBenchmark;
 import isofarm.benchmarks.shrinker.GroupingBenchmark;
 import isofarm.benchmarks.shrinker.KillBenchmark;
 import isofarm.benchmarks.shrinker.LargeHistoryBenchmark;
-import isofarm.benchmarks.shrinker.ParallelBenchmark;
 import isofarm.benchmarks.standin.StandinBenchmark;
 import isofarm.cli.CommandRunner;
 import java.nio.file.Path;
@@ -53,7 +52,6 @@ public final class Benchmarks {
     commandLine.addSubcommand(new GroupingBenchmark());
     commandLine.addSubcommand(new KillBenchmark());
     commandLine.addSubcommand(new LargeHistoryBenchmark());
-    commandLine.addSubcommand(new ParallelBenchmark());
     // Real databases.
     commandLine.addSubcommand(new AnomalyTableBenchmark());
     commandLine.addSubcommand(new SqlSpeedBenchmark());
