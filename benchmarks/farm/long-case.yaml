@@ -2,6 +2,6 @@
 target:
   command: [python3, late_bug_server.py, "{port}", "2000"]
 isolation: snapshot-isolation
-operations: 15000
+operations: 40000
 duration: 20s
 drain_timeout: 3h
