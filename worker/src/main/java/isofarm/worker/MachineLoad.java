@@ -19,9 +19,14 @@ import org.jspecify.annotations.Nullable;
 final class MachineLoad {
   private MachineLoad() {}
 
-  /** Returns the busy share of the cores since the last call. */
-  static double measureCpuShare() {
-    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad();
+  /**
+   * Returns the busy share since the last call: that of {@code allowedCores}, or that of the
+   * container's quota if it is higher.
+   */
+  static double measureCpuShare(CoreLoad allowedCores) throws IOException {
+    return Math.max(
+        allowedCores.updateBusyShare(Files.readAllLines(Path.of("/proc/stat"))),
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad());
   }
 
   /** Returns the share of the memory that is free or reclaimable. */

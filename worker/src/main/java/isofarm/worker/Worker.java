@@ -117,6 +117,8 @@ public final class Worker implements AutoCloseable {
 
   private void superviseSlots() throws IOException, InterruptedException {
     SlotScaler scaler = new SlotScaler(config.slotCount(), config.maxSlotCount());
+    CoreLoad allowedCores = new CoreLoad(CpuAffinity.listAllowedCores());
+    MachineLoad.measureCpuShare(allowedCores);
     startSlot(Slot.STANDBY_INDEX);
     int startedCount = 0;
     while (!state.isStopping()) {
@@ -134,7 +136,7 @@ public final class Worker implements AutoCloseable {
           scaler.chooseSlotCount(
               state.getSlotCount(),
               advancingCount,
-              MachineLoad.measureCpuShare(),
+              MachineLoad.measureCpuShare(allowedCores),
               MachineLoad.measureMemoryShare()));
       diskBytes = MachineLoad.measureDiskBytes(config.directory());
     }
