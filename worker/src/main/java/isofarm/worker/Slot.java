@@ -86,7 +86,13 @@ final class Slot {
   }
 
   private boolean isNeeded() {
-    return isStandby() ? state.needsStandbySlot() : index < state.countUsableSlots();
+    return isStandby() ? state.needsStandbySlot() : index < state.countLeasingSlots();
+  }
+
+  private void markBusy(boolean isBusy) {
+    if (isStandby()) {
+      state.setStandbyBusy(isBusy);
+    }
   }
 
   private int getLeaseIndex() {
@@ -126,7 +132,9 @@ final class Slot {
     }
     LeaseReply reply = answer.get();
     if (reply.task() != null) {
+      markBusy(true);
       runTask(state.holdTask(reply.task()));
+      markBusy(false);
     } else if (reply.trial() != null) {
       trialHelper.replayTrials(reply.trial(), request.slotIndex());
     } else {

@@ -28,6 +28,7 @@ final class WorkerState {
   private volatile List<String> fuzzingCampaignIds = List.of();
   private volatile int slotCount;
   private volatile int slotLimit = Integer.MAX_VALUE;
+  private volatile boolean isStandbyBusy;
   private volatile boolean isStopping;
 
   WorkerState(String host, int slotCount) {
@@ -69,6 +70,17 @@ final class WorkerState {
     return slotCount < slotLimit
         && tasks.values().stream().filter(task -> task.isRunLongerThan(LONG_RUN_AGE)).count()
             >= slotCount;
+  }
+
+  /**
+   * Returns the slots that may take work. The last one pauses while the standby slot has a task.
+   */
+  int countLeasingSlots() {
+    return countUsableSlots() - (isStandbyBusy ? 1 : 0);
+  }
+
+  void setStandbyBusy(boolean isBusy) {
+    isStandbyBusy = isBusy;
   }
 
   void setSlotCount(int count) {

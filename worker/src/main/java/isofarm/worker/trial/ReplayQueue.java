@@ -22,6 +22,12 @@ final class ReplayQueue {
   /** A replay that the local slot will reach sooner than this is not worth a round trip. */
   private static final long POST_DELAY_NANOS = Duration.ofMillis(20).toNanos();
 
+  /**
+   * With this many trials posted, the owner needs its core to prepare and check them; see
+   * journal/spread-replay.md.
+   */
+  private static final int DISPATCH_ONLY_TRIAL_COUNT = 8;
+
   private static final long POLL_MILLIS = 10;
 
   /** One requested replay. */
@@ -60,12 +66,15 @@ final class ReplayQueue {
 
   /**
    * Waits for the oldest job that is not posted, or that has been posted for {@code overdueNanos}.
+   * While many are posted, the former are left to the helpers too.
    */
   synchronized Job takeLocalJob(long overdueNanos) throws InterruptedException {
     while (true) {
       removeCancelledJobs();
+      boolean isDispatchOnly = listPostedIds().size() >= DISPATCH_ONLY_TRIAL_COUNT;
       for (Job job : jobs) {
-        if (job.trialId == null || System.nanoTime() - job.sinceNanos > overdueNanos) {
+        if ((job.trialId == null && (job.isLocalOnly || !isDispatchOnly))
+            || (job.trialId != null && System.nanoTime() - job.sinceNanos > overdueNanos)) {
           withdrawTrial(job);
           jobs.remove(job);
           return job;

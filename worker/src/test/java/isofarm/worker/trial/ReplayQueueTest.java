@@ -6,6 +6,7 @@ import isofarm.scheduler.replay.Replay;
 import isofarm.scheduler.replay.ReplayMode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -35,6 +36,20 @@ class ReplayQueueTest {
     String newId = postOneJob();
     assertThat(newId).isNotEqualTo(lostId);
     assertThat(queue.takePostedJob(newId).orElseThrow().result).isSameAs(result);
+  }
+
+  @Test
+  void ownerOfManyTrialsLeavesWaitingJobsToHelpers() throws InterruptedException {
+    List<CompletableFuture<Replay>> results =
+        Stream.generate(() -> queue.addJob(List.of(), ReplayMode.FRESH)).limit(10).toList();
+    while (queue.listPostedIds().size() < 10) {
+      queue.takeChanges(10);
+    }
+    List<String> trialIds = queue.listPostedIds();
+    queue.returnJob(trialIds.get(0), false);
+    queue.returnJob(trialIds.get(1), true);
+
+    assertThat(queue.takeLocalJob(Long.MAX_VALUE).result).isSameAs(results.get(1));
   }
 
   @Test
