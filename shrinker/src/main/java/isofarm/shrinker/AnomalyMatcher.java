@@ -51,6 +51,28 @@ final class AnomalyMatcher implements ReplayMatcher {
     this.criterion = criterion;
   }
 
+  /**
+   * Returns false if only the recording's own proof shows its anomaly type, because the checker
+   * reports a simpler cycle instead. That proof is lost with any step that it cites, so removals
+   * say nothing about minimality.
+   */
+  static boolean isReportedByChecker(ConsistencyModel model, Recording recording) {
+    return Checker.checkSteps(recording.schedule().getSteps(), model).anomalies().stream()
+        .anyMatch(anomaly -> anomaly.anomaly().equals(recording.anomaly().anomaly()));
+  }
+
+  /** Returns {@code recording} with the checker's first anomaly, if that has to replace its own. */
+  static Optional<Recording> findRenamedRecording(ConsistencyModel model, Recording recording) {
+    if (isReportedByChecker(model, recording)) {
+      return Optional.empty();
+    }
+    List<Step> steps = recording.schedule().getSteps();
+    return Checker.checkSteps(steps, model).anomalies().stream()
+        .filter(anomaly -> ProofVerifier.verifyProof(steps, model, anomaly).isEmpty())
+        .findFirst()
+        .map(anomaly -> new Recording(recording.schedule(), anomaly));
+  }
+
   /** Returns the recording of {@code replay} with its best matching anomaly, if there is one. */
   @Override
   public Optional<Recording> matchReplay(Schedule schedule, Replay replay) {

@@ -1,16 +1,19 @@
 package isofarm.shrinker;
 
+import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.AnomalyMatcher.Criterion;
 import isofarm.shrinker.edit.Recording;
 import isofarm.shrinker.edit.Renaming;
+import isofarm.shrinker.edit.Reordering;
 import isofarm.shrinker.edit.Rewrites;
 import isofarm.shrinker.edit.Schedule;
 import isofarm.shrinker.edit.Units;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -21,9 +24,14 @@ import java.util.Optional;
  * replacement reached another bug.
  *
  * @param symptoms the first {@link Symptom}s of the case, each reduced to the steps that it needs
+ * @param doReadsWait whether the target uses two-phase locking, by {@link LockProbe}
  */
 record NormalForm(
-    Recording recording, boolean dependsOnKeys, boolean dependsOnValues, List<Recording> symptoms) {
+    Recording recording,
+    boolean dependsOnKeys,
+    boolean dependsOnValues,
+    List<Recording> symptoms,
+    boolean doReadsWait) {
   private static final List<Verb> REPLACEABLE_VERBS =
       List.of(Verb.GETFORUPDATE, Verb.SCAN, Verb.DELETE);
 
@@ -32,30 +40,127 @@ record NormalForm(
   /** Reducing a longer case once more for each symptom would repeat most of its shrink. */
   private static final int MAXIMUM_SYMPTOM_STEPS = 200;
 
-  /** Normalizes the current recording of {@code source}, which it does not change. */
+  /** A normal form, and the reduction of its most reduced part. */
+  private record Attempt(NormalForm form, Reduction lastReduction) {}
+
+  /**
+   * Normalizes the current recording of {@code source}, which it does not change. If that turns a
+   * reliable recording into an intermittent one, it reached another bug, such as a data race, and
+   * is repeated with only the replacements that stay reliable.
+   */
   static NormalForm normalizeCase(Reduction source) throws InterruptedException {
-    Reduction reduction = source.forkReduction(Criterion.OWN_TRANSACTIONS);
-    Schedule shortValues = Renaming.renameValues(reduction.getSchedule(), write -> true);
+    Attempt attempt = attemptNormalization(source.forkReduction(Criterion.OWN_TRANSACTIONS));
+    Reduction strict = source.forkReduction(Criterion.OWN_TRANSACTIONS);
+    if (!source.isAccelerated() || attempt.lastReduction().isReliable() || !strict.isReliable()) {
+      return attempt.form();
+    }
+    strict.requireReliability();
+    return attemptNormalization(strict).form();
+  }
+
+  private static Attempt attemptNormalization(Reduction reduction) throws InterruptedException {
     boolean dependsOnValues =
-        !shortValues.hasSameRequests(reduction.getSchedule())
-            && reduction.testPersistently(shortValues).isEmpty();
-    boolean dependsOnKeys = !new Simplifier(reduction).areKeysIrrelevant(key -> true);
-    List<Recording> symptoms = reduceSymptoms(reduction);
-    if (symptoms.stream().allMatch(symptom -> Grouping.listSymptomFeatures(symptom).isEmpty())) {
+        !adoptReplacement(reduction, Renaming.renameValues(reduction.getSchedule(), write -> true));
+    boolean dependsOnKeys =
+        !new Simplifier(reduction).areKeysIrrelevant(key -> true)
+            || !adoptReplacement(
+                reduction,
+                Renaming.renameKeys(
+                    reduction.getSchedule(), Simplifier.PROBE_PREFIXES.get(0), key -> true));
+    boolean doReadsWait = LockProbe.doReadsWait(reduction);
+    removeOrderingWaits(reduction);
+    List<Reduction> symptoms = reduceSymptoms(reduction, doReadsWait);
+    if (symptoms.stream().noneMatch(NormalForm::hasFeatures)) {
       replaceVerbs(reduction, REPLACEABLE_VERBS);
     }
-    return new NormalForm(reduction.getCurrent(), dependsOnKeys, dependsOnValues, symptoms);
+    return new Attempt(
+        new NormalForm(
+            reduction.getCurrent(),
+            dependsOnKeys,
+            dependsOnValues,
+            symptoms.stream().map(Reduction::getCurrent).toList(),
+            doReadsWait),
+        symptoms.isEmpty() ? reduction : symptoms.get(symptoms.size() - 1));
+  }
+
+  /** Returns false if the recording does not reproduce as {@code replacement}. */
+  private static boolean adoptReplacement(Reduction reduction, Schedule replacement)
+      throws InterruptedException {
+    if (replacement.hasSameRequests(reduction.getSchedule())) {
+      return true;
+    }
+    Optional<Recording> hit = reduction.testPersistently(replacement);
+    if (hit.isPresent()) {
+      reduction.adoptRecording(hit.get());
+    }
+    return hit.isPresent();
+  }
+
+  private static boolean hasFeatures(Reduction symptom) {
+    return !Grouping.listSymptomFeatures(symptom.getCurrent()).isEmpty();
   }
 
   /**
-   * Returns the symptoms of a reduced recording: those of its cycle, or else of any transactions.
+   * Returns the symptoms of a reduced recording that are not legal on the target: those of its
+   * cycle, or else of any transactions.
    */
-  static List<Symptom> listSymptoms(Recording recording) {
+  static List<Symptom> listSymptoms(Recording recording, boolean doReadsWait) {
     List<Step> steps = recording.schedule().getSteps();
     SymptomFinder finder = new SymptomFinder(steps, Transactions.splitSteps(steps));
-    return recording.anomaly().proof().cycle().isEmpty() && steps.size() <= MAXIMUM_SYMPTOM_STEPS
-        ? finder.listAllSymptoms()
-        : finder.listCycleSymptoms(recording.anomaly());
+    List<Symptom> symptoms =
+        recording.anomaly().proof().cycle().isEmpty() && steps.size() <= MAXIMUM_SYMPTOM_STEPS
+            ? finder.listAllSymptoms()
+            : finder.listCycleSymptoms(recording.anomaly());
+    return symptoms.stream().filter(symptom -> !symptom.isLegal(doReadsWait)).toList();
+  }
+
+  /**
+   * Removes the lock waits and pause points without which the recording still fails, and then the
+   * steps that only caused them. {@link Simplifier} keeps those, in case they trigger another bug.
+   */
+  private static void removeOrderingWaits(Reduction reduction) throws InterruptedException {
+    Schedule original = reduction.getSchedule();
+    if (original.countSteps() > MAXIMUM_SYMPTOM_STEPS) {
+      return;
+    }
+    removeLockWaits(reduction);
+    if (original.getSteps().stream().anyMatch(step -> Reply.isYield(step.reply()))) {
+      Schedule paused = reduction.getSchedule();
+      adoptFirstHit(
+          reduction,
+          List.of(
+              Rewrites.removeYields(paused, session -> true), Rewrites.removeYieldsLate(paused)));
+    }
+    if (!reduction.getSchedule().equals(original)) {
+      new DeltaDebugger(reduction, /* isExhaustive= */ false).removeUncitedUnits();
+    }
+  }
+
+  private static void removeLockWaits(Reduction reduction) throws InterruptedException {
+    if (reduction.getSchedule().getSteps().stream().anyMatch(Step::isBlocked)) {
+      Schedule released =
+          Reordering.releaseAtReplies(Rewrites.takeSnapshotsBeforeWaits(reduction.getSchedule()));
+      adoptFirstHit(reduction, List.of(Rewrites.makeAllAbortsExplicit(released), released));
+    }
+  }
+
+  /** A candidate counts only if it has fewer blocked and paused steps. */
+  private static void adoptFirstHit(Reduction reduction, List<Schedule> candidates)
+      throws InterruptedException {
+    for (Schedule candidate : candidates) {
+      Optional<Recording> hit = reduction.testCandidate(candidate);
+      if (hit.isPresent() && countWaits(hit.get()) < countWaits(reduction.getCurrent())) {
+        reduction.adoptRecording(hit.get());
+        return;
+      }
+    }
+  }
+
+  /** Returns the number of steps that blocked or paused. */
+  static long countWaits(Recording recording) {
+    return recording.schedule().getSteps().stream()
+        .filter(step -> step.isBlocked() || Reply.isYield(step.reply()))
+        .count();
   }
 
   private static void replaceVerbs(Reduction reduction, List<Verb> verbs)
@@ -84,25 +189,25 @@ record NormalForm(
   }
 
   private static void reduceAgain(Reduction reduction) throws InterruptedException {
-    new Simplifier(reduction).removeWaits();
     new DeltaDebugger(reduction, /* isExhaustive= */ false).removeUncitedUnits();
+    removeOrderingWaits(reduction);
   }
 
   /** Stops at the first symptom that needs more than its own operations. */
-  private static List<Recording> reduceSymptoms(Reduction source) throws InterruptedException {
-    List<Recording> reduced = new ArrayList<>();
-    for (Symptom symptom : listSymptoms(source.getCurrent())) {
-      Recording recording = reduceSymptom(source, symptom);
-      reduced.add(recording);
-      if (reduced.size() == MAXIMUM_SYMPTOMS
-          || !Grouping.listSymptomFeatures(recording).isEmpty()) {
+  private static List<Reduction> reduceSymptoms(Reduction source, boolean doReadsWait)
+      throws InterruptedException {
+    List<Reduction> reduced = new ArrayList<>();
+    for (Symptom symptom : listSymptoms(source.getCurrent(), doReadsWait)) {
+      Reduction reduction = reduceSymptom(source, symptom);
+      reduced.add(reduction);
+      if (reduced.size() == MAXIMUM_SYMPTOMS || hasFeatures(reduction)) {
         break;
       }
     }
     return reduced;
   }
 
-  private static Recording reduceSymptom(Reduction source, Symptom symptom)
+  private static Reduction reduceSymptom(Reduction source, Symptom symptom)
       throws InterruptedException {
     Schedule schedule = source.getSchedule();
     SymptomMatcher matcher = new SymptomMatcher(source.getCurrent(), symptom);
@@ -112,17 +217,28 @@ record NormalForm(
       List<Verb> verbs = listReplaceableVerbs(reduction, symptom);
       // With another read to take the peer's snapshot, its first operation stays only if the bug
       // needs that operation.
-      Optional<Recording> withRead =
-          reduction.testPersistently(
-              Rewrites.insertUnrelatedRead(
-                  schedule, symptom.peer().operations().get(0).stepIndex()));
-      if (withRead.isPresent()) {
-        reduction.adoptRecording(withRead.get());
-      }
+      adoptReplacement(
+          reduction,
+          Rewrites.insertUnrelatedRead(schedule, symptom.peer().operations().get(0).stepIndex()));
+      removeReplaceableWrite(reduction, schedule, symptom);
       reduceAgain(reduction);
       replaceVerbs(reduction, verbs);
     }
-    return reduction.getCurrent();
+    return reduction;
+  }
+
+  /** Removes the symptom's write if the peer has the same conflict with another one. */
+  private static void removeReplaceableWrite(Reduction reduction, Schedule source, Symptom symptom)
+      throws InterruptedException {
+    long writeCount =
+        source.getSteps().stream()
+            .map(Step::request)
+            .filter(request -> request.verb().isWrite() && request.first().equals(symptom.getKey()))
+            .count();
+    if (writeCount > 1 + SymptomFinder.listWrites(symptom.peer(), symptom.getKey()).size()) {
+      IntSet write = IntSet.of(source.getId(symptom.write().stepIndex()));
+      adoptReplacement(reduction, reduction.getSchedule().removeUnits(write));
+    }
   }
 
   /**

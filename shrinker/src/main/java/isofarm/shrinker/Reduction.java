@@ -4,6 +4,7 @@ import isofarm.config.ConsistencyModel;
 import isofarm.scheduler.replay.Replay;
 import isofarm.scheduler.replay.ReplayMode;
 import isofarm.shrinker.AnomalyMatcher.Criterion;
+import isofarm.shrinker.CandidateTally.Rule;
 import isofarm.shrinker.TrialRunner.Trial;
 import isofarm.shrinker.edit.Recording;
 import isofarm.shrinker.edit.Schedule;
@@ -42,9 +43,11 @@ final class Reduction {
   private final ConsistencyModel model;
   private final ReplayMode mode;
   private final GainListener listener;
+  private CandidateCache cache = new CandidateCache();
   private ReplayMatcher matcher;
   private Recording current;
   private int attemptCount = 1;
+  private boolean needsReliability;
 
   Reduction(
       TrialRunner runner,
@@ -69,6 +72,8 @@ final class Reduction {
   Reduction forkReduction(Recording start, ReplayMatcher forkMatcher) {
     Reduction fork = new Reduction(runner, model, start, mode, unusedReduction -> {});
     fork.attemptCount = attemptCount;
+    fork.needsReliability = needsReliability;
+    fork.cache = cache;
     fork.matcher = forkMatcher;
     return fork;
   }
@@ -79,6 +84,10 @@ final class Reduction {
 
   Schedule getSchedule() {
     return current.schedule();
+  }
+
+  boolean isAccelerated() {
+    return mode == ReplayMode.ACCELERATED;
   }
 
   int getParallelism() {
@@ -93,6 +102,16 @@ final class Reduction {
   /** Matches later replays by {@code criterion} against the current recording. */
   void setCriterion(Criterion criterion) {
     matcher = new AnomalyMatcher(model, current, criterion);
+  }
+
+  /** Continues with the checker's anomaly type if it differs, and returns whether it does. */
+  boolean adoptCheckerType() throws InterruptedException {
+    Optional<Recording> renamed = AnomalyMatcher.findRenamedRecording(model, current);
+    if (renamed.isPresent()) {
+      adoptRecording(renamed.get());
+      setCriterion(Criterion.OWN_TYPE);
+    }
+    return renamed.isPresent();
   }
 
   void adoptRecording(Recording recording) throws InterruptedException {
@@ -113,14 +132,24 @@ final class Reduction {
     int maximumRuns = requiredHits * Math.max(CALIBRATION_RUNS_PER_HIT, attemptCount);
     int runCount = 0;
     int hitCount = 0;
+    TraceTally misses = new TraceTally();
     while (hitCount < requiredHits && runCount < maximumRuns) {
       int batchSize = Math.min(requiredHits - hitCount, maximumRuns - runCount);
       for (Replay replay : runner.collectReplays(getSchedule(), mode, batchSize)) {
         runCount++;
-        hitCount += matcher.matchReplay(getSchedule(), replay).isPresent() ? 1 : 0;
+        if (matcher.matchReplay(getSchedule(), replay).isPresent()) {
+          hitCount++;
+        } else {
+          misses.addReplay(replay);
+        }
       }
     }
-    if (hitCount < runCount) {
+    // The retries of CandidateTally cover occasional misses whose traces differ.
+    boolean isCovered =
+        CandidateCache.isShort(getSchedule())
+            && misses.getModalCount() < 2
+            && 2 * hitCount > runCount;
+    if (hitCount < runCount && !isCovered) {
       expectRate((double) hitCount / (runCount + 1));
     }
     return hitCount > 0;
@@ -132,19 +161,24 @@ final class Reduction {
     attemptCount = Math.max(attemptCount, (int) Math.min(MAXIMUM_ATTEMPTS, Math.ceil(attempts)));
   }
 
+  /** Returns whether the current schedule reproduces nearly always. A long one is assumed to. */
+  boolean isReliable() throws InterruptedException {
+    return !CandidateCache.isShort(getSchedule())
+        || testByRule(getSchedule(), Rule.RELIABLE).isPresent();
+  }
+
+  /** Accepts only reliable candidates from now on, also in later forks. */
+  void requireReliability() {
+    needsReliability = true;
+  }
+
   Optional<Recording> testCandidate(Schedule candidate) throws InterruptedException {
-    return testCandidates(List.of(candidate), Function.identity(), 1).hits().stream()
-        .findFirst()
-        .map(Hit::recording);
+    return testByRule(candidate, chooseRule(1));
   }
 
   /** Tests a candidate whose miss would be recorded as a property of the bug. */
   Optional<Recording> testPersistently(Schedule candidate) throws InterruptedException {
-    Optional<Recording> recording = Optional.empty();
-    for (int round = 0; round < 3 && recording.isEmpty(); round++) {
-      recording = testCandidate(candidate);
-    }
-    return recording;
+    return testByRule(candidate, chooseRule(CandidateCache.isShort(candidate) ? 2 : 3));
   }
 
   /**
@@ -152,37 +186,67 @@ final class Reduction {
    */
   <T> Batch testCandidates(List<T> candidates, Function<T, Schedule> buildSchedule, int hitLimit)
       throws InterruptedException {
-    class CandidateSource implements TrialRunner.TrialSource {
-      final List<Hit> hits = new ArrayList<>();
-      final Queue<Trial> retries = new ArrayDeque<>();
-      int startedCount;
+    return new CandidateSource<>(candidates, buildSchedule, hitLimit, chooseRule(1)).runBatch();
+  }
 
-      @Override
-      public @Nullable Trial chooseTrial() {
-        if (!retries.isEmpty() || startedCount == candidates.size() || hits.size() >= hitLimit) {
-          return retries.poll();
-        }
-        int index = startedCount++;
-        return createTrial(index, buildSchedule.apply(candidates.get(index)), attemptCount);
+  private Rule chooseRule(int attemptFactor) {
+    return needsReliability ? Rule.RELIABLE : new Rule(1, attemptFactor * attemptCount);
+  }
+
+  private Optional<Recording> testByRule(Schedule candidate, Rule rule)
+      throws InterruptedException {
+    return new CandidateSource<>(List.of(candidate), Function.identity(), 1, rule)
+        .runBatch().hits().stream().findFirst().map(Hit::recording);
+  }
+
+  private final class CandidateSource<T> implements TrialRunner.TrialSource {
+    private final List<T> candidates;
+    private final Function<T, Schedule> buildSchedule;
+    private final int hitLimit;
+    private final Rule rule;
+    private final List<Hit> hits = new ArrayList<>();
+    private final Queue<Trial> queuedTrials = new ArrayDeque<>();
+    private int startedCount;
+
+    CandidateSource(
+        List<T> candidates, Function<T, Schedule> buildSchedule, int hitLimit, Rule rule) {
+      this.candidates = candidates;
+      this.buildSchedule = buildSchedule;
+      this.hitLimit = hitLimit;
+      this.rule = rule;
+    }
+
+    Batch runBatch() throws InterruptedException {
+      runner.runTrials(this);
+      hits.sort(Comparator.comparingInt(Hit::index));
+      return new Batch(hits, startedCount);
+    }
+
+    @Override
+    public @Nullable Trial chooseTrial() {
+      while (queuedTrials.isEmpty() && startedCount < candidates.size() && hits.size() < hitLimit) {
+        Schedule schedule = buildSchedule.apply(candidates.get(startedCount));
+        CandidateTally tally = new CandidateTally(schedule, matcher, rule);
+        cache.listRuns(schedule).forEach(tally::addRun);
+        decideOrQueue(startedCount++, schedule, tally);
       }
+      return queuedTrials.poll();
+    }
 
-      Trial createTrial(int index, Schedule schedule, int remainingAttempts) {
-        return new Trial(
-            schedule,
-            mode,
-            replay -> {
-              Optional<Recording> recording = matcher.matchReplay(schedule, replay);
-              if (recording.isPresent()) {
-                hits.add(new Hit(index, recording.get()));
-              } else if (remainingAttempts > 1) {
-                retries.add(createTrial(index, schedule, remainingAttempts - 1));
-              }
-            });
+    private void decideOrQueue(int index, Schedule schedule, CandidateTally tally) {
+      Optional<Recording> recording = tally.findAcceptedHit();
+      if (recording.isPresent()) {
+        hits.add(new Hit(index, recording.get()));
+      } else if (!tally.isRejected()) {
+        queuedTrials.add(
+            new Trial(
+                schedule,
+                mode,
+                replay -> {
+                  tally.addRun(cache.addReplay(schedule, replay));
+                  decideOrQueue(index, schedule, tally);
+                }));
       }
     }
-    CandidateSource source = new CandidateSource();
-    runner.runTrials(source);
-    source.hits.sort(Comparator.comparingInt(Hit::index));
-    return new Batch(source.hits, source.startedCount);
   }
 }

@@ -88,6 +88,12 @@ final class ScheduleSearch {
     }
   }
 
+  /** Makes the next search start at {@code renamed}, the last result with another anomaly. */
+  void restartFrom(Recording renamed) {
+    checkpoints.saveCheckpoint(renamed);
+    start = renamed;
+  }
+
   NormalForm normalizeCase(Recording recording, CaseSeries series) throws InterruptedException {
     // The misses of a flaky case may be a property of the process, which a reused one would fix.
     ReplayMode normalizingMode = series.isPassed() ? mode : ReplayMode.FRESH;

@@ -8,6 +8,7 @@ import isofarm.history.step.Step;
 import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
 import isofarm.scheduler.replay.ReplayMode;
+import isofarm.scheduler.replay.Replayer;
 import isofarm.shrinker.AnomalyMatcher.Criterion;
 import isofarm.shrinker.edit.Cuts;
 import isofarm.shrinker.edit.IndexedHistory;
@@ -29,8 +30,12 @@ final class ShapeSearch {
     }
   }
 
-  /** Thrown by the runner's cost listener to end the search. */
-  static final class BudgetExceededException extends RuntimeException {
+  /** Is asked after each replay. */
+  interface Budget {
+    boolean isExceeded(ReplayCost cost, boolean isReproduced);
+  }
+
+  private static final class BudgetExceededException extends RuntimeException {
     private static final long serialVersionUID = 1;
   }
 
@@ -50,7 +55,7 @@ final class ShapeSearch {
       List.of(Verb.DELETE, Verb.GETFORUPDATE, Verb.SCAN);
 
   /** The reproduction rate of a removal that the second reduction of a new shape assumes. */
-  private static final double RECHECK_RATE = 0.7;
+  private static final double RECHECK_RATE = 0.9;
 
   private final TrialRunner runner;
   private final ConsistencyModel model;
@@ -58,9 +63,17 @@ final class ShapeSearch {
   private @Nullable Reduction reduction;
   private @Nullable Shape latestShape;
 
-  ShapeSearch(TrialRunner runner, ConsistencyModel model, Predicate<String> isKnownShape) {
+  ShapeSearch(
+      Replayer replayer, Budget budget, ConsistencyModel model, Predicate<String> isKnownShape) {
     this.isKnownShape = isKnownShape;
-    this.runner = runner;
+    runner =
+        new TrialRunner(
+            replayer,
+            cost -> {
+              if (budget.isExceeded(cost, reduction != null)) {
+                throw new BudgetExceededException();
+              }
+            });
     this.model = model;
   }
 
@@ -82,8 +95,13 @@ final class ShapeSearch {
         if (!isKnownShape.test(latestShape.getName())) {
           // One disturbed replay leaves a needless step, and a false shape costs a whole shrink.
           reduction.expectRate(RECHECK_RATE);
-          reduction.calibrateAttempts();
-          latestShape = reduceToShape(reduction);
+          if (reduction.calibrateAttempts()) {
+            latestShape = reduceToShape(reduction);
+          } else {
+            // The cut reproduced by chance, so every step of it seemed to be needed.
+            latestShape = null;
+            reduction = null;
+          }
         }
       }
     } catch (BudgetExceededException e) {
@@ -109,7 +127,9 @@ final class ShapeSearch {
 
   private static Shape reduceToShape(Reduction reduction) throws InterruptedException {
     DeltaDebugger debugger = new DeltaDebugger(reduction, /* isExhaustive= */ false);
-    debugger.removeUncitedUnits();
+    do {
+      debugger.removeUncitedUnits();
+    } while (reduction.adoptCheckerType());
     if (!new Units(reduction.getCurrent()).listTriggerUnits().isEmpty()) {
       // The remaining units are a trigger only if a miss is not simply common for this schedule.
       reduction.calibrateAttempts();
@@ -123,9 +143,11 @@ final class ShapeSearch {
       debugger.removeUncitedUnits();
     }
     NormalForm form = NormalForm.normalizeCase(reduction);
+    String group = Grouping.computeGroupKey(form);
+    String details = Grouping.computeDetailedKey(form);
     return new Shape(
-        Grouping.computeGroupKey(form),
-        nameVariant(reduction.getCurrent(), form),
+        group,
+        details.equals(group) ? nameVariant(reduction.getCurrent(), form) : details,
         reduction.getCurrent());
   }
 
@@ -141,10 +163,14 @@ final class ShapeSearch {
           .max(Comparator.naturalOrder())
           .orElse("");
     }
+    if (NormalForm.countWaits(form.recording()) < NormalForm.countWaits(reduced)) {
+      return "waits";
+    }
     List<Verb> verbs =
-        NormalForm.listSymptoms(reduced).stream()
+        NormalForm.listSymptoms(reduced, form.doReadsWait()).stream()
             .findFirst()
-            .filter(symptom -> symptom.kind() != Symptom.Kind.MISSED_LOCK_WAIT)
+            .filter(
+                symptom -> form.doReadsWait() || symptom.kind() != Symptom.Kind.MISSED_LOCK_WAIT)
             .map(
                 symptom ->
                     List.of(symptom.write().request().verb(), symptom.access().request().verb()))

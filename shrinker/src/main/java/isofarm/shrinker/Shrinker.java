@@ -1,6 +1,5 @@
 package isofarm.shrinker;
 
-import isofarm.checker.Checker;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
@@ -30,6 +29,12 @@ public final class Shrinker {
 
   /** A longer case needs accumulated state, which the other schedules of a pack would disturb. */
   private static final int MAXIMUM_PACKED_STEPS = 100;
+
+  /** Each rename follows a removal, so only a target whose replies vary can reach this limit. */
+  private static final int MAXIMUM_RENAMES = 16;
+
+  /** A case with this rate passes its series less than once in ten times. */
+  private static final double INTERMITTENT_RATE = 0.8;
 
   private final ConsistencyModel model;
   private final ShrinkListener listener;
@@ -71,10 +76,16 @@ public final class Shrinker {
   }
 
   private ShrinkResult shrinkToCase() throws InterruptedException {
+    int renameCount = 0;
     while (true) {
       Optional<Recording> reduced = search.findReducedRecording();
       if (reduced.isEmpty()) {
         return new ShrinkResult.NotReproducible(runner.getCost());
+      }
+      Optional<Recording> renamed = AnomalyMatcher.findRenamedRecording(model, reduced.get());
+      if (renamed.isPresent() && renameCount++ < MAXIMUM_RENAMES) {
+        search.restartFrom(renamed.get());
+        continue;
       }
       CaseSeries series = labelRecording(reduced.get());
       Recording recording = series.getTypicalRecording();
@@ -83,21 +94,12 @@ public final class Shrinker {
               recording.toCounterexample().countOperations(), series.getUndivergedCounts());
       AbsenceCheck.Result removals = checkRemovals(recording, minimality);
       if (removals.reproduction() == null) {
-        boolean isMinimal = !removals.isDiverged() && isReportedByChecker(recording);
+        boolean isMinimal =
+            !removals.isDiverged() && AnomalyMatcher.isReportedByChecker(model, recording);
         return createResult(series, isMinimal ? minimality : null);
       }
       search.continueFrom(removals.reproduction(), series.getCounts());
     }
-  }
-
-  /**
-   * Returns false if only the finding's own proof shows the anomaly type, because the checker
-   * reports a simpler cycle instead. That proof is lost with any step that it cites, so the
-   * removals say nothing about minimality.
-   */
-  private boolean isReportedByChecker(Recording recording) {
-    return Checker.checkSteps(recording.schedule().getSteps(), model).anomalies().stream()
-        .anyMatch(anomaly -> anomaly.anomaly().equals(recording.anomaly().anomaly()));
   }
 
   /**
@@ -116,7 +118,26 @@ public final class Shrinker {
         return alternativeSeries;
       }
     }
+    Optional<Recording> unsimplified = findUnsimplifiedRecording(series);
+    if (unsimplified.isPresent() && runSeriesOnce(unsimplified.get()).isPassed()) {
+      return runSeriesOnce(unsimplified.get());
+    }
     return series;
+  }
+
+  /**
+   * Returns the equally small recording from before simplifying, if {@code series} often missed in
+   * one way. A new key or order may then have reached an intermittent bug from a reliable one.
+   */
+  private Optional<Recording> findUnsimplifiedRecording(CaseSeries series) {
+    Counterexample simplified = series.getTypicalRecording().toCounterexample();
+    return search.listMilestones().stream()
+        .findFirst()
+        .filter(
+            unused -> RepeatPolicy.computeRate(series.getUndivergedCounts()) < INTERMITTENT_RATE)
+        .filter(each -> each.anomaly().anomaly().equals(simplified.anomaly().anomaly()))
+        .filter(
+            each -> CounterexampleOrder.BY_SIZE.compare(each.toCounterexample(), simplified) == 0);
   }
 
   /** Returns a variant that needs no abort by a timer, if {@code recording} has such an abort. */

@@ -30,7 +30,7 @@ final class Simplifier {
    * A key is irrelevant only if it can take each of these prefixes. One name could belong, by
    * chance, to the key set that triggers another bug.
    */
-  private static final List<String> PROBE_PREFIXES = List.of("q", "key-");
+  static final List<String> PROBE_PREFIXES = List.of("q", "key-");
 
   private final Reduction reduction;
 
@@ -54,7 +54,7 @@ final class Simplifier {
   }
 
   /** Removes the lock waits and pause points that only fix the order of statements. */
-  void removeWaits() throws InterruptedException {
+  private void removeWaits() throws InterruptedException {
     applyRewrite(Reordering.releaseAtReplies(reduction.getSchedule()));
     removeYields();
   }

@@ -2,6 +2,7 @@ package isofarm.shrinker;
 
 import isofarm.history.step.Statement;
 import isofarm.history.step.Transaction;
+import isofarm.history.step.Verb;
 
 /**
  * A conflict of two transactions on one key that snapshot isolation or two-phase locking would have
@@ -28,6 +29,18 @@ record Symptom(Kind kind, Transaction writer, Statement write, Transaction peer,
     WRITE_OVERLAP,
     /** Both operations completed before either transaction sent its last statement. */
     MISSED_LOCK_WAIT
+  }
+
+  /**
+   * Returns whether a correct target shows this symptom. Two-phase locking permits late reads and
+   * write overlaps, and with versions a plain read needs no lock.
+   */
+  boolean isLegal(boolean doReadsWait) {
+    if (doReadsWait) {
+      return kind == Kind.LATE_READ || kind == Kind.WRITE_OVERLAP;
+    }
+    Verb verb = access.request().verb();
+    return kind == Kind.MISSED_LOCK_WAIT && (verb == Verb.GET || verb == Verb.SCAN);
   }
 
   String getKey() {

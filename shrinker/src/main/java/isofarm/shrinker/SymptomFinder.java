@@ -16,6 +16,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the {@link Symptom}s in one history. */
@@ -95,7 +97,9 @@ final class SymptomFinder {
     Statement access = symptom.access();
     boolean isRead = access.request().verb().isRead();
     String value = isRead ? getValue(access, symptom.getKey()) : null;
-    boolean hasReadWrite = containsWrite(value, symptom.write().request());
+    boolean hasReadWrite =
+        containsWrite(value, symptom.write().request())
+            || (isRead && value == null && hasReadDelete(symptom));
     boolean isConcurrent =
         writer.isCommitted() && getReplyIndex(peer.operations().get(0)) < writer.endIndex();
     return switch (symptom.kind()) {
@@ -121,7 +125,7 @@ final class SymptomFinder {
     return !(statement.reply() instanceof Reply.Failure);
   }
 
-  private static List<Statement> listWrites(Transaction transaction, String key) {
+  static List<Statement> listWrites(Transaction transaction, String key) {
     return transaction.operations().stream()
         .filter(each -> each.request().verb().isWrite() && each.request().first().equals(key))
         .toList();
@@ -157,24 +161,45 @@ final class SymptomFinder {
             : write.verb() == Verb.PUT && value.equals(write.second()));
   }
 
-  /** A register's value is older only if the transaction that wrote it ended first. */
+  /** An absent key shows a delete only if the peer would otherwise have read an earlier write. */
+  private boolean hasReadDelete(Symptom symptom) {
+    return symptom.write().request().verb() == Verb.DELETE
+        && streamNeighborWrites(
+                symptom.writer(),
+                symptom.getKey(),
+                each -> each.isCommitted() && each.endIndex() < symptom.peer().id())
+            .reduce((earlier, later) -> later)
+            .filter(last -> last.verb() != Verb.DELETE)
+            .isPresent();
+  }
+
+  /**
+   * A register's value is older only if the transaction that wrote it ended first, and an absent
+   * key only if no later transaction deletes it.
+   */
   private boolean isOlderVersion(@Nullable String value, Transaction writer, Statement write) {
+    String key = write.request().first();
     if (value == null) {
-      return write.request().verb() != Verb.DELETE;
+      return streamNeighborWrites(writer, key, each -> each.endIndex() >= writer.endIndex())
+          .noneMatch(each -> each.verb() == Verb.DELETE);
     }
     if (write.request().verb() == Verb.APPEND) {
       return !containsWrite(value, write.request());
     }
+    return streamNeighborWrites(writer, key, each -> each.endIndex() < writer.endIndex())
+        .anyMatch(each -> containsWrite(value, each));
+  }
+
+  /** Returns the writes to {@code key} of the selected transactions around {@code center}. */
+  private Stream<Request> streamNeighborWrites(
+      Transaction center, String key, Predicate<Transaction> isSelected) {
     List<Transaction> all = transactions.listTransactions();
-    int writerIndex =
-        Collections.binarySearch(all, writer, Comparator.comparingInt(Transaction::id));
+    int index = Collections.binarySearch(all, center, Comparator.comparingInt(Transaction::id));
     return all
-        .subList(
-            Math.max(0, writerIndex - NEIGHBOR_COUNT),
-            Math.min(all.size(), writerIndex + NEIGHBOR_COUNT))
+        .subList(Math.max(0, index - NEIGHBOR_COUNT), Math.min(all.size(), index + NEIGHBOR_COUNT))
         .stream()
-        .filter(each -> each.endIndex() < writer.endIndex())
-        .flatMap(each -> listWrites(each, write.request().first()).stream())
-        .anyMatch(each -> containsWrite(value, each.request()));
+        .filter(isSelected)
+        .flatMap(each -> listWrites(each, key).stream())
+        .map(Statement::request);
   }
 }

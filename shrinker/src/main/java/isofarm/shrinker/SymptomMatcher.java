@@ -14,19 +14,22 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Accepts a replay that still shows one {@link Symptom}, with or without an anomaly. Its recordings
- * cite the write, the access and the peer's first operation in place of a proof, so that a
- * reduction may remove everything else. They are never stored or published.
+ * Accepts a replay in which one peer still shows a {@link Symptom} on one key, with or without an
+ * anomaly, and with another write if the original one is gone. Its recordings cite the write, the
+ * access and the peer's first operation in place of a proof, so that a reduction may remove
+ * everything else. They are never stored or published.
  */
 final class SymptomMatcher implements ReplayMatcher {
   private final Symptom.Kind kind;
   private final Anomaly anomaly;
+  private final String key;
   private final int writeId;
   private final int peerId;
 
   SymptomMatcher(Recording recording, Symptom symptom) {
     kind = symptom.kind();
     anomaly = recording.anomaly();
+    key = symptom.getKey();
     writeId = recording.schedule().getId(symptom.write().stepIndex());
     peerId = recording.schedule().getId(symptom.peer().id());
   }
@@ -37,22 +40,22 @@ final class SymptomMatcher implements ReplayMatcher {
   }
 
   Optional<Recording> matchRecording(Schedule recorded) {
-    int writeIndex = recorded.findIndex(writeId);
     int peerIndex = recorded.findIndex(peerId);
-    if (writeIndex < 0 || peerIndex < 0) {
-      return Optional.empty();
-    }
     Transactions transactions = Transactions.splitSteps(recorded.getSteps());
-    Transaction writer = transactions.findTransactionOfStep(writeIndex);
-    Transaction peer = transactions.findTransaction(peerIndex);
-    if (writer == null || peer == null) {
+    Transaction peer = peerIndex < 0 ? null : transactions.findTransaction(peerIndex);
+    if (peer == null) {
       return Optional.empty();
     }
+    int writeIndex = recorded.findIndex(writeId);
     SymptomFinder finder = new SymptomFinder(recorded.getSteps(), transactions);
-    return writer.operations().stream()
-        .filter(write -> write.stepIndex() == writeIndex)
+    return transactions.listTransactions().stream()
+        .filter(writer -> writer.id() != peer.id())
+        .flatMap(
+            writer ->
+                SymptomFinder.listWrites(writer, key).stream()
+                    .filter(write -> writeIndex < 0 || write.stepIndex() == writeIndex)
+                    .flatMap(write -> finder.findSymptom(kind, writer, write, peer).stream()))
         .findFirst()
-        .flatMap(write -> finder.findSymptom(kind, writer, write, peer))
         .map(symptom -> new Recording(recorded, citeSymptom(symptom)));
   }
 

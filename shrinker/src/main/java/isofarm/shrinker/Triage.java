@@ -6,7 +6,6 @@ import isofarm.history.proof.Anomaly;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transactions;
 import isofarm.scheduler.replay.Replayer;
-import isofarm.shrinker.ShapeSearch.BudgetExceededException;
 import isofarm.shrinker.ShapeSearch.Shape;
 import isofarm.shrinker.TriageResult.Offer;
 import isofarm.shrinker.edit.IndexedHistory;
@@ -27,14 +26,14 @@ import java.util.function.LongSupplier;
  * of sightings. One instance serves one slot and campaign; it is not thread-safe.
  */
 public final class Triage {
-  /**
-   * A started sighting may go on after the budget until it has used this many statements. Ending
-   * the search makes it novel, so a common bug must normally be reduced within this allowance.
-   */
-  private static final int STATEMENT_ALLOWANCE = 5000;
+  /** The statements for the cuts of one sighting. */
+  private static final int CUT_STATEMENT_LIMIT = 5000;
 
-  /** Within the budget, a sighting may use this many statements. */
-  private static final int STATEMENT_LIMIT = 10_000;
+  /**
+   * The statements for a sighting that reproduced, and half as many after the budget. Ending its
+   * search makes it novel, and its shrink costs more than this.
+   */
+  private static final int STATEMENT_LIMIT = 20_000;
 
   /**
    * A violation with no cycle does not cite the writers that it needs, so its reduction costs more
@@ -106,7 +105,10 @@ public final class Triage {
       long startNanos = nanoClock.getAsLong();
       Shape shape =
           new ShapeSearch(
-                  new TrialRunner(replayer, cost -> enforceBudget(cost, startNanos, deadline)),
+                  replayer,
+                  (cost, isReproduced) ->
+                      cost.statementCount() > getStatementLimit(isReproduced, deadline)
+                          || isElapsed(startNanos + SIGHTING_TIMEOUT.toNanos()),
                   model,
                   novelty::hasShape)
               .findShape(history, sighting.anomaly(), sighting.featureHash());
@@ -187,11 +189,11 @@ public final class Triage {
     return novelty.computeNovelty(sighting.features()) / costFactor / sighting.stepCount();
   }
 
-  private void enforceBudget(ReplayCost cost, long startNanos, long deadline) {
-    if (cost.statementCount() > (isElapsed(deadline) ? STATEMENT_ALLOWANCE : STATEMENT_LIMIT)
-        || isElapsed(startNanos + SIGHTING_TIMEOUT.toNanos())) {
-      throw new BudgetExceededException();
+  private int getStatementLimit(boolean isReproduced, long deadline) {
+    if (!isReproduced) {
+      return CUT_STATEMENT_LIMIT;
     }
+    return isElapsed(deadline) ? STATEMENT_LIMIT / 2 : STATEMENT_LIMIT;
   }
 
   private boolean isElapsed(long deadline) {

@@ -12,6 +12,7 @@ import isofarm.history.finding.Finding;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.Minimality;
 import isofarm.history.finding.ReplayCounts;
+import isofarm.history.proof.Anomaly;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
@@ -212,6 +213,40 @@ class ShrinkerTest {
 
     assertThat(finding.counterexample().anomaly().anomaly()).isEqualTo("changed-reread");
     assertMinimalFailure(build, result);
+  }
+
+  @Test
+  void findingWhoseCycleTheCheckerRenamesGetsThatType() throws Exception {
+    InMemoryBuild build = InMemoryBuild.withBugs(Bug.EMPTY_RANGE_UNLOCKED);
+    String script = "1 SCAN a c; 2 APPEND c 1,; 2 APPEND b 2,; 2 COMMIT; 1 SCAN # d; 1 COMMIT";
+    Anomaly readSkew = build.recordFinding(script.replace("#", "c")).counterexample().anomaly();
+    // With the wider scan the same proof holds, and the checker reports a phantom in its place.
+    List<Step> steps = build.recordFinding(script.replace("#", "a")).counterexample().steps();
+    assertThat(ProofVerifier.verifyProof(steps, build.getModel(), readSkew)).isEmpty();
+    assertThat(build.givesAnomaly(steps, readSkew.anomaly())).isFalse();
+
+    Shrunk result = shrinkFinding(build.createFinding(new Counterexample(steps, readSkew)), build);
+
+    assertMinimalFailure(build, result);
+    assertThat(result.counterexample().anomaly().anomaly()).isEqualTo("phantom");
+    assertThat(result.counterexample().countOperations()).isEqualTo(3);
+    assertThat(result.label()).isEqualTo(Label.CONFIRMED);
+  }
+
+  @Test
+  void reliableCaseIsNotSimplifiedIntoAnIntermittentBug() throws Exception {
+    Finding finding =
+        InMemoryBuild.withBugs(Bug.LAST_SHARD_UNCHECKED)
+            .recordFinding(LOST_UPDATE.replace("account", "k47"));
+    for (int seed = 0; seed < 10; seed++) {
+      InMemoryBuild build =
+          InMemoryBuild.withBugs(Bug.LAST_SHARD_UNCHECKED, Bug.COIN_TOSS).setSeed(seed);
+
+      Shrunk result = shrinkFinding(finding, build);
+
+      assertThat(result.label()).as("seed %d", seed).isEqualTo(Label.CONFIRMED);
+      assertThat(result.groupKey()).as("seed %d", seed).isEqualTo("write-overlap+key");
+    }
   }
 
   @Test

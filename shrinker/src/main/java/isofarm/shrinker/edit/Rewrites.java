@@ -2,7 +2,9 @@ package isofarm.shrinker.edit;
 
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
+import isofarm.history.step.Statement;
 import isofarm.history.step.Step;
+import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Edits that replace statements with simpler ones. */
@@ -66,9 +69,18 @@ public final class Rewrites {
    * when the cause, such as a timer or a removed transaction, is absent.
    */
   public static Schedule makeAbortsExplicit(Schedule schedule) {
+    return replaceAborts(schedule, verb -> verb == Verb.COMMIT);
+  }
+
+  /** Like {@link #makeAbortsExplicit}, but also replaces the operations that the target aborted. */
+  public static Schedule makeAllAbortsExplicit(Schedule schedule) {
+    return replaceAborts(schedule, verb -> verb == Verb.COMMIT || verb.isOperation());
+  }
+
+  private static Schedule replaceAborts(Schedule schedule, Predicate<Verb> isReplaced) {
     return schedule.mapSteps(
         step ->
-            step.request().verb() == Verb.COMMIT && Reply.isAborted(step.reply())
+            isReplaced.test(step.request().verb()) && Reply.isAborted(step.reply())
                 ? new Step(step.session(), Request.ROLLBACK, Reply.OK, 0)
                 : step);
   }
@@ -98,9 +110,42 @@ public final class Rewrites {
     List<Step> steps = new ArrayList<>(schedule.getSteps());
     IntList ids = IntArrayList.toList(IntStream.range(0, steps.size()).map(schedule::getId));
     Request read = new Request(Verb.GET, "unrelated", "");
+    for (int earlier = 0; earlier < index; earlier++) {
+      Step step = steps.get(earlier);
+      if (earlier + step.delay() >= index) {
+        steps.set(
+            earlier,
+            new Step(
+                step.session(),
+                step.request(),
+                step.reply(),
+                step.delay() + 1,
+                step.raced(),
+                null));
+      }
+    }
     steps.add(index, new Step(steps.get(index).session(), read, Reply.NIL, 0));
     ids.add(index, schedule.findUnusedId());
     return new Schedule(steps, ids.toIntArray());
+  }
+
+  /**
+   * Inserts an unrelated read before each blocked first operation of a transaction. The read takes
+   * the snapshot, so that the operation can be released later.
+   */
+  public static Schedule takeSnapshotsBeforeWaits(Schedule schedule) {
+    int[] indexes =
+        Transactions.splitSteps(schedule.getSteps()).listTransactions().stream()
+            .flatMap(transaction -> transaction.operations().stream().limit(1))
+            .mapToInt(Statement::stepIndex)
+            .filter(index -> schedule.getSteps().get(index).isBlocked())
+            .sorted()
+            .toArray();
+    Schedule result = schedule;
+    for (int position = indexes.length - 1; position >= 0; position--) {
+      result = insertUnrelatedRead(result, indexes[position]);
+    }
+    return result;
   }
 
   private static List<Request> listPointReads(Request read, List<Request> requests) {
