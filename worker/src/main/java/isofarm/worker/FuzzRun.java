@@ -187,6 +187,7 @@ final class FuzzRun implements RunListener {
     if (offers.isEmpty()) {
       return;
     }
+    offers.forEach(offer -> LOGGER.debug("seed {}: offering shape {}", task.seed(), offer.shape()));
     Campaign campaign = instances.getCampaign();
     RunOrigin origin =
         new RunOrigin(

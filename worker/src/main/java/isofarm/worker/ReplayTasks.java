@@ -19,9 +19,13 @@ import isofarm.worker.build.SlotBuilds;
 import isofarm.worker.outbox.CoordinatorLink;
 import isofarm.worker.trial.SpreadReplayer;
 import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs the tasks that consist of replays: shrinking, confirming and retesting. */
 final class ReplayTasks {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplayTasks.class);
+
   private final CoordinatorLink link;
   private final SlotBuilds builds;
   private final WorkerState state;
@@ -46,6 +50,8 @@ final class ReplayTasks {
         return new TaskResult.NotReproduced(
             new ReplayCounts((int) result.cost().freshReplayCount(), 0));
       }
+      LOGGER.debug(
+          "finding {}: group key {}, {}", task.findingId(), shrunk.groupKey(), shrunk.cost());
       ShrinkResult.ConfirmedSchedule confirmed = shrunk.smallestConfirmed();
       return new TaskResult.Shrunk(
           new ShrunkCase(

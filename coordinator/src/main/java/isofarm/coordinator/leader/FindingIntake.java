@@ -86,18 +86,12 @@ public final class FindingIntake {
     return state.submitCommand(command, List.of(schedule.hash()), ScheduleSize.class).join();
   }
 
-  /** Throws unless {@code counterexample} proves the finding's anomaly type. */
+  /**
+   * Throws unless {@code counterexample} proves an anomaly under the finding's model. Its type can
+   * differ, because the checker may report another cycle in the reduced history.
+   */
   void verifySchedule(String findingId, Counterexample counterexample) {
     Command.AddFinding finding = state.readLocal(view -> view.getFinding(findingId)).upload();
-    String anomaly = counterexample.anomaly().anomaly();
-    Inputs.require(
-        anomaly.equals(finding.anomaly()),
-        "finding "
-            + findingId
-            + " is a "
-            + finding.anomaly()
-            + ", but the schedule shows "
-            + anomaly);
     verifyProof(counterexample, finding.origin().model());
   }
 

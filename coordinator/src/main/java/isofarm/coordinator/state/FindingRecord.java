@@ -79,6 +79,16 @@ final class FindingRecord {
     return key.substring(0, key.contains("|") ? key.lastIndexOf('|') : key.length());
   }
 
+  /** Returns whether triage reproduced and reduced the finding, which predicts a short shrink. */
+  boolean isReduced() {
+    return upload.shape().reduced();
+  }
+
+  /** Returns the case's anomaly type, which is the finding's unless the checker renamed it. */
+  String getCaseAnomaly() {
+    return caseSignature.split(":", 2)[0];
+  }
+
   boolean isShrinkUnfinished() {
     return state == FindingState.QUEUED || state == FindingState.SHRINKING;
   }

@@ -148,13 +148,13 @@ final class GroupRules {
     return new Notification.Payload(
         "new-group",
         "isofarm: new group %s in campaign %s (%s): %s %s"
-            .formatted(finding.groupId, name, campaign.getId(), label, finding.upload.anomaly()),
+            .formatted(finding.groupId, name, campaign.getId(), label, finding.getCaseAnomaly()),
         name,
         campaign.getId(),
         finding.upload.origin().build(),
         finding.groupId,
         finding.id,
-        finding.upload.anomaly(),
+        finding.getCaseAnomaly(),
         label);
   }
 }

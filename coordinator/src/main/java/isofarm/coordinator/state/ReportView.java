@@ -145,7 +145,7 @@ public final class ReportView {
     }
     return new GroupSummary(
         group.id,
-        allCases.get(0).upload.anomaly(),
+        allCases.get(0).getCaseAnomaly(),
         RetestRules.computeStatus(state, campaign, group),
         group.muted,
         group.note,
@@ -167,7 +167,7 @@ public final class ReportView {
         finding.upload.campaignId(),
         finding.groupId,
         formatVersion(published.schedule()) + "-" + finding.groupId,
-        finding.upload.anomaly(),
+        finding.getCaseAnomaly(),
         finding.caseSignature,
         finding.upload.origin().seed(),
         published.label(),

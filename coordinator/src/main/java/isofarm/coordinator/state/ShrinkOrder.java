@@ -2,6 +2,7 @@ package isofarm.coordinator.state;
 
 import static java.util.Objects.requireNonNull;
 
+import isofarm.api.report.FindingState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,8 +14,8 @@ import java.util.stream.IntStream;
 
 /**
  * The order of a campaign's queued shrinks: first those that lost their worker, then the predicted
- * groups and then the anomaly types with no shrink yet, and within those the small shapes, which
- * are the cheapest, and the rare ones.
+ * groups, the anomaly types and the shapes with no shrink yet, and within those the small shapes,
+ * which are the cheapest, and the rare ones.
  *
  * <p>Every started shrink changes the ranks of others, and a flood queues thousands. A lease
  * therefore ranks only both ends of the queue: the head, which a periodic sort fills, and the tail,
@@ -31,8 +32,9 @@ final class ShrinkOrder {
       Comparator.comparing((Rank rank) -> !rank.isInterrupted())
           .thenComparing(rank -> !rank.isNovel())
           .thenComparing(rank -> rank.typeCount() > 0)
+          .thenComparing(Rank::isShapeStarted)
           .thenComparingInt(Rank::groupCount)
-          .thenComparingInt(Rank::getExpectedSize)
+          .thenComparingLong(Rank::getExpectedSize)
           .thenComparingLong(Rank::offerCount)
           .thenComparingInt(Rank::queueIndex);
 
@@ -47,14 +49,18 @@ final class ShrinkOrder {
       boolean isInterrupted,
       int typeCount,
       int groupCount,
+      boolean isShapeStarted,
       long offerCount) {
     boolean isNovel() {
       return groupCount == 0;
     }
 
-    int getExpectedSize() {
+    /** A finding that triage did not reduce follows all others, by the size of its history. */
+    long getExpectedSize() {
       int operationCount = finding.upload.shape().operationCount();
-      return operationCount == 0 ? Integer.MAX_VALUE : operationCount;
+      return operationCount == 0
+          ? (long) Integer.MAX_VALUE + finding.upload.history().size().operationCount()
+          : operationCount;
     }
   }
 
@@ -102,6 +108,7 @@ final class ShrinkOrder {
               rank.isInterrupted(),
               rank.typeCount() + takeTurn(typeTurns, finding.upload.anomaly()),
               rank.groupCount() + takeTurn(groupTurns, finding.getPredictedGroup()),
+              rank.isShapeStarted(),
               rank.offerCount()));
     }
     List<Job> sorted =
@@ -126,6 +133,9 @@ final class ShrinkOrder {
         job.failureCount() > 0,
         campaign.startedShrinksByType.getOrDefault(finding.upload.anomaly(), 0) - ownCount,
         campaign.startedShrinksByGroup.getOrDefault(finding.getPredictedGroup(), 0) - ownCount,
+        FindingRules.listFindings(state, campaign, finding.upload.shape()).stream()
+            .anyMatch(
+                each -> each.state != FindingState.QUEUED && each.state != FindingState.DUPLICATE),
         campaign.getShape(finding).offerCount);
   }
 }

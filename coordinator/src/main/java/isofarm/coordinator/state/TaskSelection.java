@@ -41,6 +41,12 @@ final class TaskSelection {
    */
   private static final int SLOTS_PER_UNREDUCED_SHRINK = 32;
 
+  /**
+   * The share for all such shrinks once the campaign has a case. Most of them are a known bug that
+   * noise or accumulated state triggered, and one takes as long as ten others.
+   */
+  private static final double UNREDUCED_SHARE = 0.125;
+
   private TaskSelection() {}
 
   /** A queued job, or a new seed if {@code queueIndex} is negative. */
@@ -75,9 +81,10 @@ final class TaskSelection {
   static double computeReplayShare(FarmState state) {
     for (Lease lease : state.leases.values()) {
       if (lease.getTask() instanceof Task.Shrink shrink) {
-        String group = state.getFinding(shrink.findingId()).getPredictedGroup();
-        if (state.getCampaign(shrink.campaignId()).startedShrinksByGroup.getOrDefault(group, 0)
-            <= 1) {
+        FindingRecord finding = state.getFinding(shrink.findingId());
+        CampaignRecord campaign = state.getCampaign(shrink.campaignId());
+        if ((finding.isReduced() || campaign.caseIds.isEmpty())
+            && campaign.startedShrinksByGroup.getOrDefault(finding.getPredictedGroup(), 0) <= 1) {
           return NOVEL_HELPER_SHARE;
         }
       }
@@ -89,7 +96,9 @@ final class TaskSelection {
       FarmState state, CampaignRecord campaign, double slotCount, Predicate<Job> isEligible) {
     boolean isDraining = campaign.state == CampaignState.DRAINING;
     boolean mayConfirm =
-        isDraining || campaign.jobs.countLeased(TaskKind.CONFIRM) + 1 <= CONFIRM_SHARE * slotCount;
+        isDraining
+            || (campaign.jobs.countLeased(TaskKind.CONFIRM) + 1 <= CONFIRM_SHARE * slotCount
+                && !hasQueuedReducedShrink(state, campaign));
     return selectOldest(campaign, TaskKind.RETEST, isEligible)
         .or(() -> selectShrink(state, campaign, slotCount, isEligible))
         .or(() -> selectOldest(campaign, TaskKind.FUZZ, isEligible))
@@ -117,40 +126,60 @@ final class TaskSelection {
 
   private static Optional<Choice> selectShrink(
       FarmState state, CampaignRecord campaign, double slotCount, Predicate<Job> isEligible) {
-    if (!isWithinShare(campaign, NOVEL_SHRINK_SHARE * slotCount)) {
+    int leasedCount = campaign.jobs.countLeasedReplays();
+    if (!isWithinShare(campaign, leasedCount, NOVEL_SHRINK_SHARE * slotCount)) {
       return Optional.empty();
     }
-    boolean needsNovel = !isWithinShare(campaign, SHRINK_SHARE * slotCount);
-    Set<String> fullGroups = listFullGroups(state, campaign, slotCount);
+    List<FindingRecord> unreduced = listRunningUnreducedShrinks(state, campaign);
+    // A long shrink does not hold up the short ones, unless that would leave no slot for fuzzing.
+    boolean needsNovel =
+        !isWithinShare(campaign, leasedCount - unreduced.size(), SHRINK_SHARE * slotCount);
+    Set<String> fullGroups = listFullGroups(unreduced, slotCount);
+    boolean needsReduced =
+        unreduced.size() >= Math.max(1, UNREDUCED_SHARE * slotCount)
+            && !campaign.caseIds.isEmpty()
+            && (campaign.state != CampaignState.DRAINING
+                || hasQueuedReducedShrink(state, campaign));
     Predicate<Job> mayStart =
-        job ->
-            !fullGroups.contains(
-                state.getFinding(requireNonNull(job.getFindingId())).getPredictedGroup());
+        job -> {
+          FindingRecord finding = getFinding(state, job);
+          return finding.isReduced()
+              || (!needsReduced && !fullGroups.contains(finding.getPredictedGroup()));
+        };
     return ShrinkOrder.findNextShrink(
-            state, campaign, fullGroups.isEmpty() ? isEligible : isEligible.and(mayStart))
+            state, campaign, unreduced.isEmpty() ? isEligible : isEligible.and(mayStart))
         .filter(rank -> !needsNovel || rank.isNovel() || rank.isInterrupted())
         .map(rank -> new Choice(campaign, TaskKind.SHRINK, rank.queueIndex()));
   }
 
+  private static FindingRecord getFinding(FarmState state, Job job) {
+    return state.getFinding(requireNonNull(job.getFindingId()));
+  }
+
+  private static boolean hasQueuedReducedShrink(FarmState state, CampaignRecord campaign) {
+    return campaign.jobs.getQueue(TaskKind.SHRINK).stream()
+        .anyMatch(job -> getFinding(state, job).isReduced());
+  }
+
+  private static List<FindingRecord> listRunningUnreducedShrinks(
+      FarmState state, CampaignRecord campaign) {
+    return state.listLeases(campaign).stream()
+        .filter(lease -> lease.getTask() instanceof Task.Shrink)
+        .map(lease -> getFinding(state, lease.grant.job()))
+        .filter(finding -> !finding.isReduced())
+        .toList();
+  }
+
   /** Returns the predicted groups that have as many running unreduced shrinks as they may. */
-  private static Set<String> listFullGroups(
-      FarmState state, CampaignRecord campaign, double slotCount) {
+  private static Set<String> listFullGroups(List<FindingRecord> unreduced, double slotCount) {
     Map<String, Integer> runningCounts = new HashMap<>();
-    for (Lease lease : state.listLeases(campaign)) {
-      if (lease.getTask() instanceof Task.Shrink shrink) {
-        FindingRecord finding = state.getFinding(shrink.findingId());
-        if (!finding.upload.shape().reduced()) {
-          runningCounts.merge(finding.getPredictedGroup(), 1, Integer::sum);
-        }
-      }
-    }
+    unreduced.forEach(finding -> runningCounts.merge(finding.getPredictedGroup(), 1, Integer::sum));
     runningCounts.values().removeIf(count -> count < slotCount / SLOTS_PER_UNREDUCED_SHRINK);
     return runningCounts.keySet();
   }
 
   /** A share of less than one slot is granted by time instead. */
-  private static boolean isWithinShare(CampaignRecord campaign, double slotLimit) {
-    int leasedCount = campaign.jobs.countLeasedReplays();
+  private static boolean isWithinShare(CampaignRecord campaign, int leasedCount, double slotLimit) {
     return campaign.state == CampaignState.DRAINING
         || leasedCount + 1 <= slotLimit
         || (leasedCount == 0 && campaign.jobs.fuzzSurplusMillis >= 0);

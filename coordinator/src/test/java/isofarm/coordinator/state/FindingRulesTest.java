@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** P5 and the order of shrinks. */
@@ -190,6 +191,60 @@ class FindingRulesTest {
     farm.reportResult("a", (Task.Confirm) farm.leaseTask("a"), replayed);
 
     assertThat(farm.getReport(campaignId).cases().get(0).findingConfirmation()).isEqualTo(replayed);
+  }
+
+  @Test
+  void onlyTheFirstFindingOfAGroupIsConfirmed() {
+    farm.slotCount = 16;
+    String first = farm.addFinding(campaignId, "x|0");
+    farm.addFinding(campaignId, "x|1");
+    for (Task shrink : farm.leaseTasks("a", 2)) {
+      farm.reportOutcome("a", shrink, farm.createCase(4, Label.CONFIRMED, "x"));
+    }
+
+    assertThat(((Task.Confirm) farm.leaseTask("a")).findingId()).isEqualTo(first);
+    assertThat(farm.leaseTask("a")).isInstanceOf(Task.Fuzz.class);
+  }
+
+  @Test
+  void confirmationWaitsForQueuedShrinks() {
+    farm.publishCase(campaignId, "x|0", "x");
+    IntStream.range(1, 10).forEach(index -> farm.addFinding(campaignId, "x|" + index));
+
+    assertThat(farm.leaseTasks("a", 8)).noneMatch(Task.Confirm.class::isInstance);
+  }
+
+  @Test
+  void unreducedFindingsShareAnEighthOfTheSlotsOnceThereIsACase() {
+    farm.slotCount = 4; // On each of two workers.
+    farm.publishCase(campaignId, "x|0", "x");
+    farm.addFinding(campaignId, new Shape("y|0", false), "signature");
+    farm.addFinding(campaignId, new Shape("z|0", false), "signature");
+    assertThat(farm.leaseTask("a")).isInstanceOf(Task.Shrink.class);
+    IntStream.range(1, 10).forEach(index -> farm.addFinding(campaignId, "x|" + index));
+
+    assertThat(farm.leaseTasks("a", 7)).filteredOn(Task.Shrink.class::isInstance).hasSize(2);
+  }
+
+  @Test
+  void shapeWithoutShrinkGoesBeforeASecondFindingOfAnother() {
+    farm.addFinding(campaignId, new Shape("x|0", true, 5), "signature");
+    farm.leaseTask("a");
+    farm.addFinding(campaignId, new Shape("x|0", true, 4), "signature");
+    String variant = farm.addFinding(campaignId, new Shape("x|1", true, 9), "signature");
+
+    assertThat(((Task.Shrink) farm.leaseTask("a")).findingId()).isEqualTo(variant);
+  }
+
+  @Test
+  void caseHasItsOwnAnomalyType() {
+    farm.addFinding(campaignId, "shape");
+    CaseRef shrunk = ((Outcome.Shrunk) farm.createCase(4, Label.CONFIRMED, "g")).shrunkCase();
+    farm.reportOutcome(
+        "a", farm.leaseTask("a"), new Outcome.Shrunk(shrunk, "phantom:wr,predicate-rw", "g", null));
+
+    assertThat(farm.getReport(campaignId).cases().get(0).anomaly()).isEqualTo("phantom");
+    assertThat(farm.getReport(campaignId).groups().get(0).anomaly()).isEqualTo("phantom");
   }
 
   @Test
