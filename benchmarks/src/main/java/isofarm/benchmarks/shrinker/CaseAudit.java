@@ -9,7 +9,7 @@ import isofarm.history.finding.Case;
 import isofarm.history.format.CaseFormat;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.step.Step;
-import isofarm.history.step.StepJson;
+import isofarm.history.step.StepParser;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,7 +81,7 @@ public final class CaseAudit {
 
   private static List<Step> replaySchedule(List<String> standinCommand, List<JsonNode> schedule)
       throws IOException {
-    return StepJson.resolveDelays(
+    return StepParser.resolveDelays(
         PlainReplay.replaySteps(standinCommand, schedule).stream()
             .map(step -> Json.MAPPER.convertValue(step, Step.class))
             .toList());

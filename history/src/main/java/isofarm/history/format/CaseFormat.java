@@ -25,7 +25,7 @@ import isofarm.history.finding.RunOrigin;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Proof;
 import isofarm.history.step.Step;
-import isofarm.history.step.StepJson;
+import isofarm.history.step.StepParser;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -90,11 +90,11 @@ public final class CaseFormat {
     }
   }
 
-  private static Case parseCase(JsonNode root) {
+  private static Case parseCase(JsonNode root) throws IOException {
     FormatVersion.checkVersion(parseField(root, "format", JsonNode.class).toString());
     List<Step> steps =
-        StepJson.resolveDelays(
-            ScheduleFormat.parseSteps(parseField(root, "steps", JsonNode.class)));
+        StepParser.resolveDelays(
+            StepFileReader.parseSteps(parseField(root, "steps", JsonNode.class)));
     RunOrigin origin =
         new RunOrigin(
             parseField(root, "seed", Long.class),

@@ -1,9 +1,6 @@
 package isofarm.history.format;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.databind.JsonNode;
-import isofarm.config.InvalidInputException;
 import isofarm.config.Json;
 import isofarm.history.step.Step;
 import isofarm.history.step.StepJson;
@@ -11,7 +8,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Schedule and history files: a header line, then one JSON step per line. */
@@ -50,50 +46,8 @@ public final class ScheduleFormat {
 
   /** Reads and closes {@code input}: a history file, an array of steps or a case file. */
   public static List<Step> readHistory(InputStream input) throws IOException {
-    List<Step> steps = new ArrayList<>();
-    try (JsonParser parser = Json.MAPPER.createParser(input)) {
-      while (parser.nextToken() != null) {
-        int lineNumber = parser.currentTokenLocation().getLineNr();
-        JsonNode node = Json.MAPPER.readTree(parser);
-        try {
-          addSteps(node, steps);
-        } catch (InvalidInputException e) {
-          throw new InvalidInputException("line " + lineNumber + ": " + e.getMessage(), e);
-        }
-      }
+    try (input) {
+      return StepFileReader.readSteps(input);
     }
-    return StepJson.resolveDelays(steps);
-  }
-
-  private static void addSteps(JsonNode node, List<Step> steps) {
-    if (node.has("format")) {
-      FormatVersion.checkVersion(node.path("format").toString());
-    }
-    if (node.path("content").asText().equals("schedule")) {
-      throw new InvalidInputException("a schedule has no replies; expected a history");
-    }
-    if (node.isArray()) {
-      steps.addAll(parseSteps(node));
-    } else if (node.has("steps")) {
-      steps.addAll(parseSteps(node.path("steps")));
-    } else if (!node.has("format")) {
-      steps.add(StepJson.parseStep(node));
-    }
-  }
-
-  /** Parses an array of steps and leaves their delays unresolved. */
-  static List<Step> parseSteps(JsonNode array) {
-    if (!array.isArray()) {
-      throw new InvalidInputException("expected an array as steps");
-    }
-    List<Step> steps = new ArrayList<>(array.size());
-    for (JsonNode element : array) {
-      try {
-        steps.add(StepJson.parseStep(element));
-      } catch (InvalidInputException e) {
-        throw new InvalidInputException("steps[" + steps.size() + "]: " + e.getMessage(), e);
-      }
-    }
-    return steps;
   }
 }

@@ -1,0 +1,176 @@
+package isofarm.history.step;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
+import isofarm.config.InvalidInputException;
+import isofarm.config.Json;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the steps that {@link StepJson} writes from a token stream. */
+public final class StepParser {
+  private static final Set<String> FIELDS =
+      Set.of("session", "request", "form", "blocked", "delay", "raced", "reply", "sql");
+  private static final int ABSENT = -1;
+
+  /** Marks a step that is {@code blocked} and gives no {@code delay}. */
+  private static final int UNKNOWN_DELAY = Integer.MAX_VALUE;
+
+  private final JsonParser parser;
+  private final List<String> strings = new ArrayList<>();
+  private final StringCache cache;
+
+  public StepParser(JsonParser parser, StringCache cache) {
+    this.parser = parser;
+    this.cache = cache;
+  }
+
+  /** Creates a parser for a single step. */
+  StepParser(JsonParser parser) {
+    this(parser, new StringCache(0));
+  }
+
+  public static boolean isStepField(String name) {
+    return FIELDS.contains(name);
+  }
+
+  /** Parses one step. Pass the complete list to {@link #resolveDelays} afterwards. */
+  public static Step parseStep(JsonNode node) throws IOException {
+    try (JsonParser parser = node.traverse()) {
+      parser.nextToken();
+      return new StepParser(parser).parseStep();
+    }
+  }
+
+  /** Parses the step whose opening brace or first field name is the current token. */
+  public Step parseStep() throws IOException {
+    if (parser.currentToken() == JsonToken.START_OBJECT) {
+      parser.nextToken();
+    } else if (parser.currentToken() != JsonToken.FIELD_NAME) {
+      throw describeMismatch("a step object");
+    }
+    int session = ABSENT;
+    int form = 0;
+    int delay = ABSENT;
+    boolean isBlocked = false;
+    boolean isRaced = false;
+    List<String> words = null;
+    Reply reply = null;
+    String sql = null;
+    for (; parser.currentToken() == JsonToken.FIELD_NAME; parser.nextToken()) {
+      String name = parser.currentName();
+      parser.nextToken();
+      switch (name) {
+        case "session" -> session = parseCount(name);
+        case "request" -> words = parseStrings();
+        case "reply" -> reply = parseReply();
+        case "form" -> form = parseCount(name);
+        case "blocked" -> isBlocked = parseFlag(name);
+        case "delay" -> delay = parseCount(name);
+        case "raced" -> isRaced = parseFlag(name);
+        case "sql" -> sql = parseSql();
+        default -> throw new InvalidInputException("unknown step field '" + name + "'");
+      }
+    }
+    if (session == ABSENT || words == null || reply == null) {
+      String name = session == ABSENT ? "session" : words == null ? "request" : "reply";
+      throw new InvalidInputException("the step has no field '" + name + "'");
+    }
+    if (delay == ABSENT) {
+      delay = isBlocked ? UNKNOWN_DELAY : 0;
+    }
+    return new Step(session, Request.parseWords(words, form), reply, delay, isRaced, sql);
+  }
+
+  /** Gives each blocked step with no stated delay the latest reply position that is possible. */
+  public static List<Step> resolveDelays(List<Step> steps) {
+    if (steps.stream().noneMatch(step -> step.delay() == UNKNOWN_DELAY)) {
+      return steps;
+    }
+    List<Step> resolved = new ArrayList<>(steps);
+    Map<Integer, Integer> nextIndexOfSession = new HashMap<>();
+    for (int index = steps.size() - 1; index >= 0; index--) {
+      Step step = steps.get(index);
+      Integer nextIndex = nextIndexOfSession.put(step.session(), index);
+      if (step.delay() == UNKNOWN_DELAY) {
+        int delay = (nextIndex == null ? steps.size() : nextIndex) - index - 1;
+        resolved.set(
+            index,
+            new Step(
+                step.session(), step.request(), step.reply(), delay, step.raced(), step.sql()));
+      }
+    }
+    return resolved;
+  }
+
+  private Reply parseReply() throws IOException {
+    JsonToken token = parser.currentToken();
+    if (token == JsonToken.VALUE_NULL) {
+      return Reply.NIL;
+    } else if (token == JsonToken.START_ARRAY) {
+      return new Reply.Rows(parseStrings());
+    } else if (token != JsonToken.VALUE_STRING) {
+      JsonNode node = Json.MAPPER.readTree(parser);
+      if (!node.path("bulk").isTextual()) {
+        throw new InvalidInputException(
+            "expected a string, an array or null as reply, got " + node);
+      }
+      return new Reply.Value(node.path("bulk").textValue());
+    }
+    String text = cache.internString(parser.getText());
+    if (text.startsWith("+")) {
+      return text.equals("+OK") ? Reply.OK : new Reply.Status(text.substring(1));
+    }
+    return text.startsWith("-") ? new Reply.Failure(text.substring(1)) : new Reply.Value(text);
+  }
+
+  private List<String> parseStrings() throws IOException {
+    if (parser.currentToken() != JsonToken.START_ARRAY) {
+      throw describeMismatch("an array of strings");
+    }
+    strings.clear();
+    while (parser.nextToken() == JsonToken.VALUE_STRING) {
+      strings.add(cache.internString(parser.getText()));
+    }
+    if (parser.currentToken() != JsonToken.END_ARRAY) {
+      throw describeMismatch("only strings in the array");
+    }
+    return List.copyOf(strings);
+  }
+
+  private @Nullable String parseSql() throws IOException {
+    if (parser.currentToken() == JsonToken.VALUE_NULL) {
+      return null;
+    } else if (parser.currentToken() != JsonToken.VALUE_STRING) {
+      throw describeMismatch("a string as sql");
+    }
+    return parser.getText();
+  }
+
+  private int parseCount(String name) throws IOException {
+    if (parser.currentToken() != JsonToken.VALUE_NUMBER_INT
+        || parser.getNumberType() != JsonParser.NumberType.INT
+        || parser.getIntValue() < 0) {
+      throw describeMismatch("a non-negative integer as " + name);
+    }
+    return parser.getIntValue();
+  }
+
+  private boolean parseFlag(String name) throws IOException {
+    if (!parser.currentToken().isBoolean()) {
+      throw describeMismatch("true or false as " + name);
+    }
+    return parser.getBooleanValue();
+  }
+
+  private InvalidInputException describeMismatch(String expected) throws IOException {
+    JsonNode actual = Json.MAPPER.readTree(parser);
+    return new InvalidInputException("expected " + expected + ", got " + actual);
+  }
+}
