@@ -48,6 +48,7 @@ reported the groups as fixed on its second night.
 | `replay` printed `recorded {"text":"19"}, now {}`. | It prints `recorded 19, now nil`. |
 | `{datadir}` was passed to the server literally, and `doctor` passed. | Misspellings of `{data_dir}` are errors. |
 | A `ww` edge that rests on a missing list element ran against the timeline with no explanation. | The sentence names the order, and the manual explains lost appends. |
+| A folded timeline had no column for a session whose steps were all folded, so a concurrent case looked sequential. | A fold names its sessions, and an overlapping transaction shows its first and last step. |
 
 Some 20 other mistakes in paths, keys, ports and tokens each gave a message that named the cause.
 
@@ -58,6 +59,5 @@ Some 20 other mistakes in paths, keys, ports and tokens each gave a message that
 - A lost append is reported under whichever cycle it completes, such as `dirty-write` or `long-fork`.
 - C published its last case after 116 s of its 150 s, and then drained for more than 110 s only to confirm full histories
   of up to 110,000 operations. It was stopped before the end.
-- A folded timeline has no column for a session whose steps are all folded, so a concurrent case can look sequential.
 - `retest --yes` starts the control in the case's original directory. After a rebuild there, a fixed case is `inconclusive`.
 - The `lock` and `yield` features, SQL targets, the proxy and TLS were not tried. The dashboard was only fetched with curl.

@@ -1,10 +1,5 @@
 package isofarm.report.timeline;
 
-import static isofarm.report.table.Formats.formatCount;
-import static java.util.stream.Collectors.counting;
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.joining;
-
 import isofarm.history.finding.Counterexample;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Edge;
@@ -24,10 +19,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.SortedSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +31,7 @@ final class TimelineBuilder {
   private static final int UNFOLDED_STEP_LIMIT = 48;
   private static final int UNFOLDED_SESSION_LIMIT = 5;
   private static final int UNFOLDED_MAINTENANCE_LIMIT = 4;
+  private static final int CONCURRENT_TRANSACTION_LIMIT = 3;
 
   private final List<Step> steps;
   private final Transactions transactions;
@@ -50,6 +45,9 @@ final class TimelineBuilder {
   private final SortedSet<Integer> sessions = new TreeSet<>();
   private final List<Timeline.Row> rows = new ArrayList<>();
   private final List<Integer> foldedSteps = new ArrayList<>();
+
+  /** The first and last steps of folded transactions, which are shown to mark their extent. */
+  private final Set<Integer> boundarySteps = new HashSet<>();
 
   TimelineBuilder(Counterexample counterexample, boolean mayFold) {
     steps = counterexample.steps();
@@ -75,6 +73,40 @@ final class TimelineBuilder {
         citeObservation(observation).add(index);
       }
     }
+    if (foldsTransactions) {
+      selectBoundarySteps();
+    }
+  }
+
+  /** Selects the first few uncited transactions that are open while a cited one runs a step. */
+  private void selectBoundarySteps() {
+    NavigableSet<Integer> citedSteps = new TreeSet<>();
+    citedTransactions.forEach(
+        id -> citedSteps.addAll(transactions.getTransaction(id).stepIndexes()));
+    transactions.listTransactions().stream()
+        .filter(transaction -> !citedTransactions.contains((long) transaction.id()))
+        .filter(
+            transaction ->
+                !citedSteps.subSet(transaction.id(), findLastOpenStep(transaction) + 1).isEmpty())
+        .limit(CONCURRENT_TRANSACTION_LIMIT)
+        .forEach(
+            transaction -> {
+              boundarySteps.add(transaction.id());
+              boundarySteps.add(getLastStep(transaction));
+            });
+  }
+
+  /** A transaction that the schedule does not end stays open until the schedule's last step. */
+  private int findLastOpenStep(Transaction transaction) {
+    Step last = steps.get(transactions.getStatementStart(getLastStep(transaction)));
+    Verb verb = last.request().verb();
+    boolean hasEnded =
+        verb == Verb.COMMIT || verb == Verb.ROLLBACK || last.reply() instanceof Reply.Failure;
+    return hasEnded ? transaction.endIndex() : steps.size() - 1;
+  }
+
+  private static int getLastStep(Transaction transaction) {
+    return transaction.stepIndexes().getInt(transaction.stepIndexes().size() - 1);
   }
 
   /** Starts the cycle at the transaction that began first, where the timeline starts too. */
@@ -150,7 +182,9 @@ final class TimelineBuilder {
   private boolean isFolded(int stepIndex) {
     return steps.get(transactions.getStatementStart(stepIndex)).request().verb() == Verb.MAINTAIN
         ? foldsMaintenance
-        : foldsTransactions && !citedTransactions.contains(findTransaction(stepIndex));
+        : foldsTransactions
+            && !citedTransactions.contains(findTransaction(stepIndex))
+            && !boundarySteps.contains(stepIndex);
   }
 
   private void addEvent(Kind kind, int stepIndex, String result) {
@@ -173,32 +207,9 @@ final class TimelineBuilder {
   }
 
   private void closeFold() {
-    if (foldedSteps.isEmpty()) {
-      return;
+    if (!foldedSteps.isEmpty()) {
+      rows.add(new Timeline.Fold(FoldText.describeFold(steps, transactions, foldedSteps)));
+      foldedSteps.clear();
     }
-    long transactionCount =
-        foldedSteps.stream().map(this::findTransaction).filter(Objects::nonNull).distinct().count();
-    rows.add(
-        new Timeline.Fold(
-            formatCount(foldedSteps.size(), "step")
-                + (transactionCount == 0
-                    ? " outside transactions"
-                    : " of " + formatCount(transactionCount, "other transaction"))
-                + describeFoldedVerbs()));
-    foldedSteps.clear();
-  }
-
-  /** Returns the counts by verb, which often show what state the folded steps build up. */
-  private String describeFoldedVerbs() {
-    Map<Verb, Long> countsByVerb =
-        foldedSteps.stream()
-            .map(stepIndex -> steps.get(stepIndex).request().verb())
-            .filter(verb -> verb != Verb.BEGIN)
-            .collect(groupingBy(verb -> verb, TreeMap::new, counting()));
-    return countsByVerb.isEmpty()
-        ? ""
-        : countsByVerb.entrySet().stream()
-            .map(entry -> formatCount(entry.getValue()) + " " + entry.getKey())
-            .collect(joining(", ", " (", ")"));
   }
 }

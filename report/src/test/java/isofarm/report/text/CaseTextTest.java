@@ -6,6 +6,8 @@ import isofarm.report.Cases;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CaseTextTest {
   @Test
@@ -43,10 +45,26 @@ class CaseTextTest {
 
     assertThat(text)
         .contains(
-            "... | 765 steps of 255 other transactions (255 PUT, 255 COMMIT)",
+            "... | 765 steps of 255 other transactions in session 3 (255 PUT, 255 COMMIT)",
             "MAINTAIN gc",
             " 771 | T1 PUT y 1")
         .doesNotContain("PUT z");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n3 COMMIT", ""})
+  void foldedTransactionThatIsOpenDuringCitedStepsHasAColumn(String ending) {
+    String text =
+        renderSchedule(
+            "4 BEGIN serializable\n4 PUT w 1\n4 COMMIT\n3 BEGIN serializable\n"
+                + "3 GET z -> nil\n".repeat(60)
+                + Cases.WRITE_SKEW.strip()
+                + ending);
+
+    assertThat(text)
+        .contains("Session 3", "T2 BEGIN", ending.isEmpty() ? "T2 GET z -> nil" : "T2 COMMIT")
+        .contains("3 steps of 1 other transaction in session 4", "in session 3 (")
+        .doesNotContain("Session 4");
   }
 
   @Test
