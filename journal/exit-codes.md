@@ -37,7 +37,8 @@ measurement, and checked afterwards against one short campaign each (3 to 20 s, 
 
 **Known gap.** Both floors are shares, not amounts. With six campaigns on four slots, one of them completed a
 single seed of 272 transactions in 40 s and exited 0. No absolute floor fits both a target that takes 100 ms a
-statement and one that takes 20 us, so the verdict states the amounts instead.
+statement and one that takes 20 us, so the verdict states the amounts instead. `run --duration 1ms` exits 0 after
+one seed of 25 transactions, and `--duration 0` exits 3. Both agree with the interface, which defines its floors as shares.
 
 The target-failure threshold (half of the runs) was not derived from a measurement. A run that ends in a crash
 is still checked up to the crash, so crashes cost coverage only when most runs end early.
