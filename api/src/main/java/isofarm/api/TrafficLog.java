@@ -13,11 +13,13 @@ import isofarm.api.finding.ScheduleSize;
 import isofarm.api.finding.Shape;
 import isofarm.api.trial.Trial;
 import isofarm.api.trial.TrialResult;
+import isofarm.config.InvalidInputException;
 import isofarm.config.Json;
 import isofarm.history.finding.Counterexample;
 import isofarm.scheduler.search.RunFeedback;
 import isofarm.scheduler.search.RunParameters;
 import java.io.Closeable;
+import java.io.FileNotFoundException;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -112,7 +114,12 @@ public final class TrafficLog implements Closeable {
   /** Appends to {@code file}, beginning with a {@code start} line. */
   public static TrafficLog openLog(Path file) throws IOException {
     // Unlike a channel, a FileOutputStream stays open when a writing thread is interrupted.
-    TrafficLog log = new TrafficLog(new FileOutputStream(file.toFile(), true));
+    TrafficLog log;
+    try {
+      log = new TrafficLog(new FileOutputStream(file.toFile(), true));
+    } catch (FileNotFoundException e) {
+      throw new InvalidInputException("cannot open the traffic log " + e.getMessage(), e);
+    }
     log.writeLine("start", null, null, null, Map.of("pid", ProcessHandle.current().pid()));
     return log;
   }

@@ -8,6 +8,7 @@ import isofarm.config.InvalidInputException;
 import isofarm.config.IsolationLevel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -69,6 +70,8 @@ public final class CommandRunner {
         failure instanceof InvalidInputException || failure instanceof ApiException;
     if (isInvalidInput || failure instanceof InconclusiveException) {
       System.err.println("isofarm: " + failure.getMessage());
+    } else if (failure instanceof AccessDeniedException denied) {
+      System.err.println("isofarm: " + denied.getFile() + ": permission denied");
     } else if (failure instanceof IOException) {
       // The name of a subclass, such as NoSuchFileException, is often the only statement of the
       // cause.

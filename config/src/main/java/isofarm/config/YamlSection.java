@@ -1,9 +1,8 @@
 package isofarm.config;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.Reader;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.HashMap;
@@ -58,14 +57,12 @@ final class YamlSection {
   }
 
   static YamlSection readFile(Path file, List<String> validKeys) {
-    try (Reader reader = new UnicodeReader(Files.newInputStream(file))) {
+    try (Reader reader = new UnicodeReader(new ByteArrayInputStream(InputFiles.readBytes(file)))) {
       Node root = new Yaml(new LoaderOptions()).compose(reader);
       if (root == null) {
         throw new InvalidInputException(file + ": the file is empty");
       }
       return new YamlSection(file, "", root, validKeys);
-    } catch (NoSuchFileException e) {
-      throw new InvalidInputException(file + ": no such file", e);
     } catch (MarkedYAMLException e) {
       throw new InvalidInputException(
           file

@@ -1,6 +1,8 @@
 package isofarm.cli.campaign;
 
 import isofarm.cli.Installation;
+import isofarm.config.InputFiles;
+import isofarm.config.InvalidInputException;
 import isofarm.config.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,6 +29,15 @@ public final class Demonstration {
         drain_timeout: 30s
         """
             .formatted(Json.MAPPER.writeValueAsString(Installation.getLauncher().toString()));
-    return Files.writeString(Files.createDirectories(directory).resolve("campaign.yaml"), text);
+    Path file = Files.createDirectories(directory).resolve("campaign.yaml");
+    if (Files.exists(file)
+        && !InputFiles.readFile(file, () -> Files.readString(file))
+            .startsWith("name: demonstration\n")) {
+      throw new InvalidInputException(
+          "the demonstration would overwrite "
+              + file
+              + "; pass that file as CAMPAIGN, or another --out");
+    }
+    return Files.writeString(file, text);
   }
 }

@@ -27,7 +27,9 @@ public final class AdminCommand {
   @Command(
       name = "backup",
       description = "Write a consistent archive of the cluster's state, histories and bundles.")
-  int writeBackup(@Parameters(paramLabel = "FILE") Path file, @Mixin ClusterOptions cluster)
+  int writeBackup(
+      @Parameters(paramLabel = "FILE", converter = OutputFile.class) Path file,
+      @Mixin ClusterOptions cluster)
       throws IOException, InterruptedException {
     Path directory = Files.createDirectories(requireNonNull(file.toAbsolutePath().getParent()));
     Path temporary = Files.createTempFile(directory, ".backup", ".tmp");
@@ -48,8 +50,8 @@ public final class AdminCommand {
       description = "Load a backup into a running cluster that has no campaign.")
   int restoreBackup(@Parameters(paramLabel = "FILE") Path file, @Mixin ClusterOptions cluster)
       throws IOException, InterruptedException {
-    if (!Files.isRegularFile(file)) {
-      throw new InvalidInputException(file + " is not a file");
+    if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
+      throw new InvalidInputException(file + " is not a readable file");
     }
     cluster.openClient(Role.ADMIN).restoreBackup(file);
     System.out.println("Restored " + file + ".");

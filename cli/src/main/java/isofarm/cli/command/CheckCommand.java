@@ -39,6 +39,7 @@ public final class CheckCommand implements Callable<Integer> {
   @Option(
       names = "--out",
       paramLabel = "DIR",
+      converter = OutputDirectory.class,
       description = "Write each proof to DIR as text, JSON and SVG.")
   private @Nullable Path outputDirectory;
 

@@ -1,6 +1,7 @@
 package isofarm.cli.command;
 
 import isofarm.api.CoordinatorClient;
+import isofarm.config.InputFiles;
 import isofarm.config.InvalidInputException;
 import isofarm.coordinator.setup.ClusterConfig;
 import isofarm.coordinator.setup.ClusterDirectory;
@@ -61,7 +62,8 @@ public final class ClusterOptions {
       return new CoordinatorClient(urls, token, null);
     }
     Path authority = authorityFile != null ? authorityFile : cluster.getAuthorityFile();
-    return new CoordinatorClient(urls, token, TlsFiles.loadClientContext(authority));
+    return new CoordinatorClient(
+        urls, token, InputFiles.readFile(authority, () -> TlsFiles.loadClientContext(authority)));
   }
 
   private static void validateEndpoint(URI url) {

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -50,6 +51,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
   @Option(
       names = "--data",
       paramLabel = "DIR",
+      converter = OutputDirectory.class,
       description = "The data directory (default: data/ID in the configuration directory).")
   private @Nullable Path dataDirectory;
 
@@ -62,12 +64,14 @@ public final class CoordinatorCommand implements Callable<Integer> {
   @Option(
       names = "--bind-api-port",
       paramLabel = "PORT",
+      converter = PortNumber.class,
       description = "The local API port, if a proxy forwards the configured one.")
   private @Nullable Integer apiPort;
 
   @Option(
       names = "--bind-peer-port",
       paramLabel = "PORT",
+      converter = PortNumber.class,
       description = "The local peer port, if a proxy forwards the configured one.")
   private @Nullable Integer peerPort;
 
@@ -101,6 +105,9 @@ public final class CoordinatorCommand implements Callable<Integer> {
       throw new InvalidInputException(
           "--lease-timeout must be at least 1s, and --snapshot-interval at least 1");
     }
+    if (progressTimeout.isZero()) {
+      throw new InvalidInputException("--progress-timeout must be above 0");
+    }
     Coordinator coordinator = Coordinator.startCoordinator(createSettings(openDirectory()));
     Runtime.getRuntime().addShutdownHook(new Thread(coordinator::close, "shutdown"));
     new CountDownLatch(1).await();
@@ -110,6 +117,11 @@ public final class CoordinatorCommand implements Callable<Integer> {
   private ClusterDirectory openDirectory() throws IOException {
     ClusterDirectory directory = new ClusterDirectory(configDirectory);
     if (!directory.isInitialized() && replicaId == null) {
+      try {
+        OutputDirectory.validateDirectory(configDirectory);
+      } catch (CommandLine.TypeConversionException e) {
+        throw new InvalidInputException("--config: " + e.getMessage(), e);
+      }
       Member member =
           new Member(
               "r1",

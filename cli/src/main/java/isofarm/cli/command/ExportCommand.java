@@ -6,12 +6,12 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import isofarm.cli.ExitCodes;
 import isofarm.config.DurableFiles;
+import isofarm.config.InputFiles;
 import isofarm.config.InvalidInputException;
 import isofarm.config.Json;
 import isofarm.history.finding.Case;
 import isofarm.history.format.CaseFormat;
 import isofarm.history.format.FindingFormat;
-import isofarm.history.format.InputFiles;
 import isofarm.history.format.ScheduleFormat;
 import isofarm.history.jepsen.JepsenWriter;
 import isofarm.history.step.Step;
@@ -56,6 +56,7 @@ public final class ExportCommand implements Callable<Integer> {
   @Option(
       names = "--out",
       paramLabel = "FILE",
+      converter = OutputFile.class,
       description = "Write here instead of to standard output.")
   private @Nullable Path outputFile;
 
@@ -67,10 +68,8 @@ public final class ExportCommand implements Callable<Integer> {
     if (outputFile == null) {
       System.out.write(content);
       System.out.flush();
-    } else if (Files.exists(outputFile)
-        && (!Files.isRegularFile(outputFile) || Files.isSameFile(inputFile, outputFile))) {
-      throw new InvalidInputException(
-          "--out " + outputFile + " must be a regular file other than the input");
+    } else if (Files.exists(outputFile) && Files.isSameFile(inputFile, outputFile)) {
+      throw new InvalidInputException("--out " + outputFile + " must differ from the input");
     } else {
       DurableFiles.writeAtomically(outputFile, content);
     }
@@ -110,6 +109,9 @@ public final class ExportCommand implements Callable<Integer> {
   }
 
   private static String renderEdn(List<Step> steps) throws IOException {
+    if (steps.isEmpty()) {
+      throw new InvalidInputException("the history has no steps");
+    }
     StringBuilder text = new StringBuilder();
     JepsenWriter.writeEdn(steps, text);
     return text.toString();

@@ -2,9 +2,9 @@ package isofarm.cli.command;
 
 import isofarm.config.Campaign;
 import isofarm.config.CampaignFile;
+import isofarm.config.InputFiles;
 import isofarm.config.InvalidInputException;
 import isofarm.config.Json;
-import isofarm.history.format.InputFiles;
 import isofarm.scheduler.search.RunParameters;
 import isofarm.scheduler.search.SearchGuide;
 import isofarm.scheduler.search.SeedRunner;
@@ -35,7 +35,12 @@ public final class FuzzCommand implements Callable<Integer> {
   @Option(names = "--seed", paramLabel = "S", required = true, description = "The run's seed.")
   private long seed;
 
-  @Option(names = "--out", paramLabel = "DIR", required = true, description = "Output directory.")
+  @Option(
+      names = "--out",
+      paramLabel = "DIR",
+      required = true,
+      converter = OutputDirectory.class,
+      description = "Output directory.")
   private Path outputDirectory = Path.of("");
 
   @Option(names = "--operations", paramLabel = "N", description = "The length of the run.")

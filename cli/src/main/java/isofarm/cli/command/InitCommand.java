@@ -37,6 +37,7 @@ public final class InitCommand implements Callable<Integer> {
       names = {"--out", "--config"},
       paramLabel = "DIR",
       defaultValue = ClusterOptions.DEFAULT_DIRECTORY,
+      converter = OutputDirectory.class,
       description = "The directory to write (default: ISOFARM_CONFIG, or ./isofarm-cluster).")
   private Path output = Path.of("");
 

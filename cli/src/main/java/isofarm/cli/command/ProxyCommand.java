@@ -42,17 +42,22 @@ import picocli.CommandLine.Parameters;
     })
 public final class ProxyCommand implements Callable<Integer> {
   private static final Duration NO_TIME_LIMIT = Duration.ofDays(3650);
-  private static final int MAX_PORT = 65_535;
 
   @Parameters(paramLabel = "CAMPAIGN", description = "The campaign file.")
   private Path campaignFile = Path.of("");
 
-  @Option(names = "--out", paramLabel = "DIR", required = true, description = "Output directory.")
+  @Option(
+      names = "--out",
+      paramLabel = "DIR",
+      required = true,
+      converter = OutputDirectory.class,
+      description = "Output directory.")
   private Path outputDirectory = Path.of("");
 
   @Option(
       names = "--port",
       paramLabel = "PORT",
+      converter = PortNumber.class,
       description = "The port on 127.0.0.1; default: a free one, which is printed.")
   private int port;
 
@@ -82,14 +87,8 @@ public final class ProxyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (port < 0 || port > MAX_PORT || sessionCount < 0) {
-      throw new InvalidInputException(
-          "expected --port from 0 to "
-              + MAX_PORT
-              + " and --sessions of at least 0, got "
-              + port
-              + " and "
-              + sessionCount);
+    if (sessionCount < 0) {
+      throw new InvalidInputException("--sessions must be at least 0, got " + sessionCount);
     }
     Campaign campaign = CampaignFile.readCampaign(campaignFile);
     Files.createDirectories(outputDirectory);

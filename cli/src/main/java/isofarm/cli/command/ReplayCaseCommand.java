@@ -64,6 +64,7 @@ public final class ReplayCaseCommand implements Callable<Integer> {
   @Option(
       names = "--keep-data",
       paramLabel = "DIR",
+      converter = OutputDirectory.class,
       description = "Keep each instance's data directory and log under DIR.")
   private @Nullable Path dataDirectory;
 

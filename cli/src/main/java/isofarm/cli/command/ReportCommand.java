@@ -34,6 +34,7 @@ public final class ReportCommand implements Callable<Integer> {
   @Option(
       names = "--out",
       paramLabel = "DIR",
+      converter = OutputDirectory.class,
       description = "Write report.json, the pages, cases, exports and full histories here.")
   private @Nullable Path outputDirectory;
 

@@ -40,6 +40,7 @@ public final class RunCommand implements Callable<Integer> {
   @Option(
       names = "--out",
       paramLabel = "DIR",
+      converter = OutputDirectory.class,
       description =
           "The directory of the report and of the cluster's state (default: isofarm-out/TIMESTAMP).")
   private Path outputDirectory =

@@ -55,6 +55,7 @@ public final class ShrinkCommand implements Callable<Integer> {
       names = "--out",
       paramLabel = "DIR",
       required = true,
+      converter = OutputDirectory.class,
       description = "Where to write cases/ID.json and report.json.")
   private Path outputDirectory;
 

@@ -45,6 +45,7 @@ public final class SubmitCommand implements Callable<Integer> {
   @Option(
       names = "--out",
       paramLabel = "DIR",
+      converter = OutputDirectory.class,
       description = "The report's directory when waiting (default: isofarm-out/ID).")
   private @Nullable Path outputDirectory;
 

@@ -31,6 +31,7 @@ public final class WorkerCommand implements Callable<Integer> {
   @Option(
       names = "--data",
       paramLabel = "DIR",
+      converter = OutputDirectory.class,
       description =
           "The directory of the spool, the bundles and the instances (default: ${DEFAULT-VALUE}).")
   private Path dataDirectory = Path.of("isofarm-worker");

@@ -1,11 +1,11 @@
 package isofarm.cli.replay;
 
+import isofarm.config.InputFiles;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.format.CaseFormat;
 import isofarm.history.format.FindingFormat;
-import isofarm.history.format.InputFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;

@@ -3,6 +3,7 @@ package isofarm.coordinator.setup;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import isofarm.api.CoordinatorClient;
+import isofarm.config.InputFiles;
 import isofarm.config.InvalidInputException;
 import isofarm.config.Json;
 import isofarm.replication.tls.TlsFiles;
@@ -35,7 +36,7 @@ public record ClusterDirectory(Path path) {
       return Json.MAPPER
           .readerFor(ClusterConfig.class)
           .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
-          .readValue(Files.readAllBytes(file));
+          .readValue(InputFiles.readBytes(file));
     } catch (JsonProcessingException e) {
       String cause =
           e.getCause() instanceof InvalidInputException invalid
@@ -79,7 +80,8 @@ public record ClusterDirectory(Path path) {
     if (!Files.exists(file)) {
       throw new InvalidInputException("token file " + file + " does not exist");
     }
-    String token = Files.readString(file).replace("\ufeff", "").strip();
+    String token =
+        InputFiles.readFile(file, () -> Files.readString(file)).replace("\ufeff", "").strip();
     if (!TOKEN_FORMAT.matcher(token).matches()) {
       throw new InvalidInputException(
           file + ": expected one token of 16 to 512 printable ASCII characters");

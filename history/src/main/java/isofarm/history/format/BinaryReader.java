@@ -3,6 +3,7 @@ package isofarm.history.format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.luben.zstd.ZstdInputStream;
+import isofarm.config.InputFiles;
 import isofarm.config.InvalidInputException;
 import it.unimi.dsi.fastutil.io.FastBufferedInputStream;
 import java.io.ByteArrayInputStream;

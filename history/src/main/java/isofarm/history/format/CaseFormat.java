@@ -2,16 +2,17 @@ package isofarm.history.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.util.DefaultIndenter;
 import com.fasterxml.jackson.core.util.DefaultPrettyPrinter;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.DurableFiles;
+import isofarm.config.InputFiles;
 import isofarm.config.InvalidInputException;
 import isofarm.config.IsolationLevel;
 import isofarm.config.Json;
@@ -82,9 +83,18 @@ public final class CaseFormat {
 
   /** Parses a case file, or throws {@link InvalidInputException}. */
   public static Case decodeCase(byte[] content) {
-    try {
-      return parseCase(
-          Json.MAPPER.reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).readTree(content));
+    try (JsonParser parser = Json.MAPPER.createParser(content)) {
+      JsonNode root = Json.MAPPER.readTree(parser);
+      if (root == null) {
+        throw new InvalidInputException("not a case file: it is empty");
+      }
+      if (parser.nextToken() != null) {
+        throw new InvalidInputException(
+            "not a case file: a second JSON value starts on line "
+                + parser.currentTokenLocation().getLineNr()
+                + ", as in a history; `fuzz` writes its findings to *.finding");
+      }
+      return parseCase(root);
     } catch (IOException e) {
       throw new InvalidInputException(InputFiles.describeFailure(e), e);
     }

@@ -1,6 +1,7 @@
 package isofarm.history.format;
 
 import isofarm.config.DurableFiles;
+import isofarm.config.InputFiles;
 import isofarm.config.Json;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;

@@ -1,6 +1,7 @@
 package isofarm.history.format;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import isofarm.config.InputFiles;
 import isofarm.config.Json;
 import isofarm.history.step.Step;
 import isofarm.history.step.StepJson;

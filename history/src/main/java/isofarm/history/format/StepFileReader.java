@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import isofarm.config.InputFiles;
 import isofarm.config.InvalidInputException;
 import isofarm.config.Json;
 import isofarm.history.step.Step;

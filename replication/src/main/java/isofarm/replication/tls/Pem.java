@@ -24,7 +24,7 @@ final class Pem {
     try (InputStream input = Files.newInputStream(file)) {
       return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
     } catch (CertificateException e) {
-      throw new IOException(file + ": not a PEM certificate: " + e.getMessage(), e);
+      throw new IOException(file + ": not a PEM certificate", e);
     }
   }
 

@@ -1,10 +1,11 @@
-package isofarm.history.format;
+package isofarm.config;
 
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import isofarm.config.InvalidInputException;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
@@ -22,15 +23,24 @@ public final class InputFiles {
     try {
       return reader.readContent();
     } catch (IOException | InvalidInputException e) {
-      throw new InvalidInputException(file + ": " + describeFailure(e), e);
+      String cause = describeFailure(e);
+      throw new InvalidInputException(
+          cause.startsWith(file + ": ") ? cause : file + ": " + cause, e);
     }
   }
 
-  static String describeFailure(Exception failure) {
+  public static byte[] readBytes(Path file) {
+    return readFile(file, () -> Files.readAllBytes(file));
+  }
+
+  /** Returns the cause of {@code failure}, with its line if it has one. */
+  public static String describeFailure(Exception failure) {
     if (failure instanceof NoSuchFileException) {
       return "no such file";
     } else if (failure instanceof AccessDeniedException) {
       return "permission denied";
+    } else if (failure instanceof CharacterCodingException) {
+      return "not UTF-8 text";
     } else if (failure instanceof JsonProcessingException json) {
       JsonLocation location = json.getLocation();
       boolean hasLine = location != null && location.getLineNr() > 0;
