@@ -20,7 +20,8 @@ import java.util.TreeSet;
  * Computes the key that cases with a common cause probably share: a {@link Symptom} and the
  * features that it needs, such as {@code write-overlap+uncommitted-bystander}. The anomaly type,
  * the cycle's length and the order of the steps are not part of it, because one bug produces many
- * of those. A case without a symptom has its anomaly type in the symptom's position.
+ * of those. A case without a symptom has its anomaly type in the symptom's position, and one that
+ * needs a pause point, an aborted wait or a lock queue is named after that alone.
  */
 final class Grouping {
   private static final int MAXIMUM_NAME_LENGTH = 24;
@@ -45,7 +46,9 @@ final class Grouping {
     Trigger trigger = findTrigger(form);
     NavigableSet<String> mechanisms = listMechanisms(trigger.recording());
     if (mechanisms.isEmpty()) {
-      return formatKey(form, trigger);
+      // If the bug needs a particular value, it seems to need each step that contributes to it.
+      return formatKey(
+          form, trigger.name(), form.dependsOnValues() ? List.of() : trigger.features());
     }
     // Such a bug breaks an invariant, and the symptom depends on which statement meets it next.
     trigger.features().stream()

@@ -35,6 +35,9 @@ record NormalForm(
   private static final List<Verb> REPLACEABLE_VERBS =
       List.of(Verb.GETFORUPDATE, Verb.SCAN, Verb.DELETE);
 
+  private static final String FIRST_PREFIX = Simplifier.PROBE_PREFIXES.get(0);
+  private static final String SECOND_PREFIX = Simplifier.PROBE_PREFIXES.get(1);
+
   private static final int MAXIMUM_SYMPTOMS = 4;
 
   /** Reducing a longer case once more for each symptom would repeat most of its shrink. */
@@ -44,29 +47,33 @@ record NormalForm(
   private record Attempt(NormalForm form, Reduction lastReduction) {}
 
   /**
-   * Normalizes the current recording of {@code source}, which it does not change. If that turns a
-   * reliable recording into an intermittent one, it reached another bug, such as a data race, and
-   * is repeated with only the replacements that stay reliable.
+   * Normalizes the current recording of {@code source}, which it does not change. If a reliable
+   * recording becomes intermittent or starts to depend on its new keys, the replacements reached
+   * another bug. They are then repeated with other keys, and kept only if they stay reliable.
    */
   static NormalForm normalizeCase(Reduction source) throws InterruptedException {
-    Attempt attempt = attemptNormalization(source.forkReduction(Criterion.OWN_TRANSACTIONS));
+    Attempt attempt =
+        attemptNormalization(source.forkReduction(Criterion.OWN_TRANSACTIONS), FIRST_PREFIX);
+    Reduction last = attempt.lastReduction();
+    boolean isRenamed = !attempt.form().dependsOnKeys();
     Reduction strict = source.forkReduction(Criterion.OWN_TRANSACTIONS);
-    if (!source.isAccelerated() || attempt.lastReduction().isReliable() || !strict.isReliable()) {
+    if (!source.isAccelerated()
+        || last.isReliable(Renaming.renameKeys(last.getSchedule(), SECOND_PREFIX, key -> isRenamed))
+        || !strict.isReliable(strict.getSchedule())) {
       return attempt.form();
     }
     strict.requireReliability();
-    return attemptNormalization(strict).form();
+    return attemptNormalization(strict, SECOND_PREFIX).form();
   }
 
-  private static Attempt attemptNormalization(Reduction reduction) throws InterruptedException {
+  private static Attempt attemptNormalization(Reduction reduction, String keyPrefix)
+      throws InterruptedException {
     boolean dependsOnValues =
         !adoptReplacement(reduction, Renaming.renameValues(reduction.getSchedule(), write -> true));
     boolean dependsOnKeys =
         !new Simplifier(reduction).areKeysIrrelevant(key -> true)
             || !adoptReplacement(
-                reduction,
-                Renaming.renameKeys(
-                    reduction.getSchedule(), Simplifier.PROBE_PREFIXES.get(0), key -> true));
+                reduction, Renaming.renameKeys(reduction.getSchedule(), keyPrefix, key -> true));
     boolean doReadsWait = LockProbe.doReadsWait(reduction);
     removeOrderingWaits(reduction);
     List<Reduction> symptoms = reduceSymptoms(reduction, doReadsWait);

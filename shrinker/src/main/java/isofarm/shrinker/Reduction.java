@@ -161,10 +161,9 @@ final class Reduction {
     attemptCount = Math.max(attemptCount, (int) Math.min(MAXIMUM_ATTEMPTS, Math.ceil(attempts)));
   }
 
-  /** Returns whether the current schedule reproduces nearly always. A long one is assumed to. */
-  boolean isReliable() throws InterruptedException {
-    return !CandidateCache.isShort(getSchedule())
-        || testByRule(getSchedule(), Rule.RELIABLE).isPresent();
+  /** Returns whether {@code candidate} reproduces nearly always. A long one is assumed to. */
+  boolean isReliable(Schedule candidate) throws InterruptedException {
+    return !CandidateCache.isShort(candidate) || testByRule(candidate, Rule.RELIABLE).isPresent();
   }
 
   /** Accepts only reliable candidates from now on, also in later forks. */

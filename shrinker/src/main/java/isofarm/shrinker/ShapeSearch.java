@@ -35,10 +35,6 @@ final class ShapeSearch {
     boolean isExceeded(ReplayCost cost, boolean isReproduced);
   }
 
-  private static final class BudgetExceededException extends RuntimeException {
-    private static final long serialVersionUID = 1;
-  }
-
   private static final int CUT_ATTEMPTS = 3;
 
   /** A longer cut could not be reduced within the statements that a sighting gets. */
@@ -75,6 +71,10 @@ final class ShapeSearch {
               }
             });
     this.model = model;
+  }
+
+  ReplayCost getCost() {
+    return runner.getCost();
   }
 
   /** {@code featureHash} separates sightings about which the replays tell nothing. */

@@ -22,6 +22,8 @@ import java.util.Set;
 final class SightingFeatures {
   private static final int EXACT_COUNT_LIMIT = 4;
 
+  private static final int KEY_WORD_LENGTH = 16;
+
   /** Only this many steps before a transaction's end are searched for other transactions' steps. */
   private static final int WINDOW_STEP_LIMIT = 256;
 
@@ -58,7 +60,7 @@ final class SightingFeatures {
     String scope = symptom.kind() + "/";
     String key = symptom.getKey();
     features.add(scope);
-    features.add(scope + "key:" + classifyText(key));
+    addKey(scope, key);
     addOperation(scope + "writer/", symptom.writer(), symptom.write(), key);
     addOperation(scope + "peer/", symptom.peer(), symptom.access(), key);
     addTransaction(scope + "writer/", symptom.writer());
@@ -84,7 +86,7 @@ final class SightingFeatures {
     }
     List<Observation> evidence = anomaly.proof().listEvidence();
     for (Observation observation : evidence) {
-      features.add(scope + "key:" + classifyText(observation.key()));
+      addKey(scope, observation.key());
       addOperation(
           scope + "cited/",
           transactions.getTransaction(observation.transaction()),
@@ -92,6 +94,11 @@ final class SightingFeatures {
           observation.key());
     }
     addWindow(scope, last, core.get(0), evidence.get(0).key());
+  }
+
+  private void addKey(String scope, String key) {
+    features.add(scope + "key:" + classifyText(key));
+    addThresholds(scope + "key-words", key.length() / KEY_WORD_LENGTH);
   }
 
   private void addOperation(

@@ -14,22 +14,20 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Accepts a replay in which one peer still shows a {@link Symptom} on one key, with or without an
- * anomaly, and with another write if the original one is gone. Its recordings cite the write, the
- * access and the peer's first operation in place of a proof, so that a reduction may remove
- * everything else. They are never stored or published.
+ * Accepts a replay in which one peer still shows a {@link Symptom}, with or without an anomaly, and
+ * with another write if the original one is gone. Its recordings cite the write, the access and the
+ * peer's first operation in place of a proof, so that a reduction may remove everything else. They
+ * are never stored or published.
  */
 final class SymptomMatcher implements ReplayMatcher {
   private final Symptom.Kind kind;
   private final Anomaly anomaly;
-  private final String key;
   private final int writeId;
   private final int peerId;
 
   SymptomMatcher(Recording recording, Symptom symptom) {
     kind = symptom.kind();
     anomaly = recording.anomaly();
-    key = symptom.getKey();
     writeId = recording.schedule().getId(symptom.write().stepIndex());
     peerId = recording.schedule().getId(symptom.peer().id());
   }
@@ -52,7 +50,8 @@ final class SymptomMatcher implements ReplayMatcher {
         .filter(writer -> writer.id() != peer.id())
         .flatMap(
             writer ->
-                SymptomFinder.listWrites(writer, key).stream()
+                writer.operations().stream()
+                    .filter(write -> write.request().verb().isWrite())
                     .filter(write -> writeIndex < 0 || write.stepIndex() == writeIndex)
                     .flatMap(write -> finder.findSymptom(kind, writer, write, peer).stream()))
         .findFirst()

@@ -6,18 +6,17 @@ import isofarm.history.proof.Anomaly;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transactions;
 import isofarm.scheduler.replay.Replayer;
+import isofarm.shrinker.Screening.Need;
 import isofarm.shrinker.ShapeSearch.Shape;
+import isofarm.shrinker.SightingQueue.Sighting;
 import isofarm.shrinker.TriageResult.Offer;
 import isofarm.shrinker.edit.IndexedHistory;
 import isofarm.shrinker.edit.Recording;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.Set;
 import java.util.function.LongSupplier;
 
@@ -35,12 +34,6 @@ public final class Triage {
    */
   private static final int STATEMENT_LIMIT = 20_000;
 
-  /**
-   * A violation with no cycle does not cite the writers that it needs, so its reduction costs more
-   * than its size suggests, and its case cannot be confirmed.
-   */
-  private static final int ACYCLIC_COST_FACTOR = 16;
-
   /** No sighting gets more time than this, so that a slow target's findings are not held back. */
   private static final Duration SIGHTING_TIMEOUT = Duration.ofMinutes(2);
 
@@ -55,10 +48,13 @@ public final class Triage {
   /** Sightings that a known shape explains get one part in this many of each budget. */
   private static final int BUDGET_PER_EXPLAINED_BUDGET = 5;
 
-  /** {@code stepCount}, the size of the proof's transactions, estimates the cost of a triage. */
-  private record Sighting(Anomaly anomaly, long[] features, int featureHash, int stepCount) {}
+  /** The screening of sightings gets one part in this many of each budget. */
+  private static final int BUDGET_PER_SCREENING_BUDGET = 6;
 
-  private record RankedSighting(Sighting sighting, int index, double priority) {}
+  /** A sighting with more steps is not screened, and one that takes longer gets no result. */
+  private static final int MAXIMUM_SCREENED_STEPS = 500;
+
+  private static final Duration SCREENING_TIMEOUT = Duration.ofSeconds(15);
 
   private final ConsistencyModel model;
   private final LongSupplier nanoClock;
@@ -67,6 +63,8 @@ public final class Triage {
   /** The time left for explained sightings. A debt is paid from later budgets. */
   private long explainedCreditNanos;
 
+  private long screeningDebtNanos;
+
   /** Creates a triage that reads the time in nanoseconds from {@code nanoClock}. */
   public Triage(ConsistencyModel model, LongSupplier nanoClock) {
     this.model = model;
@@ -74,8 +72,9 @@ public final class Triage {
   }
 
   /**
-   * Triages {@code sightings} by descending novelty per statement until {@code budget} has elapsed,
-   * and at least one that no known shape explains. Their proofs refer to {@code steps}.
+   * Screens the most novel of {@code sightings}, and then triages them by descending novelty until
+   * {@code budget} has elapsed, and at least one that no known shape explains. Their proofs refer
+   * to {@code steps}.
    */
   public TriageResult triageSightings(
       List<Step> steps,
@@ -89,33 +88,46 @@ public final class Triage {
     }
     IndexedHistory history = new IndexedHistory(steps);
     Transactions transactions = history.getTransactions();
-    Queue<RankedSighting> queue = rankSightings(steps, transactions, sightings);
+    SightingQueue unscreened = rankSightings(steps, transactions, sightings);
+    SightingQueue screened = new SightingQueue(novelty);
     long deadline = nanoClock.getAsLong() + budget.toNanos();
     long offerDeadline = nanoClock.getAsLong() + OFFER_DELAY_LIMIT.toNanos();
     explainedCreditNanos =
         Math.min(0, explainedCreditNanos) + budget.toNanos() / BUDGET_PER_EXPLAINED_BUDGET;
+    long screeningDeadline =
+        nanoClock.getAsLong() + budget.toNanos() / BUDGET_PER_SCREENING_BUDGET - screeningDebtNanos;
+    while (!unscreened.isEmpty() && !isElapsed(screeningDeadline)) {
+      screened.addSighting(screenSighting(unscreened.removeMostNovel(), history, replayer));
+    }
+    screeningDebtNanos = Math.max(0, nanoClock.getAsLong() - screeningDeadline);
     Map<String, Offer> offers = new LinkedHashMap<>();
     int triagedCount = 0;
-    while (!queue.isEmpty() && (triagedCount == 0 || !isElapsed(deadline))) {
-      Sighting sighting = removeMostNovel(queue);
-      boolean isExplained = novelty.isExplained(sighting.features());
+    while (!(screened.isEmpty() && unscreened.isEmpty())
+        && (triagedCount == 0 || !isElapsed(deadline))) {
+      boolean isScreened = !screened.isEmpty();
+      Sighting sighting = (isScreened ? screened : unscreened).removeMostNovel();
+      boolean isExplained = novelty.isExplained(sighting.features(), sighting.need());
       if (isExplained && explainedCreditNanos <= 0) {
         continue;
       }
       long startNanos = nanoClock.getAsLong();
-      Shape shape =
+      if (!isScreened) {
+        sighting = screenSighting(sighting, history, replayer);
+      }
+      ShapeSearch search =
           new ShapeSearch(
-                  replayer,
-                  (cost, isReproduced) ->
-                      cost.statementCount() > getStatementLimit(isReproduced, deadline)
-                          || isElapsed(startNanos + SIGHTING_TIMEOUT.toNanos()),
-                  model,
-                  novelty::hasShape)
-              .findShape(history, sighting.anomaly(), sighting.featureHash());
+              replayer,
+              (cost, isReproduced) ->
+                  cost.statementCount() > getStatementLimit(isReproduced, deadline)
+                      || isElapsed(startNanos + SIGHTING_TIMEOUT.toNanos()),
+              model,
+              novelty::hasShape);
+      Shape shape = search.findShape(history, sighting.anomaly(), sighting.featureHash());
       if (isExplained && novelty.hasShape(shape.getName())) {
         explainedCreditNanos -= nanoClock.getAsLong() - startNanos;
       }
-      novelty.addSighting(sighting.features(), shape.group(), shape.getName());
+      novelty.addSighting(
+          sighting.features(), sighting.need(), shape.getName(), search.getCost().statementCount());
       triagedCount++;
       offers.merge(
           shape.getName(),
@@ -136,9 +148,10 @@ public final class Triage {
    */
   public Optional<Offer> offerWithoutReplay(List<Step> steps, List<Anomaly> sightings) {
     Transactions transactions = Transactions.splitSteps(steps);
-    return Optional.ofNullable(rankSightings(steps, transactions, sightings).peek())
-        .map(RankedSighting::sighting)
-        .filter(sighting -> !novelty.isExplained(sighting.features()))
+    return Optional.of(rankSightings(steps, transactions, sightings))
+        .filter(queue -> !queue.isEmpty())
+        .map(SightingQueue::removeMostNovel)
+        .filter(sighting -> !novelty.isExplained(sighting.features(), sighting.need()))
         .map(
             sighting ->
                 createOffer(
@@ -152,41 +165,46 @@ public final class Triage {
                         null)));
   }
 
-  private Queue<RankedSighting> rankSightings(
+  private SightingQueue rankSightings(
       List<Step> steps, Transactions transactions, List<Anomaly> anomalies) {
-    Queue<RankedSighting> queue =
-        new PriorityQueue<>(
-            Comparator.comparingDouble(RankedSighting::priority)
-                .reversed()
-                .thenComparingInt(RankedSighting::index));
+    SightingQueue queue = new SightingQueue(novelty);
     for (Anomaly anomaly : anomalies) {
       Set<String> features = SightingFeatures.listFeatures(steps, transactions, anomaly);
       int stepCount =
           anomaly.proof().listTransactions().stream()
               .mapToInt(id -> transactions.getTransaction(id).stepIndexes().size())
               .sum();
-      Sighting sighting =
-          new Sighting(anomaly, novelty.encodeFeatures(features), features.hashCode(), stepCount);
-      queue.add(new RankedSighting(sighting, queue.size(), computePriority(sighting)));
+      queue.addSighting(
+          new Sighting(
+              anomaly,
+              novelty.encodeFeatures(features),
+              features.hashCode(),
+              stepCount,
+              Need.UNKNOWN));
     }
     return queue;
   }
 
-  /** Priorities only fall as sightings are triaged, so stale ranks are refreshed on removal. */
-  private Sighting removeMostNovel(Queue<RankedSighting> queue) {
-    while (true) {
-      RankedSighting head = queue.remove();
-      double priority = computePriority(head.sighting());
-      if (priority >= head.priority()) {
-        return head.sighting();
-      }
-      queue.add(new RankedSighting(head.sighting(), head.index(), priority));
+  private Sighting screenSighting(Sighting sighting, IndexedHistory history, Replayer replayer)
+      throws InterruptedException {
+    if (sighting.stepCount() > MAXIMUM_SCREENED_STEPS) {
+      return sighting;
     }
-  }
-
-  private double computePriority(Sighting sighting) {
-    int costFactor = sighting.anomaly().proof().cycle().isEmpty() ? ACYCLIC_COST_FACTOR : 1;
-    return novelty.computeNovelty(sighting.features()) / costFactor / sighting.stepCount();
+    long deadline = nanoClock.getAsLong() + SCREENING_TIMEOUT.toNanos();
+    TrialRunner runner =
+        new TrialRunner(
+            replayer,
+            cost -> {
+              if (isElapsed(deadline)) {
+                throw new BudgetExceededException();
+              }
+            });
+    try {
+      return sighting.withNeed(
+          Screening.screenSighting(runner, model, history, sighting.anomaly()));
+    } catch (BudgetExceededException e) {
+      return sighting;
+    }
   }
 
   private int getStatementLimit(boolean isReproduced, long deadline) {

@@ -16,8 +16,8 @@
  * </ol>
  *
  * <p>{@link isofarm.shrinker.Triage} runs the first two stages within a time budget, on the
- * sightings that {@code NoveltyModel} ranks highest. Both reduce the result once more, to the
- * {@code Symptom} that names its group.
+ * sightings that {@code NoveltyModel} ranks highest after their {@code Screening}. Both reduce the
+ * result once more, to the {@code Symptom} that names its group.
  */
 @NullMarked
 package isofarm.shrinker;

@@ -102,7 +102,22 @@ class TriageTest {
   }
 
   @Test
-  void explainedSightingsGetAFifthOfTheBudgetAndRepayAnOverrun() throws Exception {
+  void sightingThatDiffersOnlyInAHashIsFoundAmongExplainedOnes() throws Exception {
+    InMemoryBuild hashed = InMemoryBuild.withBugs(Bug.LAST_COMMIT_ONLY, Bug.LAST_SHARD_UNCHECKED);
+    String template =
+        "1 GET @; 2 GET @; 2 PUT @ a#; 2 COMMIT; 3 PUT other# b#; 3 COMMIT; 1 PUT @ c#; 1 COMMIT\n";
+    String common = repeatScript(template.replace("@", "a#"), 10);
+    triageScript(common, hashed, hashed, UNLIMITED);
+
+    TriageResult result =
+        triageScript(common + template.replace("@", "k47"), hashed, hashed, Duration.ofNanos(300));
+
+    assertThat(result.skippedCount()).isPositive();
+    assertThat(result.offers().get(0).shape()).startsWith("write-overlap+key|");
+  }
+
+  @Test
+  void explainedSightingsAndScreeningGetTheirSharesAndRepayAnOverrun() throws Exception {
     triageScript(repeatScript(COMMON, 6), build, build, UNLIMITED);
     clockNanos.set(0);
 
@@ -112,7 +127,8 @@ class TriageTest {
           triageScript(repeatScript(COMMON, 5), build, build, Duration.ofNanos(10)).skippedCount();
     }
 
-    assertThat(clockNanos.get()).isBetween(200L, 260L);
+    // A fifth and a sixth of each budget, rounded down, are 2 and 1.
+    assertThat(clockNanos.get()).isBetween(300L, 380L);
     assertThat(skippedCount).isLessThan(500);
   }
 
@@ -124,7 +140,8 @@ class TriageTest {
 
     assertThat(result.offers()).isEmpty();
     assertThat(earlyOffers).hasSize(2).allMatch(offer -> offer.shape().contains("+unreduced|"));
-    assertThat(Duration.ofNanos(clockNanos.get())).isEqualTo(Duration.ofMinutes(4));
+    // Each takes one replay for its screening, and then its timeout of 2 minutes.
+    assertThat(Duration.ofNanos(clockNanos.get())).isEqualTo(Duration.ofMinutes(5));
   }
 
   @Test

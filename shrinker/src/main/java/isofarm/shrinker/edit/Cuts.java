@@ -61,8 +61,8 @@ public final class Cuts {
     Predicate<Transaction> sharesKey = transaction -> accessesAnyKey(transaction, proofKeys);
 
     List<Supplier<Schedule>> cuts = new ArrayList<>();
-    cuts.add(() -> history.selectTransactions(proofTransactions.stream(), 0, -1, false));
-    cuts.add(() -> cutSparsely(Stream.empty()));
+    cuts.add(this::cutToProof);
+    cuts.add(this::cutToLastWriters);
     cuts.add(() -> cutSparsely(streamWindowWriters(proofKeys)));
     cuts.add(() -> cutSparsely(Stream.concat(streamWindowWriters(proofKeys), streamNeighbors())));
     cuts.add(() -> cutSparsely(streamTransactions(overlapsWindow(0).and(sharesKey))));
@@ -83,6 +83,16 @@ public final class Cuts {
     cuts.add(() -> cutHistory(overlapsWindow(windowStart), 0));
     cuts.add(history::getSchedule);
     return cuts;
+  }
+
+  /** Returns the first cut: the cycle's transactions and their witnesses. */
+  public Schedule cutToProof() {
+    return history.selectTransactions(proofTransactions.stream(), 0, -1, false);
+  }
+
+  /** Returns the second cut, which adds their keys' last writers and some maintenance steps. */
+  public Schedule cutToLastWriters() {
+    return cutSparsely(Stream.empty());
   }
 
   private Predicate<Transaction> overlapsWindow(int extension) {
