@@ -28,6 +28,21 @@
       <outputDirectory>lib</outputDirectory>
       <destName>standin.options</destName>
     </file>
+    <file>
+      <source>build/dependency/META-INF/licenses/epl_only_v1/license.txt</source>
+      <outputDirectory>licenses</outputDirectory>
+      <destName>EPL-1.0.txt</destName>
+    </file>
+    <file>
+      <source>build/dependency/META-INF/licenses/epl_only_v2/license.txt</source>
+      <outputDirectory>licenses</outputDirectory>
+      <destName>EPL-2.0.txt</destName>
+    </file>
+    <file>
+      <source>build/dependency/META-INF/licenses/lgpl_v2_1/license.txt</source>
+      <outputDirectory>licenses</outputDirectory>
+      <destName>LGPL-2.1.txt</destName>
+    </file>
   </files>
   <dependencySets>
     <dependencySet>
