@@ -80,3 +80,20 @@ microseconds per step:
 
 The growth with size is cache misses on the step objects. A scan also had an entry for every key ever deleted in its range, which is
 quadratic for a queue and gives no edge; it now has one only for the deleted keys that its own transaction accesses.
+
+## Reading `history.jsonl`
+
+500,000 operations took 5.3 s, against 1.5 s for the EDN files above. Most of that difference is the content: the run has scans
+and padded values (139 MB), and its own EDN export takes 3.6 s. Of 4.4 s of reading, 1.5 s were garbage collection, because every
+step stays live. Whole process on 4 cores, each variant alternating with the original, at load averages of 25 to 210:
+
+| change | original, s | variant, s | resident, MB (original: 530) |
+| --- | --- | --- | --- |
+| parse tokens instead of a tree for each step; share equal strings, requests and replies | 4.5, 5.1 | 4.6, 4.2 | 380 |
+| parse 512 KB chunks in parallel, with a string cache for each chunk | 5.7, 4.0, 5.2 | 4.1, 2.9, 3.3 | 540 |
+| 128 KB chunks and one string cache for all threads | 5.4, 5.4, 5.4 | 4.4, 4.1, 4.5 | 430 |
+| and the parallel collector, which tenures at once (chosen) | 4.6, 6.1, 5.5 | 2.9, 3.4, 3.7 | 430 |
+
+The shared cache is slower than one for each chunk, and is kept for its memory: the file now fits a 256 MB heap. The first tier
+alone, a 256 MB young generation and huge pages gained nothing. Converting the steps to the table is 1.5 s of what remains. It needs
+two passes, because a key's kind is known only at the end, so it cannot overlap the parsing.
