@@ -61,6 +61,21 @@ public final class IsofarmProcess implements AutoCloseable {
     return new IsofarmProcess(LAUNCHER, directory, arguments);
   }
 
+  /** Starts {@code run} with seed 1 and the output directory {@code out}. */
+  static IsofarmProcess startCampaign(
+      Path directory, Path campaign, String duration, int workerCount, int slotCount)
+      throws IOException {
+    return startIsofarm(
+        directory,
+        "run",
+        campaign,
+        "--out=out",
+        "--seed=1",
+        "--duration=" + duration,
+        "--workers=" + workerCount,
+        "--slots=" + slotCount);
+  }
+
   public static Result runIsofarm(Path directory, Object... arguments)
       throws IOException, InterruptedException {
     return runWithEnvironment(directory, Map.of(), arguments);

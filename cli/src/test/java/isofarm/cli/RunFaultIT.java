@@ -1,6 +1,5 @@
 package isofarm.cli;
 
-import static isofarm.cli.IsofarmProcess.startIsofarm;
 import static isofarm.cli.IsofarmProcess.writeStandinCampaign;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -35,21 +34,7 @@ class RunFaultIT {
     Path campaign =
         writeStandinCampaign(
             directory, "--engine snapshot " + standinArguments, "snapshot-isolation");
-    run =
-        startIsofarm(
-            directory,
-            "run",
-            campaign,
-            "--out",
-            "out",
-            "--duration",
-            duration,
-            "--workers",
-            2,
-            "--slots",
-            1,
-            "--seed",
-            1);
+    run = IsofarmProcess.startCampaign(directory, campaign, duration, 2, 1);
     Pattern configLine = Pattern.compile("cluster: --config (.+)\n");
     await().atMost(TIMEOUT).until(() -> configLine.matcher(run.readStderr()).find());
     String config =

@@ -1,7 +1,6 @@
 package isofarm.cli;
 
 import static isofarm.cli.IsofarmProcess.runIsofarm;
-import static isofarm.cli.IsofarmProcess.startIsofarm;
 import static isofarm.cli.IsofarmProcess.writeStandinCampaign;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -35,20 +34,7 @@ class RunIT {
   }
 
   private IsofarmProcess startCampaign(Path campaign, String duration) throws IOException {
-    return startIsofarm(
-        directory,
-        "run",
-        campaign,
-        "--out",
-        "out",
-        "--duration",
-        duration,
-        "--workers",
-        2,
-        "--slots",
-        1,
-        "--seed",
-        1);
+    return IsofarmProcess.startCampaign(directory, campaign, duration, 2, 1);
   }
 
   private IsofarmProcess.Result runCampaign(Path campaign, String duration) throws Exception {

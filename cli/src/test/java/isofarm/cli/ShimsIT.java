@@ -2,7 +2,6 @@ package isofarm.cli;
 
 import static isofarm.cli.IsofarmProcess.ROOT;
 import static isofarm.cli.IsofarmProcess.runIsofarm;
-import static isofarm.cli.IsofarmProcess.startIsofarm;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -84,20 +83,7 @@ class ShimsIT {
   }
 
   private IsofarmProcess startCampaign(Path campaign, String duration) throws IOException {
-    return startIsofarm(
-        directory,
-        "run",
-        campaign,
-        "--out",
-        "out",
-        "--duration",
-        duration,
-        "--workers",
-        1,
-        "--seed",
-        1,
-        "--slots",
-        2);
+    return IsofarmProcess.startCampaign(directory, campaign, duration, 1, 2);
   }
 
   private JsonNode readReport() throws IOException {

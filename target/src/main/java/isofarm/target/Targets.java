@@ -17,6 +17,11 @@ public final class Targets {
 
   private Targets() {}
 
+  /** Opens a target whose instances are under the system's temporary directory. */
+  public static Target openTemporaryTarget(TargetSpec spec) {
+    return openTarget(spec, Path.of(System.getProperty("java.io.tmpdir")));
+  }
+
   /** Opens a target whose instances have temporary directories under {@code workDirectory}. */
   public static Target openTarget(TargetSpec spec, Path workDirectory) {
     return openTarget(spec, workDirectory, false);

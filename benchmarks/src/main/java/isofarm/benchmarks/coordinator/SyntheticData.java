@@ -30,7 +30,6 @@ import isofarm.target.Instance;
 import isofarm.target.InstancePool;
 import isofarm.target.Target;
 import isofarm.target.Targets;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -104,8 +103,7 @@ final class SyntheticData {
         new SearchGuide(campaign)
             .chooseParameters(seed)
             .withLength(operationCount, campaign.duration());
-    try (Target target =
-            Targets.openTarget(campaign.target(), Path.of(System.getProperty("java.io.tmpdir")));
+    try (Target target = Targets.openTemporaryTarget(campaign.target());
         InstancePool pool = new InstancePool(target, 0)) {
       Instance instance = pool.acquireFreshInstance();
       try {

@@ -67,7 +67,7 @@ final class AnomalyRow {
             .withSearch(
                 SearchSettings.DEFAULT.withDisabledFeatures(
                     PromisedModels.listUnsoundFeatures(spec, level)));
-    try (Target target = Targets.openTarget(spec, Path.of(System.getProperty("java.io.tmpdir")))) {
+    try (Target target = Targets.openTemporaryTarget(spec)) {
       statistics = new SeedLoop(campaign, target, firstSeed).runSeeds(duration, this::acceptRun);
     }
   }

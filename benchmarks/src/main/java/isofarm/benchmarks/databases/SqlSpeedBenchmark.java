@@ -11,7 +11,6 @@ import isofarm.scheduler.search.RunStatistics;
 import isofarm.target.Instance;
 import isofarm.target.Target;
 import isofarm.target.Targets;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -55,8 +54,7 @@ public final class SqlSpeedBenchmark implements Callable<Integer> {
     System.out.println("first seed: " + firstSeed);
     for (String name : names) {
       Campaign campaign = Database.parseName(name).readExample();
-      try (Target target =
-          Targets.openTarget(campaign.target(), Path.of(System.getProperty("java.io.tmpdir")))) {
+      try (Target target = Targets.openTemporaryTarget(campaign.target())) {
         measureReplays(name, target, createWriteSkew(campaign));
         measureFuzzing(name, new SeedLoop(campaign, target, firstSeed));
       }

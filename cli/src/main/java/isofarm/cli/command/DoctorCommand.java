@@ -32,8 +32,7 @@ public final class DoctorCommand implements Callable<Integer> {
     Campaign campaign = CampaignFile.readCampaign(campaignFile);
     Diagnosis diagnosis;
     CpuAffinity.shareCoreWithTarget(campaign.target());
-    try (Target target =
-        Targets.openTarget(campaign.target(), Path.of(System.getProperty("java.io.tmpdir")))) {
+    try (Target target = Targets.openTemporaryTarget(campaign.target())) {
       diagnosis = new Doctor(target, campaign, this::printCheck).examineTarget();
     }
     if (printsJson) {

@@ -58,9 +58,8 @@ public final class FuzzCommand implements Callable<Integer> {
 
     RunParameters parameters = chooseParameters(campaign);
     Files.createDirectories(outputDirectory);
-    Path workDirectory = Files.createTempDirectory("isofarm-fuzz");
     CpuAffinity.shareCoreWithTarget(campaign.target());
-    try (Target target = Targets.openTarget(campaign.target(), workDirectory);
+    try (Target target = Targets.openTemporaryTarget(campaign.target());
         Instance instance = target.startInstance()) {
       RunOutput output =
           new RunOutput(outputDirectory, campaign, seed, parameters, instance.getInfo().build());
@@ -72,8 +71,6 @@ public final class FuzzCommand implements Callable<Integer> {
               seed,
               parameters,
               output.createFindingWriter()));
-    } finally {
-      Files.deleteIfExists(workDirectory);
     }
   }
 

@@ -111,8 +111,7 @@ public final class ProxyCommand implements Callable<Integer> {
 
   private int runProxy(Campaign campaign) throws IOException, InterruptedException {
     CpuAffinity.shareCoreWithTarget(campaign.target());
-    try (Target target =
-            Targets.openTarget(campaign.target(), Path.of(System.getProperty("java.io.tmpdir")));
+    try (Target target = Targets.openTemporaryTarget(campaign.target());
         Instance instance = target.startInstance()) {
       RunParameters parameters = new SearchGuide(campaign).chooseParameters(seed);
       RunOutput output =

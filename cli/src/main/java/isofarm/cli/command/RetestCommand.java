@@ -85,7 +85,7 @@ public final class RetestCommand implements Callable<Integer> {
 
   private RetestResult retestCase(
       Case retested, LocalTarget newBuild, @Nullable TargetSpec controlSpec)
-      throws IOException, InterruptedException {
+      throws InterruptedException {
     if (controlSpec == null && !usesStoredControl) {
       return Retest.retestCase(retested, newBuild.getReplayer(), null);
     }

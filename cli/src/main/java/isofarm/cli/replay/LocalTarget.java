@@ -7,9 +7,6 @@ import isofarm.target.Instance;
 import isofarm.target.InstancePool;
 import isofarm.target.Target;
 import isofarm.target.Targets;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 
 /** A target on this machine with its instance pool and replayer. */
 public final class LocalTarget implements AutoCloseable {
@@ -25,11 +22,8 @@ public final class LocalTarget implements AutoCloseable {
   }
 
   /** Opens a target whose instances have their directories in a new temporary directory. */
-  public static LocalTarget openTemporary(TargetSpec spec, int slotCount, int spareCount)
-      throws IOException {
-    Path directory = Files.createTempDirectory("isofarm-");
-    directory.toFile().deleteOnExit();
-    return new LocalTarget(Targets.openTarget(spec, directory), slotCount, spareCount);
+  public static LocalTarget openTemporary(TargetSpec spec, int slotCount, int spareCount) {
+    return new LocalTarget(Targets.openTemporaryTarget(spec), slotCount, spareCount);
   }
 
   public Replayer getReplayer() {

@@ -69,10 +69,6 @@ public final class ListTrie {
     return listCount++;
   }
 
-  public int getListCount() {
-    return listCount;
-  }
-
   public int getPrefix(int list) {
     return fields[list * FIELD_COUNT + PREFIX];
   }

@@ -68,11 +68,6 @@ public final class CertificateAuthority {
     return new CertificateAuthority(certificateFile, keys);
   }
 
-  /** Returns {@code ca.pem}, the only file that clients need. */
-  public Path getCertificateFile() {
-    return certificateFile;
-  }
-
   /**
    * Writes {@code NAME.pem} and {@code NAME.key} into {@code directory}, with mode 0600.
    *
