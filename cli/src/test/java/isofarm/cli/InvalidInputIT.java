@@ -3,9 +3,13 @@ package isofarm.cli;
 import static isofarm.cli.IsofarmProcess.runIsofarm;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import isofarm.cli.IsofarmProcess.Result;
+import isofarm.config.Json;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,6 +17,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each mistake is refused before a target starts or a cluster is contacted. */
 class InvalidInputIT {
+  private static final Path FIXTURES =
+      IsofarmProcess.ROOT.resolve("history/src/test/resources/format-1");
+
   @TempDir static Path directory;
 
   @BeforeAll
@@ -22,10 +29,22 @@ class InvalidInputIT {
     Files.createDirectory(directory.resolve("dir"));
     Files.writeString(directory.resolve("dir/campaign.yaml"), "name: nightly\n");
     Files.createSymbolicLink(directory.resolve("link"), Path.of("missing"));
-    Files.copy(
-        IsofarmProcess.ROOT.resolve("history/src/test/resources/format-1/history.jsonl"),
-        directory.resolve("history.jsonl"));
+    Files.copy(FIXTURES.resolve("history.jsonl"), directory.resolve("history.jsonl"));
     assertThat(runIsofarm(directory, "init", "--replicas", 1, "--tls").exitCode()).isZero();
+    Files.writeString(directory.resolve("dir/cluster.json"), "null");
+    String campaign = "isolation: serializable\ntarget:\n  command: [./server, '{port}']\n";
+    Files.writeString(directory.resolve("strategy.yaml"), campaign + "strategy: unknown\n");
+    Files.writeString(directory.resolve("bundle.yaml"), campaign + "  bundle: invalid.zip\n");
+    Files.writeString(directory.resolve("invalid.zip"), "text");
+    writeEditedCase("no-steps.json", root -> root.putArray("steps"));
+    writeEditedCase("no-begin.json", root -> root.withArray("steps").remove(1));
+    writeEditedCase("no-target.json", root -> root.putObject("target"));
+  }
+
+  private static void writeEditedCase(String name, Consumer<ObjectNode> edit) throws IOException {
+    ObjectNode root = (ObjectNode) Json.MAPPER.readTree(FIXTURES.resolve("case.json").toFile());
+    edit.accept(root);
+    Files.writeString(directory.resolve(name), root.toString());
   }
 
   @ParameterizedTest
@@ -59,6 +78,13 @@ class InvalidInputIT {
           status --token-file file                         | file: not UTF-8 text
           status --ca-file missing                         | missing: no such file
           status --ca-file file                            | file: not a PEM certificate
+          status --config dir                              | expected an object, got null
+          status --endpoints https://127.0.0.1:99999       | has a port above 65535
+          doctor strategy.yaml                             | strategy.yaml: unknown strategy
+          submit bundle.yaml                               | cannot unpack target.bundle
+          replay no-steps.json                             | the proof cites steps[1]
+          replay no-target.json                            | 'target/protocol' is missing
+          export no-begin.json                             | which does not exist
           doctor dir                                       | dir: Is a directory
           replay history.jsonl                             | history.jsonl: not a case file
           export empty --format edn                        | empty: the history has no steps

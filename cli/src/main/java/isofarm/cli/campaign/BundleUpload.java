@@ -28,7 +28,7 @@ public final class BundleUpload {
       Path content = Path.of(target.bundle());
       if (!Files.isDirectory(content)) {
         content = scratch.resolve("content");
-        BundleUnpacker.unpackArchive(Path.of(target.bundle()), content);
+        BundleUnpacker.unpackCampaignBundle(Path.of(target.bundle()), content);
       }
       Path archive = scratch.resolve("bundle.tar.zst");
       BundlePacker.packDirectory(content, archive);

@@ -22,13 +22,19 @@ final class CampaignOptions {
   private @Nullable Long seed;
 
   Campaign readCampaign(Path file) {
+    Campaign campaign = readSearchCampaign(file);
+    return duration == null ? campaign : campaign.withDuration(duration);
+  }
+
+  /** Reads a campaign and also checks its strategy, whose names only the search knows. */
+  static Campaign readSearchCampaign(Path file) {
     Campaign campaign = CampaignFile.readCampaign(file);
     try {
       SearchGuide.validateStrategy(campaign.search().strategy());
     } catch (InvalidInputException e) {
       throw new InvalidInputException(file + ": " + e.getMessage(), e);
     }
-    return duration == null ? campaign : campaign.withDuration(duration);
+    return campaign;
   }
 
   boolean hasSeed() {

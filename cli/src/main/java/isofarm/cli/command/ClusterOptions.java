@@ -1,7 +1,6 @@
 package isofarm.cli.command;
 
 import isofarm.api.CoordinatorClient;
-import isofarm.config.InputFiles;
 import isofarm.config.InvalidInputException;
 import isofarm.coordinator.setup.ClusterConfig;
 import isofarm.coordinator.setup.ClusterDirectory;
@@ -62,8 +61,7 @@ public final class ClusterOptions {
       return new CoordinatorClient(urls, token, null);
     }
     Path authority = authorityFile != null ? authorityFile : cluster.getAuthorityFile();
-    return new CoordinatorClient(
-        urls, token, InputFiles.readFile(authority, () -> TlsFiles.loadClientContext(authority)));
+    return new CoordinatorClient(urls, token, TlsFiles.loadClientContext(authority));
   }
 
   private static void validateEndpoint(URI url) {
@@ -72,6 +70,10 @@ public final class ClusterOptions {
     if (!isLocalHttp && (host.isEmpty() || !"https".equals(url.getScheme()))) {
       throw new InvalidInputException(
           "endpoint '" + url + "' must be an https URL, or an http URL on loopback");
+    }
+    if (url.getPort() > PortNumber.MAX_PORT) {
+      throw new InvalidInputException(
+          "endpoint '" + url + "' has a port above " + PortNumber.MAX_PORT);
     }
   }
 }

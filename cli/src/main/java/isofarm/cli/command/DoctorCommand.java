@@ -2,7 +2,6 @@ package isofarm.cli.command;
 
 import isofarm.cli.ExitCodes;
 import isofarm.config.Campaign;
-import isofarm.config.CampaignFile;
 import isofarm.config.Json;
 import isofarm.scheduler.doctor.Diagnosis;
 import isofarm.scheduler.doctor.Doctor;
@@ -29,7 +28,7 @@ public final class DoctorCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Campaign campaign = CampaignFile.readCampaign(campaignFile);
+    Campaign campaign = CampaignOptions.readSearchCampaign(campaignFile);
     Diagnosis diagnosis;
     CpuAffinity.shareCoreWithTarget(campaign.target());
     try (Target target = Targets.openTemporaryTarget(campaign.target())) {

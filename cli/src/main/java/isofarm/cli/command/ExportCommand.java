@@ -10,11 +10,15 @@ import isofarm.config.InputFiles;
 import isofarm.config.InvalidInputException;
 import isofarm.config.Json;
 import isofarm.history.finding.Case;
+import isofarm.history.finding.Counterexample;
 import isofarm.history.format.CaseFormat;
 import isofarm.history.format.FindingFormat;
 import isofarm.history.format.ScheduleFormat;
 import isofarm.history.jepsen.JepsenWriter;
+import isofarm.history.proof.Observation;
 import isofarm.history.step.Step;
+import isofarm.history.step.Transaction;
+import isofarm.history.step.Transactions;
 import isofarm.report.export.ExportFormat;
 import isofarm.report.export.PythonScript;
 import java.io.ByteArrayInputStream;
@@ -95,11 +99,28 @@ public final class ExportCommand implements Callable<Integer> {
           ScheduleFormat.readHistory(new ByteArrayInputStream(input)));
     }
     Case exportedCase = CaseFormat.decodeCase(input);
+    validateEvidence(exportedCase.counterexample());
     ExportFormat caseFormat =
         format == null
             ? ExportFormat.listFormats(exportedCase.origin().target().protocol()).get(0)
             : ExportFormat.valueOf(format.name());
     return caseFormat.exportCase(exportedCase);
+  }
+
+  /** Exports quote the proof, which does not follow an edit of the steps. */
+  private static void validateEvidence(Counterexample counterexample) {
+    Transactions transactions = Transactions.splitSteps(counterexample.steps());
+    for (Observation cited : counterexample.anomaly().proof().listEvidence()) {
+      Transaction transaction = transactions.findTransaction(cited.transaction());
+      if (transaction == null || cited.operation() >= transaction.operations().size()) {
+        throw new InvalidInputException(
+            "the proof cites operation "
+                + cited.operation()
+                + " of the transaction at steps["
+                + cited.transaction()
+                + "], which does not exist");
+      }
+    }
   }
 
   private static boolean isStepArray(byte[] input) throws IOException {

@@ -1,7 +1,6 @@
 package isofarm.cli.command;
 
 import isofarm.config.Campaign;
-import isofarm.config.CampaignFile;
 import isofarm.config.InputFiles;
 import isofarm.config.InvalidInputException;
 import isofarm.config.Json;
@@ -54,7 +53,7 @@ public final class FuzzCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Campaign campaign = CampaignFile.readCampaign(campaignFile);
+    Campaign campaign = CampaignOptions.readSearchCampaign(campaignFile);
 
     RunParameters parameters = chooseParameters(campaign);
     Files.createDirectories(outputDirectory);

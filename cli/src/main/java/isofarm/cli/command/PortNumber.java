@@ -4,7 +4,7 @@ import picocli.CommandLine;
 
 /** Converts an option's value to a TCP port to listen on; 0 lets the system choose. */
 final class PortNumber implements CommandLine.ITypeConverter<Integer> {
-  private static final int MAX_PORT = 65_535;
+  static final int MAX_PORT = 65_535;
 
   @Override
   public Integer convert(String text) {

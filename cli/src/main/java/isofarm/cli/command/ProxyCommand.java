@@ -2,7 +2,6 @@ package isofarm.cli.command;
 
 import isofarm.cli.ExitCodes;
 import isofarm.config.Campaign;
-import isofarm.config.CampaignFile;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.InvalidInputException;
 import isofarm.history.proof.Anomaly;
@@ -90,7 +89,7 @@ public final class ProxyCommand implements Callable<Integer> {
     if (sessionCount < 0) {
       throw new InvalidInputException("--sessions must be at least 0, got " + sessionCount);
     }
-    Campaign campaign = CampaignFile.readCampaign(campaignFile);
+    Campaign campaign = CampaignOptions.readSearchCampaign(campaignFile);
     Files.createDirectories(outputDirectory);
     Runtime.getRuntime().addShutdownHook(new Thread(this::finishRunOnSignal, "proxy-shutdown"));
     try {

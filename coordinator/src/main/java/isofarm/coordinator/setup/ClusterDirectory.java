@@ -33,10 +33,15 @@ public record ClusterDirectory(Path path) {
           file + " does not exist; pass --config with a directory that `isofarm init` created");
     }
     try {
-      return Json.MAPPER
-          .readerFor(ClusterConfig.class)
-          .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
-          .readValue(InputFiles.readBytes(file));
+      ClusterConfig config =
+          Json.MAPPER
+              .readerFor(ClusterConfig.class)
+              .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+              .readValue(InputFiles.readBytes(file));
+      if (config == null) {
+        throw new InvalidInputException(file + ": expected an object, got null");
+      }
+      return config;
     } catch (JsonProcessingException e) {
       String cause =
           e.getCause() instanceof InvalidInputException invalid

@@ -35,6 +35,19 @@ import java.util.List;
 
 /** The self-contained JSON case file. */
 public final class CaseFormat {
+  private static final List<String> REQUIRED_NESTED_FIELDS =
+      List.of(
+          "/proof/cycle",
+          "/proof/observations",
+          "/target/protocol",
+          "/target/command",
+          "/target/directory",
+          "/target/env",
+          "/target/settings",
+          "/target/start_timeout",
+          "/target/statement_timeout",
+          "/target/stop_timeout");
+
   private CaseFormat() {}
 
   /** Replaces {@code file} atomically. */
@@ -105,6 +118,12 @@ public final class CaseFormat {
     List<Step> steps =
         StepParser.resolveDelays(
             StepFileReader.parseSteps(parseField(root, "steps", JsonNode.class)));
+    for (String pointer : REQUIRED_NESTED_FIELDS) {
+      if (root.at(pointer).isMissingNode() || root.at(pointer).isNull()) {
+        throw new InvalidInputException(
+            "not a case file: the field '" + pointer.substring(1) + "' is missing");
+      }
+    }
     RunOrigin origin =
         new RunOrigin(
             parseField(root, "seed", Long.class),
@@ -120,6 +139,12 @@ public final class CaseFormat {
             parseField(root, "signature", String.class),
             parseField(root, "weakest_violated_model", ConsistencyModel.class),
             parseField(root, "proof", Proof.class));
+    for (long id : anomaly.proof().listTransactions()) {
+      if (id < 0 || id >= steps.size()) {
+        throw new InvalidInputException(
+            "the proof cites steps[" + id + "], but the step count is " + steps.size());
+      }
+    }
     return new Case(
         parseField(root, "id", String.class),
         parseField(root, "group", String.class),

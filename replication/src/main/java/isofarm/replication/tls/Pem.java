@@ -2,8 +2,10 @@ package isofarm.replication.tls;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import isofarm.config.InputFiles;
+import isofarm.config.InvalidInputException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -20,22 +22,31 @@ import java.util.Base64;
 final class Pem {
   private Pem() {}
 
-  static X509Certificate readCertificate(Path file) throws IOException {
-    try (InputStream input = Files.newInputStream(file)) {
-      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
-    } catch (CertificateException e) {
-      throw new IOException(file + ": not a PEM certificate", e);
+  static X509Certificate readCertificate(Path file) {
+    try {
+      return (X509Certificate)
+          CertificateFactory.getInstance("X.509")
+              .generateCertificate(new ByteArrayInputStream(readContent(file)));
+    } catch (CertificateException | IllegalArgumentException e) {
+      throw new InvalidInputException(file + ": not a PEM certificate", e);
     }
   }
 
-  static PrivateKey readPrivateKey(Path file) throws IOException {
-    String base64 = Files.readString(file).replaceAll("-----[A-Z ]+-----", "");
+  static PrivateKey readPrivateKey(Path file) {
     try {
       return KeyFactory.getInstance("EC")
-          .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(base64)));
+          .generatePrivate(new PKCS8EncodedKeySpec(readContent(file)));
     } catch (GeneralSecurityException | IllegalArgumentException e) {
-      throw new IOException(file + ": not an unencrypted PKCS #8 elliptic-curve key in PEM", e);
+      throw new InvalidInputException(
+          file + ": not an unencrypted PKCS #8 elliptic-curve key in PEM", e);
     }
+  }
+
+  /** Returns the first block of the file, whatever text precedes or follows it. */
+  private static byte[] readContent(Path file) {
+    String text = new String(InputFiles.readBytes(file), US_ASCII);
+    return Base64.getMimeDecoder()
+        .decode(text.replaceAll("(?s)-----END .*|^.*?-----BEGIN [A-Z ]+-----", ""));
   }
 
   static void writeCertificate(Path file, byte[] der) throws IOException {

@@ -3,6 +3,7 @@ package isofarm.target.bundle;
 import static java.util.Objects.requireNonNull;
 
 import com.github.luben.zstd.ZstdInputStream;
+import isofarm.config.InputFiles;
 import isofarm.config.InvalidInputException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -41,6 +42,16 @@ public final class BundleUnpacker {
     this.archive = archive;
     this.root = root;
     this.byteLimit = byteLimit;
+  }
+
+  /** Unpacks the archive that a campaign file names; a failure is invalid input. */
+  public static void unpackCampaignBundle(Path archive, Path directory) {
+    try {
+      unpackArchive(archive, directory);
+    } catch (IOException e) {
+      throw new InvalidInputException(
+          "cannot unpack target.bundle " + archive + ": " + InputFiles.describeFailure(e), e);
+    }
   }
 
   /**

@@ -1,7 +1,6 @@
 package isofarm.target.process;
 
 import isofarm.config.InconclusiveException;
-import isofarm.config.InvalidInputException;
 import isofarm.config.TargetSpec;
 import isofarm.target.bundle.BundleUnpacker;
 import java.io.IOException;
@@ -64,13 +63,8 @@ public final class ProcessLauncher implements AutoCloseable {
     if (bundle == null || !Files.isRegularFile(Path.of(bundle))) {
       return Path.of(spec.directory());
     }
-    try {
-      BundleUnpacker.unpackArchive(Path.of(bundle), directory.resolve("bundle"));
-      return directory.resolve("bundle");
-    } catch (IOException e) {
-      throw new InvalidInputException(
-          "cannot unpack target.bundle " + bundle + ": " + e.getMessage(), e);
-    }
+    BundleUnpacker.unpackCampaignBundle(Path.of(bundle), directory.resolve("bundle"));
+    return directory.resolve("bundle");
   }
 
   /** Returns the directory against which the relative paths of commands resolve. */
