@@ -14,7 +14,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +63,9 @@ final class CampaignRecord {
 
   final NavigableMap<String, Integer> startedShrinksByType = new TreeMap<>();
   final NavigableMap<String, Integer> startedShrinksByGroup = new TreeMap<>();
+
+  /** The predicted groups that have a published case. */
+  final NavigableSet<String> publishedGroups = new TreeSet<>();
 
   /** When {@link ShrinkOrder} next sorts the queued shrinks. */
   long nextSortMillis;

@@ -128,6 +128,7 @@ final class FindingRules {
       finding.publishedAfterSeconds = campaign.getElapsedSeconds(state.getNow());
       finding.publishedAt = state.clock.getWallTime();
       campaign.caseIds.add(finding.id);
+      campaign.publishedGroups.add(finding.getPredictedGroup());
       GroupRules.assignGroup(state, campaign, finding, result.groupKey());
       endShrink(state, finding, FindingState.PUBLISHED);
     }

@@ -29,7 +29,7 @@ final class TaskSelection {
   /** The share for a finding whose predicted group has not been shrunk yet. */
   private static final double NOVEL_SHRINK_SHARE = 0.75;
 
-  /** The share up to which slots help with trials while the first shrink of some group runs. */
+  /** The share up to which slots help with trials while a shrink's group has no case yet. */
   private static final double NOVEL_HELPER_SHARE = 0.5;
 
   private static final double CONFIRM_SHARE = 0.125;
@@ -79,17 +79,21 @@ final class TaskSelection {
 
   /** Returns the share of the slots for replay tasks and their trials while a campaign fuzzes. */
   static double computeReplayShare(FarmState state) {
+    double share = SHRINK_SHARE;
     for (Lease lease : state.leases.values()) {
       if (lease.getTask() instanceof Task.Shrink shrink) {
         FindingRecord finding = state.getFinding(shrink.findingId());
         CampaignRecord campaign = state.getCampaign(shrink.campaignId());
-        if ((finding.isReduced() || campaign.caseIds.isEmpty())
-            && campaign.startedShrinksByGroup.getOrDefault(finding.getPredictedGroup(), 0) <= 1) {
-          return NOVEL_HELPER_SHARE;
+        if (campaign.caseIds.isEmpty()) {
+          return NOVEL_SHRINK_SHARE;
+        }
+        if (finding.isReduced()
+            && !campaign.publishedGroups.contains(finding.getPredictedGroup())) {
+          share = NOVEL_HELPER_SHARE;
         }
       }
     }
-    return SHRINK_SHARE;
+    return share;
   }
 
   private static Optional<Choice> selectInCampaign(

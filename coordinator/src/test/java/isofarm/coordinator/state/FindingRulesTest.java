@@ -237,6 +237,23 @@ class FindingRulesTest {
   }
 
   @Test
+  void furtherShrinksOfAnUnpublishedGroupLeaveItHelpers() {
+    farm.slotCount = 16;
+    farm.addFinding(campaignId, "x|0");
+    farm.addFinding(campaignId, "x|1");
+    List<Task> shrinks = farm.leaseTasks("a", 2);
+    assertThat(farm.machine.<Integer>readState(StateView::countHelperSlots)).isEqualTo(12 - 2);
+
+    farm.reportOutcome("a", shrinks.get(0), farm.createCase(4, Label.CONFIRMED, "x"));
+    assertThat(farm.machine.<Integer>readState(StateView::countHelperSlots)).isEqualTo(4 - 1);
+
+    farm.addFinding(campaignId, "y|0");
+    farm.addFinding(campaignId, "y|1");
+    farm.leaseTasks("a", 2);
+    assertThat(farm.machine.<Integer>readState(StateView::countHelperSlots)).isEqualTo(8 - 3);
+  }
+
+  @Test
   void caseHasItsOwnAnomalyType() {
     farm.addFinding(campaignId, "shape");
     CaseRef shrunk = ((Outcome.Shrunk) farm.createCase(4, Label.CONFIRMED, "g")).shrunkCase();
