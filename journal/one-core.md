@@ -107,6 +107,21 @@ went from 5.5 to 6.1 statements a transaction in the same period. Huge pages gai
 The worst gap among the commands was that `fuzz`, `proxy` and `doctor` left their target on another core. They now pin
 themselves to their current core before they start it, as does `replay` for a long schedule.
 
+### Alternating, on an idle machine
+
+The figures above were taken side by side. Three alternating runs of 130 s on a machine with no other work gave these
+sustained shares of the roofline:
+
+| engine | `929acaf` | `b9e6dbf` |
+| --- | --- | --- |
+| serializable | 0.482, 0.486, 0.475 | 0.500, 0.459, 0.478 |
+| snapshot | 0.488, 0.486, 0.475 | 0.521, 0.468, 0.479 |
+| locking | 0.368, 0.369, 0.359 | 0.365, 0.320, 0.330 |
+
+So the sustained rate has not improved on the baseline, and on the locking engine it is 10% lower. The workload differs
+between the commits: it has since gained the rounds, reads and lock queues that find the rare bugs, and their cost was not
+measured apart from the gains on this page. The gains that remain visible are in starts and short commands.
+
 ## What is left
 
 The kernel's 23 µs a statement would allow about 85% of the roofline. Reaching 60% takes about 40% off the remaining time, which is
