@@ -91,6 +91,9 @@ final class Grouping {
       features.removeAll(List.of("bystander", "yield"));
       return new Trigger("cycle", features, whole);
     }
+    if (features.contains("scan")) {
+      features.remove("bystander"); // It writes a row into the range.
+    }
     boolean dependsOnNames = form.dependsOnKeys() || form.dependsOnValues();
     if (features.isEmpty() && !dependsOnNames && whole.anomaly().proof().cycle().size() > 2) {
       features.add(hasReadOnlyMember(whole) ? "read-only-member" : "long-cycle");

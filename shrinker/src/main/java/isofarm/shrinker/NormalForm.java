@@ -17,6 +17,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * A reduced case with everything replaced that the bug does not need. What remains describes the
@@ -78,6 +79,10 @@ record NormalForm(
     removeOrderingWaits(reduction);
     List<Reduction> symptoms = reduceSymptoms(reduction, doReadsWait);
     if (symptoms.stream().noneMatch(NormalForm::hasFeatures)) {
+      if (!symptoms.isEmpty() && !new Units(reduction.getCurrent()).listBystanders().isEmpty()) {
+        // Some bystanders only make the cycle long enough for its type.
+        reduceAgain(reduction);
+      }
       replaceVerbs(reduction, REPLACEABLE_VERBS);
     }
     return new Attempt(
@@ -114,11 +119,17 @@ record NormalForm(
   static List<Symptom> listSymptoms(Recording recording, boolean doReadsWait) {
     List<Step> steps = recording.schedule().getSteps();
     SymptomFinder finder = new SymptomFinder(steps, Transactions.splitSteps(steps));
-    List<Symptom> symptoms =
-        recording.anomaly().proof().cycle().isEmpty() && steps.size() <= MAXIMUM_SYMPTOM_STEPS
-            ? finder.listAllSymptoms()
-            : finder.listCycleSymptoms(recording.anomaly());
-    return symptoms.stream().filter(symptom -> !symptom.isLegal(doReadsWait)).toList();
+    Predicate<Symptom> isIllegal = symptom -> !symptom.isLegal(doReadsWait);
+    List<Symptom> onCycle =
+        finder.listCycleSymptoms(recording.anomaly()).stream().filter(isIllegal).toList();
+    if (steps.size() > MAXIMUM_SYMPTOM_STEPS) {
+      return onCycle;
+    }
+    List<Symptom> all = finder.listAllSymptoms().stream().filter(isIllegal).toList();
+    return (onCycle.isEmpty() ? all : onCycle)
+        .stream()
+            .map(symptom -> all.stream().filter(symptom::followsFrom).findFirst().orElse(symptom))
+            .toList();
   }
 
   /**

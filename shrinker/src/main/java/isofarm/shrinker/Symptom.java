@@ -43,6 +43,17 @@ record Symptom(Kind kind, Transaction writer, Statement write, Transaction peer,
     return kind == Kind.MISSED_LOCK_WAIT && (verb == Verb.GET || verb == Verb.SCAN);
   }
 
+  /** Returns whether this is a stale read of a write that the conflict {@code cause} overwrote. */
+  boolean followsFrom(Symptom cause) {
+    return kind == Kind.STALE_READ
+        && (cause.kind == Kind.WRITE_OVERLAP || cause.kind == Kind.MISSED_LOCK_WAIT)
+        && cause.access.request().verb().isWrite()
+        && cause.getKey().equals(getKey())
+        && (cause.writer.id() == writer.id() || cause.peer.id() == writer.id())
+        && cause.writer.isCommitted()
+        && cause.peer.isCommitted();
+  }
+
   String getKey() {
     return write.request().first();
   }

@@ -152,13 +152,16 @@ public final class Rewrites {
     if (read.verb() != Verb.SCAN) {
       return List.of(new Request(Verb.GET, read.first(), ""));
     }
-    return requests.stream()
-        .filter(request -> request.verb().isWrite() && read.coversKey(request.first()))
-        .map(Request::first)
-        .distinct()
-        .sorted()
-        .map(key -> new Request(Verb.GET, key, ""))
-        .toList();
+    List<String> keys =
+        requests.stream()
+            .filter(request -> request.verb().isWrite() && read.coversKey(request.first()))
+            .map(Request::first)
+            .distinct()
+            .sorted()
+            .toList();
+    // A bug may need the operation only because it counts operations.
+    return (keys.isEmpty() ? List.of(read.first()) : keys)
+        .stream().map(key -> new Request(Verb.GET, key, "")).toList();
   }
 
   private static Request createWrite(String key, String value, List<Request> requests) {
