@@ -13,6 +13,8 @@ import isofarm.shrinker.TriageResult.Offer;
 import isofarm.shrinker.edit.IndexedHistory;
 import isofarm.shrinker.edit.Recording;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -229,9 +231,16 @@ public final class Triage {
         1);
   }
 
-  /** Of two sightings of one shape, the one with the smaller reduction is offered. */
+  /**
+   * Of two sightings of one shape, the one with the smaller reduction is offered, or else the one
+   * with the shorter history, which takes less time to confirm.
+   */
   private static Offer mergeOffers(Offer first, Offer second) {
-    Offer best = second.countReducedOperations() < first.countReducedOperations() ? second : first;
+    Offer best =
+        Collections.min(
+            List.of(first, second),
+            Comparator.comparingInt(Offer::countReducedOperations)
+                .thenComparingInt(offer -> offer.prefix().steps().size()));
     return new Offer(
         best.prefix(),
         best.shape(),

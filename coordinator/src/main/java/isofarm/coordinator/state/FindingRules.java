@@ -137,22 +137,10 @@ final class FindingRules {
   static void endShrink(FarmState state, FindingRecord finding, FindingState endState) {
     CampaignRecord campaign = state.getCampaign(finding.upload.campaignId());
     finding.state = endState;
-    if (endState != FindingState.FAILED && !isFurtherCase(state, finding)) {
+    if (endState != FindingState.FAILED) {
       campaign.queueTask(new Task.Confirm(0, campaign.getId(), finding.id));
     }
     queueWithinQuota(state, campaign, finding.upload.shape());
-  }
-
-  /**
-   * Returns whether {@code finding} has a reliable case, and its group an earlier case of the same
-   * campaign. Ten replays of its full history would cost more than its shrink, and add nothing.
-   */
-  private static boolean isFurtherCase(FarmState state, FindingRecord finding) {
-    return finding.publishedCase != null
-        && finding.publishedCase.label() != Label.FLAKY
-        && state.listFindings(state.getGroup(finding.groupId).caseIds).stream()
-            .filter(each -> !each.id.equals(finding.id))
-            .anyMatch(each -> each.upload.campaignId().equals(finding.upload.campaignId()));
   }
 
   static void requeueFailedShrinks(FarmState state, CampaignRecord campaign) {

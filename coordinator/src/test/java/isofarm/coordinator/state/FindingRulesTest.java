@@ -194,19 +194,6 @@ class FindingRulesTest {
   }
 
   @Test
-  void onlyTheFirstFindingOfAGroupIsConfirmed() {
-    farm.slotCount = 16;
-    String first = farm.addFinding(campaignId, "x|0");
-    farm.addFinding(campaignId, "x|1");
-    for (Task shrink : farm.leaseTasks("a", 2)) {
-      farm.reportOutcome("a", shrink, farm.createCase(4, Label.CONFIRMED, "x"));
-    }
-
-    assertThat(((Task.Confirm) farm.leaseTask("a")).findingId()).isEqualTo(first);
-    assertThat(farm.leaseTask("a")).isInstanceOf(Task.Fuzz.class);
-  }
-
-  @Test
   void confirmationWaitsForQueuedShrinks() {
     farm.publishCase(campaignId, "x|0", "x");
     IntStream.range(1, 10).forEach(index -> farm.addFinding(campaignId, "x|" + index));
