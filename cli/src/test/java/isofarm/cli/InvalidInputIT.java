@@ -64,6 +64,7 @@ class InvalidInputIT {
           proxy c.yaml --out file                          | file is not a directory
           init --out file                                  | file is not a directory
           submit c.yaml --wait --out file                  | file is not a directory
+          submit c.yaml --out dir                          | --out needs --wait
           report --out file                                | file is not a directory
           worker --data file                               | file is not a directory
           coordinator --data file                          | file is not a directory

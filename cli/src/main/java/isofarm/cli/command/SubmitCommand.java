@@ -77,6 +77,9 @@ public final class SubmitCommand implements Callable<Integer> {
       return followCampaign(
           client, client.getReport(requireNonNull(attachedId)).summary().id(), List.of());
     }
+    if (outputDirectory != null && !isWaiting) {
+      throw new InvalidInputException("--out needs --wait, without which no report is written");
+    }
     Campaign campaign = campaignOptions.readCampaign(campaignFile);
     CoordinatorClient client = clusterOptions.openClient(Role.ADMIN);
     String campaignId = submitCampaign(client, campaign);
