@@ -50,7 +50,9 @@ final class ScheduleAudit {
     for (Path file : listFiles(recordDirectory, StateObserver.CHECKPOINT_DIRECTORY)) {
       // A checkpoint has no origin, but every case of its campaign has the same target and model.
       Case sibling = caseByCampaign.get(parseCampaignId(file));
-      if (sibling != null) {
+      if (sibling == null) {
+        verdict.countEvents("checkpoints not replayed, because their campaign has no case", 1);
+      } else {
         Counterexample checkpoint = Json.MAPPER.readValue(file.toFile(), Counterexample.class);
         CaseAudit audit =
             new CaseAudit(

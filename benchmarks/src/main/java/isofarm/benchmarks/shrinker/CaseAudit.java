@@ -36,10 +36,14 @@ public final class CaseAudit {
     return givesAnomaly(standinCommand, steps);
   }
 
-  /** Returns whether the verifier accepts {@code stored} on the replies of a new replay. */
+  /**
+   * Returns whether a new replay satisfies both the verifier, with {@code stored}, and the checker,
+   * with any anomaly. The checker can name a checkpoint's cycle differently.
+   */
   public boolean provesOn(List<String> standinCommand, Anomaly stored) throws IOException {
-    return ProofVerifier.verifyProof(replaySchedule(standinCommand, steps), model, stored)
-        .isEmpty();
+    List<Step> history = replaySchedule(standinCommand, steps);
+    return ProofVerifier.verifyProof(history, model, stored).isEmpty()
+        && !Checker.checkSteps(history, model).anomalies().isEmpty();
   }
 
   /** Returns whether no removal of one operation, transaction or maintenance step still fails. */
@@ -79,7 +83,7 @@ public final class CaseAudit {
         .anyMatch(found -> found.anomaly().equals(anomaly));
   }
 
-  private static List<Step> replaySchedule(List<String> standinCommand, List<JsonNode> schedule)
+  static List<Step> replaySchedule(List<String> standinCommand, List<JsonNode> schedule)
       throws IOException {
     return StepParser.resolveDelays(
         PlainReplay.replaySteps(standinCommand, schedule).stream()

@@ -36,7 +36,7 @@ public final class Verdict {
     }
   }
 
-  void countEvents(String name, long count) {
+  public void countEvents(String name, long count) {
     eventCounts.merge(name, count, Long::sum);
   }
 

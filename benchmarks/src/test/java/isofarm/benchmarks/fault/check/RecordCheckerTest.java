@@ -53,6 +53,7 @@ class RecordCheckerTest {
       GET /v1/findings/f/history => GET /v1/status => P1 a history can be downloaded at the end
       b | 3 | => b | 0 | => P1 a duplicate has a saved finding of its shape
       hits:9 => hits:8 => P3 a finding is flaky unless
+      ,confirmation: => ,other: => P3 a campaign without unfinished tasks has replayed
       hits:20 => hits:19 => P3 a case is flaky unless
       'fenced' => 'recorded' => P4 at most one result of a seed is recorded
       statement_count:10}}},cases => statement_count:22}}},cases => P4 the totals count no result twice
