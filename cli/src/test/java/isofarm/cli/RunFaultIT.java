@@ -1,6 +1,7 @@
 package isofarm.cli;
 
 import static isofarm.cli.IsofarmProcess.writeStandinCampaign;
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -12,6 +13,7 @@ import isofarm.api.status.ReplicaSummary;
 import isofarm.coordinator.setup.ClusterDirectory;
 import isofarm.coordinator.setup.Role;
 import isofarm.history.format.FindingFormat;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -115,14 +117,13 @@ class RunFaultIT {
     for (String replica : List.of("r1", "r2", "r3")) {
       signalChild("STOP", replica);
     }
+    Path spool = directory.resolve("out/cluster/w1/spool");
+    // Earlier files may only be waiting for another worker's upload.
+    List<Path> earlierFiles = listSpoolFiles(spool);
     await()
         .atMost(TIMEOUT)
         .until(
-            () -> {
-              try (Stream<Path> paths = Files.list(directory.resolve("out/cluster/w1/spool"))) {
-                return paths.count() >= 2;
-              }
-            });
+            () -> listSpoolFiles(spool).stream().filter(not(earlierFiles::contains)).count() >= 2);
     Thread.sleep(10_000);
     for (String replica : List.of("r1", "r2", "r3")) {
       signalChild("CONT", replica);
@@ -135,7 +136,17 @@ class RunFaultIT {
             () -> {
               assertThat(client.getReport("test").summary().totals().offlineSeedCount())
                   .isPositive();
-              assertThat(directory.resolve("out/cluster/w1/spool")).isEmptyDirectory();
+              assertThat(spool).isEmptyDirectory();
             });
+    CampaignSummary summary = client.getReport("test").summary();
+    assertThat(summary.seeds().failed()).isZero();
+    assertThat(summary.totals().seedCount() - summary.totals().offlineSeedCount())
+        .isEqualTo(summary.seeds().completed());
+  }
+
+  private static List<Path> listSpoolFiles(Path spool) throws IOException {
+    try (Stream<Path> paths = Files.list(spool)) {
+      return paths.filter(path -> path.toString().endsWith(".finding")).toList();
+    }
   }
 }
