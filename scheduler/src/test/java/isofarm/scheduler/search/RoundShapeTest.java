@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.history.step.Verb;
 import isofarm.scheduler.execution.Release;
+import isofarm.scheduler.search.swarm.Parameter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,17 @@ class RoundShapeTest {
   private record Span(int beginStep, int statementCount, int stepCount) {}
 
   private static List<Release> generateRun(Map<String, List<Integer>> weights) {
+    return generateRun(weights, new ScriptedTarget(0, Integer.MAX_VALUE));
+  }
+
+  private static int countPeakOpenTransactions(Map<String, List<Integer>> weights) {
+    ScriptedTarget target = new ScriptedTarget(0, Integer.MAX_VALUE);
+    generateRun(weights, target);
+    return target.peakOpenCount;
+  }
+
+  private static List<Release> generateRun(
+      Map<String, List<Integer>> weights, ScriptedTarget target) {
     RunParameters parameters =
         new RunParameters(
             RunParameters.FORMAT,
@@ -34,7 +47,7 @@ class RoundShapeTest {
             weights);
     RunGenerator generator =
         new RunGenerator(createCampaign("portfolio", 0, null), FULL_TARGET, 1, parameters);
-    return new ScriptedTarget(0, Integer.MAX_VALUE).executeRun(generator.getSource());
+    return target.executeRun(generator.getSource());
   }
 
   private static List<Span> listSpans(List<Release> releases) {
@@ -92,9 +105,27 @@ class RoundShapeTest {
   }
 
   @Test
-  void firstRoundIsDense() {
-    assertThat(listSpans(generateRun(Map.of())).subList(0, 12))
-        .allSatisfy(span -> assertThat(span.statementCount()).isLessThan(12))
-        .anySatisfy(span -> assertThat(span.stepCount()).isGreaterThan(3 * span.statementCount()));
+  void starRunsSeveralCyclesAtOnce() {
+    Map<String, List<Integer>> weights = new HashMap<>();
+    for (Parameter parameter :
+        List.of(
+            Parameter.STRATEGY,
+            Parameter.CYCLE_LENGTH,
+            Parameter.DENSE,
+            Parameter.FAN_OUT,
+            Parameter.OVERLAP,
+            Parameter.BYSTANDERS,
+            Parameter.BURST,
+            Parameter.LONG_LIVED,
+            Parameter.IDLE_TRANSACTIONS,
+            Parameter.YIELDS)) {
+      List<Integer> levelWeights = new ArrayList<>(Collections.nCopies(parameter.countLevels(), 0));
+      levelWeights.set(0, 1);
+      weights.put(parameter.toString(), levelWeights);
+    }
+    weights.put("star", List.of(1, 0));
+    assertThat(countPeakOpenTransactions(weights)).isEqualTo(2);
+    weights.put("star", List.of(0, 1));
+    assertThat(countPeakOpenTransactions(weights)).isGreaterThanOrEqualTo(5);
   }
 }

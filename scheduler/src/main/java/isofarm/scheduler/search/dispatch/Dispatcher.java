@@ -52,6 +52,8 @@ public final class Dispatcher implements StatementSource {
   private int stepCount;
   private int operationCount;
   private int racedCount;
+  private int blockedCount;
+  private @Nullable RunningProgram lastReleased;
 
   public Dispatcher(Plan plan, DispatchLimits limits, SeededRandom random) {
     this.plan = plan;
@@ -69,8 +71,12 @@ public final class Dispatcher implements StatementSource {
 
   @Override
   public @Nullable Release chooseRelease() {
+    if (racedCount == 0 && lastReleased != null && lastReleased.isOutstanding()) {
+      blockedCount++;
+    }
     admitPrograms();
     RunningProgram task = selectTask();
+    lastReleased = task;
     if (task == null) {
       return null;
     }
@@ -158,7 +164,8 @@ public final class Dispatcher implements StatementSource {
       return parkedStages.remove();
     }
     isProbingLimit = random.drawChance(LIMIT_PROBE_PERCENT);
-    Stage stage = plan.createStage(stepCount, sessions.countIdleSessions(), isEnding());
+    Stage stage =
+        plan.createStage(stepCount, blockedCount, sessions.countIdleSessions(), isEnding());
     return stage == null ? null : new RunningStage(stage);
   }
 

@@ -54,7 +54,8 @@ public final class ContinuousPlan implements Plan {
   }
 
   @Override
-  public @Nullable Stage createStage(int stepIndex, int idleSessionCount, boolean isEnding) {
+  public @Nullable Stage createStage(
+      int stepIndex, int blockedCount, int idleSessionCount, boolean isEnding) {
     if (isEnding) {
       return null;
     }

@@ -25,11 +25,14 @@ import isofarm.scheduler.search.workload.KeyGroup;
 import isofarm.scheduler.search.workload.Program;
 import isofarm.scheduler.search.workload.RandomTransactions;
 import isofarm.scheduler.search.workload.RoundContext;
+import isofarm.scheduler.search.workload.StarShape;
+import isofarm.scheduler.search.workload.StarTransactions;
 import isofarm.scheduler.search.workload.Workload;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +63,7 @@ public final class RoundPlan implements Plan {
 
   private int idleSessionCount;
   private int parkSteps;
+  private final DensePolicy densePolicy = new DensePolicy();
   private Epoch epoch = Epoch.FIRST;
   private @Nullable KeyGroup hotGroup;
 
@@ -78,24 +82,25 @@ public final class RoundPlan implements Plan {
   }
 
   @Override
-  public @Nullable Stage createStage(int stepIndex, int idleSessionCount, boolean isEnding) {
+  public @Nullable Stage createStage(
+      int stepIndex, int blockedCount, int idleSessionCount, boolean isEnding) {
     this.idleSessionCount = idleSessionCount;
     if (pendingStages.isEmpty()) {
       if (isEnding) {
         retireUnreadRounds();
       } else {
-        planRound(stepIndex);
+        planRound(stepIndex, blockedCount);
       }
     }
     return pendingStages.poll();
   }
 
-  private void planRound(int stepIndex) {
+  private void planRound(int stepIndex, int blockedCount) {
     Settings settings = sampler.drawSettings();
     if (stepIndex >= epoch.endStep()) {
       epoch = Epoch.drawEpoch(settings, stepIndex, random);
     }
-    settings = DensePolicy.adjustSettings(settings, stepIndex == 0, random);
+    settings = densePolicy.adjustSettings(settings, blockedCount, random);
     settings =
         sizePolicy.adjustSettings(
             epoch.hasHotKeys() ? settings.withFirstLevels(GROUP_ENLARGERS) : settings, stepIndex);
@@ -114,15 +119,41 @@ public final class RoundPlan implements Plan {
   }
 
   private void planCycleRound(Settings settings, KeyGroup group) {
+    // Replicas already share the cost of the round's conditions.
+    if (settings.isEnabled(Parameter.STAR) && !settings.isEnabled(Parameter.FAN_OUT)) {
+      StarShape star = StarShape.drawShape(workload, idleSessionCount - 1);
+      if (!star.leaves().isEmpty()) {
+        planRankedRound(
+            settings,
+            group,
+            star.countTransactions(),
+            star.countKeys(),
+            round -> StarTransactions.createPrograms(round, star));
+        return;
+      }
+    }
     int length = settings.getValue(Parameter.CYCLE_LENGTH);
-    CycleShape shape = CycleShape.drawShape(workload, settings);
+    CycleShape cycle = CycleShape.drawShape(workload, settings);
     int replicaCount =
         Math.max(0, Math.min(settings.getValue(Parameter.FAN_OUT), idleSessionCount - length));
-    int transactionCount = length + replicaCount + settings.getValue(Parameter.BYSTANDERS);
-    RoundContext round =
-        startRound(settings, group, shape.countKeys() + replicaCount, transactionCount);
-    List<Program> programs = CycleTransactions.createPrograms(round, shape);
-    addMainStage(round, settings, programs, transactionCount, new RankedStrategy());
+    planRankedRound(
+        settings,
+        group,
+        length + replicaCount,
+        cycle.countKeys() + replicaCount,
+        round -> CycleTransactions.createPrograms(round, cycle));
+  }
+
+  /** Plans a round whose {@code generator} adds bystanders to {@code memberCount} transactions. */
+  private void planRankedRound(
+      Settings settings,
+      KeyGroup group,
+      int memberCount,
+      int keyCount,
+      Function<RoundContext, List<Program>> generator) {
+    int transactionCount = memberCount + settings.getValue(Parameter.BYSTANDERS);
+    RoundContext round = startRound(settings, group, keyCount, transactionCount);
+    addMainStage(round, settings, generator.apply(round), transactionCount, new RankedStrategy());
   }
 
   private void planRandomRound(Settings settings, KeyGroup group, StrategyName name) {

@@ -13,14 +13,14 @@ public final class DensePolicy {
       Map.of(
           // Uniform, SURW and demotion.
           Parameter.STRATEGY, List.of(5, 5, 4, 1),
-          Parameter.TRANSACTIONS, List.of(24),
+          Parameter.TRANSACTIONS, List.of(10, 24),
           Parameter.CONCURRENCY, List.of(6, 12, 12, 1024),
           Parameter.KEYS, List.of(2, 3, 3, 4),
           Parameter.LENGTH, List.of(3),
           Parameter.BLIND_WRITES, List.of(100),
           Parameter.LISTS, List.of(100, 100, 100, 0));
 
-  /** The features that the first round of a run omits. */
+  /** The features that a plain round omits, as many applications do. */
   private static final List<Parameter> OPTIONAL_FEATURES =
       List.of(
           Parameter.PRELOAD,
@@ -30,17 +30,26 @@ public final class DensePolicy {
           Parameter.MAINTENANCE,
           Parameter.YIELDS);
 
-  private DensePolicy() {}
+  private static final int PLAIN_PERCENT = 50;
+
+  /** A lock queue needs this many blocked statements. */
+  private static final int QUEUE_LENGTH = 2;
+
+  private boolean hasRunDenseRound;
 
   /**
-   * Returns the settings for a round that drew {@code drawn}. The first round of a run is always
-   * dense, because that finds the bugs with no special condition soonest.
+   * Returns the settings for a round that drew {@code drawn}. On a target that blocks, the first
+   * dense round is not left to chance, because lock queues are among its main mechanisms.
+   *
+   * @param blockedCount how many statements of the run have waited for a lock
    */
-  public static Settings adjustSettings(Settings drawn, boolean isFirstRound, SeededRandom random) {
-    if (!isFirstRound && !drawn.isEnabled(Parameter.DENSE)) {
+  public Settings adjustSettings(Settings drawn, int blockedCount, SeededRandom random) {
+    if (!drawn.isEnabled(Parameter.DENSE) && (hasRunDenseRound || blockedCount < QUEUE_LENGTH)) {
       return drawn;
     }
-    Settings settings = isFirstRound ? drawn.withFirstLevels(OPTIONAL_FEATURES) : drawn;
+    hasRunDenseRound = true;
+    Settings settings =
+        random.drawChance(PLAIN_PERCENT) ? drawn.withFirstLevels(OPTIONAL_FEATURES) : drawn;
     for (Parameter parameter : Parameter.ALL) {
       List<Integer> values = DENSE_VALUES.get(parameter);
       if (values != null) {

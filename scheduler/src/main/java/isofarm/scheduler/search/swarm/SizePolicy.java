@@ -4,7 +4,7 @@ import java.util.List;
 
 /**
  * Spends the statements of large rounds well. Sizes are admitted gradually, so that a bug first
- * shows in a small round. A large round is usually built around the simplest cycle, because each
+ * shows in a small round. A large round is usually built around the simplest cycles, because each
  * further feature is a chance that the target aborts it for an unrelated reason.
  */
 public final class SizePolicy {
@@ -17,7 +17,7 @@ public final class SizePolicy {
           Parameter.IDLE_TRANSACTIONS,
           Parameter.FAN_OUT);
 
-  /** The first level of each gives a cycle of two transactions with nothing added. */
+  /** The first level of each gives the shortest cycles with nothing added. */
   private static final List<Parameter> COMPLICATIONS =
       List.of(
           Parameter.STRATEGY,
@@ -26,6 +26,10 @@ public final class SizePolicy {
           Parameter.EXTRA_OPERATIONS,
           Parameter.ROLLBACKS,
           Parameter.REPEATS,
+          Parameter.DELETES,
+          Parameter.WIDE_SCANS,
+          Parameter.LOCKING_READS,
+          Parameter.LONG_LIVED,
           Parameter.YIELDS);
 
   private static final int INITIAL_SIZE_LIMIT = 4;

@@ -5,7 +5,6 @@ import isofarm.scheduler.search.swarm.Parameter;
 import isofarm.scheduler.search.swarm.SeededRandom;
 import isofarm.scheduler.search.workload.PartialOrder.Event;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -22,9 +21,6 @@ import java.util.List;
 public final class CycleTransactions {
   /** How often a transaction's two accesses take the order that needs a snapshot to succeed. */
   private static final int REVERSED_ACCESS_PERCENT = 15;
-
-  private static final int BYSTANDER_ROLLBACK_PERCENT = 30;
-  private static final int EMPTY_BYSTANDER_PERCENT = 8;
 
   private final RoundContext round;
   private final SeededRandom random;
@@ -78,12 +74,17 @@ public final class CycleTransactions {
     int rankCount = order.assignRanks(random);
     FanOut.addReplicas(round, programs, round.keys.subList(shape.countKeys(), round.keys.size()));
     Padding.padOneProgram(round, programs.subList(0, length));
-    for (int count = round.settings.getValue(Parameter.BYSTANDERS); count > 0; count--) {
-      programs.add(
-          round.drawChance(Parameter.TARGETED_BYSTANDERS)
-              ? createTargetedBystander(rankCount)
-              : createBystander(rankCount));
-    }
+    Program firstToEnd =
+        Collections.min(
+            programs.subList(0, length), Comparator.comparingDouble(Program::getEndRank));
+    programs.addAll(
+        new Bystanders(
+                round,
+                firstToEnd.listWrittenKeys(),
+                round.keys.subList(0, shape.countKeys()),
+                firstToEnd.getEndRank(),
+                rankCount)
+            .createPrograms());
     programs.sort(Comparator.comparingDouble(program -> program.statements().get(0).rank()));
     return programs;
   }
@@ -147,54 +148,6 @@ public final class CycleTransactions {
         order.addConstraint(source, destination);
       }
     }
-  }
-
-  /**
-   * Returns a transaction with at most one access, to a key of the cycle. It usually runs right
-   * after the first member ends, when it can overwrite or discard the record of a conflict.
-   */
-  private Program createTargetedBystander(int rankCount) {
-    Program firstToEnd =
-        Collections.min(
-            programs.subList(0, length), Comparator.comparingDouble(Program::getEndRank));
-    TransactionBuilder transaction = new TransactionBuilder(round);
-    if (!random.drawChance(EMPTY_BYSTANDER_PERCENT)) {
-      List<Key> writtenKeys = firstToEnd.listWrittenKeys();
-      Key key =
-          !writtenKeys.isEmpty() && random.drawChance(70)
-              ? random.drawElement(writtenKeys)
-              : drawCycleKey();
-      transaction.addAccess(key, random.drawChance(70));
-    }
-    Program program = transaction.buildProgram(!random.drawChance(BYSTANDER_ROLLBACK_PERCENT));
-    double start =
-        random.drawChance(65) ? firstToEnd.getEndRank() + 0.5 : random.drawIndex(rankCount) - 0.5;
-    List<Statement> statements = program.statements();
-    statements.replaceAll(statement -> statement.withRank(start));
-    if (random.drawChance(30)) {
-      int endIndex = statements.size() - 1;
-      statements.set(
-          endIndex,
-          statements.get(endIndex).withRank(start + random.drawFraction() * (rankCount - start)));
-    }
-    return program;
-  }
-
-  /** Returns a random transaction that runs at one point of the cycle, or overlaps part of it. */
-  private Program createBystander(int rankCount) {
-    Program program = RandomTransactions.createProgram(round, BYSTANDER_ROLLBACK_PERCENT);
-    List<Statement> statements = program.statements();
-    double start = random.drawFraction() * (rankCount + 2) - 2;
-    double width = random.drawChance(45) ? 0 : random.drawFraction() * (rankCount + 2 - start);
-    double[] ranks = new double[statements.size()];
-    for (int index = 1; index < ranks.length; index++) {
-      ranks[index] = random.drawFraction() * width;
-    }
-    Arrays.sort(ranks);
-    for (int index = 0; index < ranks.length; index++) {
-      statements.set(index, statements.get(index).withRank(start + ranks[index]));
-    }
-    return program;
   }
 
   private Key drawCycleKey() {

@@ -1,7 +1,11 @@
 package isofarm.scheduler.search.workload;
 
+import isofarm.scheduler.search.swarm.Parameter;
 import isofarm.scheduler.search.swarm.SeededRandom;
+import isofarm.scheduler.search.swarm.Settings;
+import isofarm.target.Feature;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** Keys that are created together and share no range with any other group. */
@@ -14,7 +18,7 @@ public final class KeyGroup {
 
   private final Workload workload;
   private final KeySpelling spelling;
-  private final int listPercent;
+  private final String commonPrefix;
   private final boolean isHot;
   private final int variant;
   private final String rangePrefix;
@@ -22,14 +26,17 @@ public final class KeyGroup {
   private final List<Key> fillerKeys = new ArrayList<>();
   private final List<Key> allKeys = new ArrayList<>();
 
-  KeyGroup(Workload workload, KeySpelling spelling, int listPercent, boolean isHot) {
+  KeyGroup(Workload workload, Settings settings, boolean isHot) {
     this.isHot = isHot;
     SeededRandom random = workload.getRandom();
     this.workload = workload;
-    this.spelling = spelling;
-    this.listPercent = listPercent;
+    spelling = KeySpelling.values()[settings.getValue(Parameter.SPELLING)];
+    commonPrefix =
+        spelling == KeySpelling.COMMON_SUFFIX
+            ? ""
+            : "x".repeat(settings.getValue(Parameter.KEY_PREFIX));
     variant = random.drawIndex(1 << 16);
-    boolean startsWithHighByte = spelling == KeySpelling.HIGH_BYTES && random.drawChance(50);
+    boolean startsWithHighByte = settings.isEnabled(Parameter.HIGH_FIRST_BYTE);
     rangePrefix =
         (startsWithHighByte ? KeySpelling.HIGH_BYTE_CHARACTER : "") + workload.createRangePrefix();
   }
@@ -47,14 +54,10 @@ public final class KeyGroup {
    * Returns {@code count} random keys, creating those that the group lacks. A hot group always
    * starts with the same few.
    */
-  List<Key> selectKeys(int count) {
+  List<Key> selectKeys(int count, Settings settings) {
+    boolean isReused = !contendedKeys.isEmpty();
     while (contendedKeys.size() < count) {
-      boolean isScattered = spelling == KeySpelling.SCATTERED && !contendedKeys.isEmpty();
-      contendedKeys.add(
-          createKey(
-              isScattered ? workload.createRangePrefix() : rangePrefix,
-              "",
-              workload.getRandom().drawChance(listPercent)));
+      contendedKeys.add(createContendedKey(settings));
     }
     workload
         .getRandom()
@@ -62,7 +65,37 @@ public final class KeyGroup {
             isHot
                 ? contendedKeys.subList(0, Math.min(HOT_KEY_COUNT, contendedKeys.size()))
                 : contendedKeys);
+    if (isReused && !isHot) {
+      chooseFirstKey(settings);
+    }
     return List.copyOf(contendedKeys.subList(0, count));
+  }
+
+  /**
+   * Most of a round's conflicts are on its first key. Deletes need a register with a row there, and
+   * a new key tests an insert and another hash while the earlier rows stay around it.
+   */
+  private void chooseFirstKey(Settings settings) {
+    boolean hasDeletes = settings.isEnabled(Parameter.DELETES);
+    if (hasDeletes) {
+      contendedKeys.sort(Comparator.comparing(key -> key.isList || !key.isPresent));
+    }
+    if (hasDeletes ? contendedKeys.get(0).isList : settings.isEnabled(Parameter.NEW_FIRST_KEY)) {
+      contendedKeys.add(0, createContendedKey(settings));
+    }
+  }
+
+  private Key createContendedKey(Settings settings) {
+    boolean isScattered = spelling == KeySpelling.SCATTERED && !contendedKeys.isEmpty();
+    int listPercent = workload.hasFeature(Feature.APPEND) ? settings.getValue(Parameter.LISTS) : 0;
+    if (settings.isEnabled(Parameter.DELETES)) {
+      // Only registers are deleted.
+      listPercent /= 4;
+    }
+    return createKey(
+        isScattered ? workload.createRangePrefix() : rangePrefix,
+        "",
+        workload.getRandom().drawChance(listPercent));
   }
 
   /** Returns a new register in the group's range that no round contends for. */
@@ -90,7 +123,7 @@ public final class KeyGroup {
 
   private Key createKey(String prefix, String orderPrefix, boolean isList) {
     String suffix = spelling.spellSuffix(allKeys.size(), variant, workload.getRandom());
-    Key key = new Key(prefix + orderPrefix + suffix, prefix, isList);
+    Key key = new Key(prefix + orderPrefix + commonPrefix + suffix, prefix, isList);
     allKeys.add(key);
     return key;
   }

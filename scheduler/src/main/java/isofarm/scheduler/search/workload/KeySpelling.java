@@ -12,8 +12,6 @@ enum KeySpelling {
   SHORT,
   /** Keys spread over the key space, each in its own range. */
   SCATTERED,
-  /** Long keys that differ only at the end. */
-  COMMON_PREFIX,
   /** Long keys that differ only near the start. */
   COMMON_SUFFIX,
   /** Keys that differ only in letter case. */
@@ -41,7 +39,6 @@ enum KeySpelling {
   String spellSuffix(int slot, int variant, SeededRandom random) {
     return switch (this) {
       case SHORT, SCATTERED -> spellRandomly(slot, random);
-      case COMMON_PREFIX -> spellAffix(variant) + spellRandomly(slot, random);
       case COMMON_SUFFIX -> spellRandomly(slot, random) + "-" + spellAffix(variant);
       case CASE_VARIANTS -> slot / 4 + (slot % 2 == 0 ? "k" : "K") + (slot % 4 < 2 ? "y" : "Y");
       case NESTED -> slot / 4 + "n" + spellNesting(variant).repeat(slot % 4);

@@ -15,6 +15,9 @@ public final class RoundContext {
   /** Reply bytes grow with the value size times the square of the transaction count. */
   private static final int REPLY_BYTE_BUDGET = 300_000;
 
+  /** The extra share of the first form, the native upsert, which applications use most. */
+  private static final int FIRST_FORM_PERCENT = 30;
+
   final Workload workload;
   final Settings settings;
   final SeededRandom random;
@@ -29,12 +32,12 @@ public final class RoundContext {
     this.settings = settings;
     this.group = group;
     random = workload.getRandom();
-    keys = group.selectKeys(keyCount);
+    keys = group.selectKeys(keyCount, settings);
     valueSize =
         Math.min(
             settings.getValue(Parameter.VALUE_SIZE),
             REPLY_BYTE_BUDGET / transactionCount / transactionCount);
-    sharedForm = drawForm();
+    sharedForm = random.drawChance(FIRST_FORM_PERCENT) ? 0 : drawForm();
   }
 
   public KeyGroup getGroup() {

@@ -4,7 +4,6 @@ import isofarm.config.ConsistencyModel;
 import isofarm.config.IsolationLevel;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
-import isofarm.scheduler.search.swarm.Parameter;
 import isofarm.scheduler.search.swarm.SeededRandom;
 import isofarm.scheduler.search.swarm.Settings;
 import isofarm.target.Feature;
@@ -47,13 +46,7 @@ public final class Workload {
   }
 
   public KeyGroup createKeyGroup(Settings settings, boolean isHot) {
-    // Only registers are deleted.
-    int listPercent = hasFeature(Feature.APPEND) ? settings.getValue(Parameter.LISTS) : 0;
-    return new KeyGroup(
-        this,
-        KeySpelling.values()[settings.getValue(Parameter.SPELLING)],
-        settings.isEnabled(Parameter.DELETES) ? listPercent / 4 : listPercent,
-        isHot);
+    return new KeyGroup(this, settings, isHot);
   }
 
   public SeededRandom getRandom() {
