@@ -11,6 +11,8 @@ import isofarm.history.finding.Finding;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.format.FindingFormat;
 import isofarm.history.proof.Anomaly;
+import isofarm.history.step.Request;
+import isofarm.history.step.Statement;
 import isofarm.history.step.Transactions;
 import isofarm.scheduler.search.RunListener;
 import isofarm.scheduler.search.RunParameters;
@@ -63,8 +65,10 @@ final class SqlCases {
                   campaign.isolation(),
                   campaign.model());
           for (Anomaly anomaly : result.anomalies()) {
-            findings.computeIfAbsent(
-                anomaly.anomaly(), name -> createFinding(origin, result, anomaly));
+            if (!canShrinkToLostUpdate(result, anomaly)) {
+              findings.computeIfAbsent(
+                  anomaly.anomaly(), name -> createFinding(origin, result, anomaly));
+            }
           }
         }
         if (isDone.test(findings)) {
@@ -73,6 +77,25 @@ final class SqlCases {
       }
     }
     throw new AssertionError(MAX_RUN_COUNT + " runs found only " + findings.keySet());
+  }
+
+  /** The checker renames a reduced read skew if two of its transactions write the same key. */
+  private static boolean canShrinkToLostUpdate(RunResult result, Anomaly anomaly) {
+    if (!anomaly.anomaly().equals("read-skew")) {
+      return false;
+    }
+    Transactions transactions = Transactions.splitSteps(result.steps());
+    List<String> writtenKeys =
+        anomaly.proof().cycle().stream()
+            .flatMap(
+                edge ->
+                    transactions.getTransaction(edge.from()).operations().stream()
+                        .map(Statement::request)
+                        .filter(request -> request.verb().isWrite())
+                        .map(Request::first)
+                        .distinct())
+            .toList();
+    return writtenKeys.stream().distinct().count() < writtenKeys.size();
   }
 
   private static Finding createFinding(RunOrigin origin, RunResult result, Anomaly anomaly) {
