@@ -169,7 +169,11 @@ final class FuzzRun implements RunListener {
         instances
             .triage()
             .triageSightings(
-                steps, List.copyOf(untriaged), instances.replayer(), budget, this::sendOffers);
+                steps,
+                List.copyOf(untriaged),
+                held.trackReplays(instances.replayer()),
+                budget,
+                this::sendOffers);
     int count = untriaged.size() - triaged.skippedCount();
     triagedCount += count;
     untriaged.clear();

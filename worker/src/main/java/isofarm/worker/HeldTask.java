@@ -2,7 +2,13 @@ package isofarm.worker;
 
 import isofarm.api.work.Heartbeat;
 import isofarm.api.work.Task;
+import isofarm.history.step.Step;
+import isofarm.scheduler.replay.Replay;
+import isofarm.scheduler.replay.ReplayMode;
+import isofarm.scheduler.replay.Replayer;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +34,24 @@ final class HeldTask {
 
   void recordProgress() {
     progress.incrementAndGet();
+  }
+
+  /** Returns a view of {@code replayer} in which each finished replay counts as progress. */
+  Replayer trackReplays(Replayer replayer) {
+    return new Replayer() {
+      @Override
+      public CompletableFuture<Replay> replaySchedule(List<Step> schedule, ReplayMode mode) {
+        CompletableFuture<Replay> replay = replayer.replaySchedule(schedule, mode);
+        var unused = replay.thenRun(HeldTask.this::recordProgress);
+        // Cancelling a dependent future would not drop the replay.
+        return replay;
+      }
+
+      @Override
+      public int getParallelism() {
+        return replayer.getParallelism();
+      }
+    };
   }
 
   Heartbeat.HeldTask describeProgress() {
