@@ -35,3 +35,10 @@ the other did not finish within 110 s on one core; noise is unseeded, so this is
 Retrying a transaction that the target aborted at random. Short cases do not need it, since diverged replays are replaced.
 A case of 780 statements at 3% drift has about two such aborts in each replay, so its removals seldom repeat a trace; by
 that estimate it stays pending.
+
+## Cycles that the checker renames
+
+A reduction keeps the finding's proof valid, but in the reduced history the checker may report a simpler cycle in its place.
+Such a finding stayed pending: 4 of 67 finished shrinks in one snapshot campaign. The shrink now restarts from the checker's
+anomaly, before the label's series, and triage does the same. The coordinator therefore accepts any verified type for a
+finding's schedules. Renaming at upload was rejected, because the full history often does have the original type.

@@ -52,3 +52,71 @@ but the generator and the load also changed between those runs. Findings that tr
 With many bugs on, the slots are still mostly busy with process starts for cases, and bugs combine into cases that no
 single bug explains, each with a group of its own. A bug whose every case contains a case of another bug cannot be
 published: with a coin-toss bug on, every missed write conflict shrinks to the coin toss.
+
+## Second round: all bugs of an engine together
+
+The goal was missed with 14 of 20, 7 of 10 and 6 of 9 bugs, and the machine's load was blamed. The runs below have 8 cores,
+3% drift and the development bugs. Final figures are in `docs/performance/shrinking.md`.
+
+### Where the time went
+
+The first cause was not in triage. On otherwise idle cores, a campaign under `taskset` had 80 runnable threads on 8 cores.
+A worker adds slots while the JDK's CPU load is low, and that figure covers all 32 cores. In 300 s, 8 cores held 2,856
+slot-seconds of triage and 2,669 of shrinks; a 4-operation case took up to 50 s. Workers now measure their own cores. This
+was measured only together with the groups of `shrinker-grouping.md` and the task order below:
+
+| engine | before, 300 s | after, 150 s |
+| --- | --- | --- |
+| `snapshot` | 12 of 15 bugs, 26 groups, 2.1 million statements | 12 of 15, 10 groups, 3.4 million |
+| `locking` | 4 of 5, 30 groups, 1.0 million | 5 of 5, 5 groups, 1.7 million |
+
+After that, shrinks hold 50% to 65% of the slot time, nearly all of it for 21 to 200 process starts a case. Triage holds
+20% to 25%. It costs what its statements cost, 150 to 5,000 a sighting, and a flood gives a sighting every 55 statements.
+So no budget can triage more than a few percent, and the choice of sightings decides.
+
+### Choosing sightings
+
+An attribution of every sighting showed how few lead to a rare bug. Of 35,817, 13 reduce to `pair-rare`; of 17,377, 5 reduce
+to `newest-writer-only`. All 183 of `promotion-drops-last-key` in that sample also failed without it, through `write-skew`.
+
+The options ran in memory on the real `Triage`, with a clock that counts statements: 5 slots, 120 s, 4 seeds (6 for the first
+`snapshot` row), without the coin tosses. Cells are the mean triaged sightings that fail with that bug alone, and the seeds
+in which such a sighting would have been uploaded. Each row includes those above it.
+
+| option | `last-shard-unchecked` | `pair-rare` | `newest-writer-only` | `promotion-drops-last-key` |
+| --- | --- | --- | --- | --- |
+| intersection rules | 6.5 | 1.2, 1 of 6 | 0.8, 2 of 4 | 0 |
+| rarity to the power 0.15, not 0.5; expensive sightings count more | 10.0 | 0.5, 1 of 4 | not run | not run |
+| counts of precedents in place of intersections | 11.0 | 0.5, 1 of 4 | 2.8, 4 of 4 | 0 |
+| screening, with the need as one more feature | 13.5 | 0.5, 2 of 4 | 1.2, 4 of 4 | 0 |
+| screening accepts any anomaly on the same transactions; no rules for groups | 8.5 | 1.5, 4 of 4 | 12.8, 4 of 4 | 1.0, 3 of 4 |
+| clusters by need and shape (kept) | 50.0 | 5.0, 4 of 4 | 26.5, 4 of 4 | 2.0, 4 of 4 |
+
+Wrong guesses:
+
+- That screening would help as a feature. A shape that has several needs has no typical one, so its precedents counted
+  against a need that none of its sightings had. Only 10 of 158 sightings that needed keys or values were triaged.
+- That screening could match by anomaly type. The checker often renames the cycle in a cut, and the stored proof does not
+  survive new keys, so about two thirds of the sightings that seemed to need their names did not.
+- That a larger share for screening is better. With a quarter, and an eighth for explained sightings,
+  `promotion-drops-last-key` was uploaded in no seed.
+
+The cost is fuzzing time: with 13 bugs the simulation ran 3.3 million statements instead of 4.4, and with 6 bugs 4.2 instead
+of 4.9. With processes, 13 bugs in 150 s gave 11 published bugs before screening and 12 after it, in one run each.
+
+### Task order
+
+Unreduced findings held a slot for 60 to 180 s each, and each family of them counted as a new group. They now share an eighth
+of the slots once there is a case. Confirmations wait for queued shrinks, and a shape's second finding waits for the first
+ones of other shapes. None of these was measured by itself.
+
+Commit `b9e6dbf` confirmed only the first finding of a group. `ClusterFaultIT` failed, because P3 asks for a label on the
+finding of every case, and `d97428d` removed it. A flood therefore still ends with a queue of confirmations.
+
+### What remains
+
+- A coin toss that misses 75% of all write conflicts makes every removable trigger of another such bug removable, so
+  1-minimality forbids its case. `last-commit-only` hides `timestamp-wraparound` in the same way.
+- An unreproduced finding takes about 100 s to give up, and each failure raises its shape's quota.
+- The label's 20 to 40 starts could also carry the packs of the minimality check, which would save a third of the starts. Not built.
+- The short key `y` lies in the faulty shard of `last-shard-unchecked`, so some cases of other bugs also count for it.
