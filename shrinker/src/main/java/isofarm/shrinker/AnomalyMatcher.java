@@ -80,10 +80,12 @@ final class AnomalyMatcher implements ReplayMatcher {
     List<Anomaly> anomalies = Checker.checkSteps(replay.steps(), model).anomalies();
     Optional<Recording> match = chooseMatch(recorded, anomalies);
     boolean hasCycle = !reference.proof().cycle().isEmpty();
-    // A search must not keep a violation with no cycle where the checker proves a cycle instead.
+    boolean isShort = recorded.countSteps() <= UNMASKED_STEP_LIMIT;
+    // In a short history, the checker omits a violation with no cycle only if it proves a cycle
+    // instead. A search must not keep such a violation.
     if (match.isPresent()
         || anomalies.isEmpty()
-        || (!hasCycle && criterion != Criterion.SIGNATURE)) {
+        || (!hasCycle && isShort && criterion != Criterion.SIGNATURE)) {
       return match;
     }
     // The checker reports a sample of the anomalies, so others can displace the reference's.
@@ -91,7 +93,7 @@ final class AnomalyMatcher implements ReplayMatcher {
             recorded, ProofMapping.mapProof(referenceRecording, recorded).stream().toList())
         .or(
             () ->
-                !hasCycle || recorded.countSteps() <= UNMASKED_STEP_LIMIT
+                !hasCycle || isShort
                     ? Optional.empty()
                     : chooseMatch(recorded, checkOwnTransactions(recorded)));
   }

@@ -6,6 +6,7 @@ import static isofarm.shrinker.Scripts.formatScript;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import isofarm.checker.Checker;
 import isofarm.checker.verifier.ProofVerifier;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
@@ -26,6 +27,8 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -229,6 +232,36 @@ class ShrinkerTest {
 
     assertMinimalFailure(build, result);
     assertThat(result.counterexample().anomaly().anomaly()).isEqualTo("phantom");
+    assertThat(result.counterexample().countOperations()).isEqualTo(3);
+    assertThat(result.label()).isEqualTo(Label.CONFIRMED);
+  }
+
+  @Test
+  void violationWithNoCycleShrinksToTheCycleThatALongHistoryHid() throws Exception {
+    InMemoryBuild build = InMemoryBuild.withBugs(Bug.EARLY_LOCK_RELEASE);
+    String padding =
+        IntStream.range(0, 40)
+            .mapToObj(index -> "3 PUT p" + index + " 1; 3 COMMIT; ")
+            .collect(Collectors.joining());
+    String script = padding + "1 GET a; 2 PUT a 1; 2 COMMIT; 1 GET a; 1 COMMIT";
+    List<Step> steps = build.recordFinding(script).counterexample().steps();
+    // If the writer's outcome is unknown, the same reads prove no cycle.
+    List<Step> masked =
+        steps.stream()
+            .map(
+                step ->
+                    step.session() == 2 && step.request().equals(Request.COMMIT)
+                        ? new Step(2, step.request(), new Reply.Failure("UNKNOWN"), 0)
+                        : step)
+            .toList();
+    Anomaly reread = Checker.checkSteps(masked, build.getModel()).anomalies().get(0);
+    assertThat(reread.proof().cycle()).isEmpty();
+    assertThat(ProofVerifier.verifyProof(steps, build.getModel(), reread)).isEmpty();
+    assertThat(build.givesAnomaly(steps, reread.anomaly())).isFalse();
+
+    Shrunk result = shrinkFinding(build.createFinding(new Counterexample(steps, reread)), build);
+
+    assertMinimalFailure(build, result);
     assertThat(result.counterexample().countOperations()).isEqualTo(3);
     assertThat(result.label()).isEqualTo(Label.CONFIRMED);
   }
