@@ -120,3 +120,14 @@ finding of every case, and `d97428d` removed it. A flood therefore still ends wi
 - An unreproduced finding takes about 100 s to give up, and each failure raises its shape's quota.
 - The label's 20 to 40 starts could also carry the packs of the minimality check, which would save a third of the starts. Not built.
 - The short key `y` lies in the faulty shard of `last-shard-unchecked`, so some cases of other bugs also count for it.
+
+### Final measurement
+
+The table is in `docs/performance/shrinking.md`. There was time for one run of the old commit for each engine and one or two of
+the new, not three alternating ones. The first new `snapshot` run shared its cores with the old run's audit for its first
+80 s or more. `locking` went from 7 of 9 to 6 of 9: the old commit had a case that failed with `reserved-10` alone and also with
+another bug. All three missing bugs are published once the two commonest are off. Whether those hide them by 1-minimality, or
+the coarser shapes do, was not examined, since that would be tuning on reserved bugs. In the second `snapshot` run, two cases
+had the group of `publish-before-install`, and neither counted for it.
+
+An earlier build, `fb0d58f`, also passed the audit in all of 200 shrinks at 10% drift and 100 at 30%.
