@@ -34,6 +34,7 @@ expensive mutants, at 20,000 to 30,000 statements for more than 100 operations.
 
 Jepsen-style load proved the two lock queue bugs in about 100 statements, and the portfolio in 2,847 and 567. With a
 dense first round they take 106 and 86. Dense rounds are neutral per statement over a long run, so they stay at 8%.
+Both were [changed later](search-stars-and-density.md#the-first-round).
 
 ## Kept although the mean did not move
 

@@ -32,7 +32,7 @@ Each is the geometric mean over about 817 mutants of the median of 3 seeds; a mi
 
 - Tuning the weights looked like the main work. A profile credited every sighting and step to its round's levels.
   Nearly every common level yielded 0.85 to 1.15 times the average, so no reweighting could gain much. All large
-  gains came from new structure.
+  gains came from new structure. This was itself wrong; see [search-stars-and-density.md](search-stars-and-density.md).
 - All bugs first shared the same campaign seeds, so one lucky run moved the whole mean. The seed now includes the
   bug's name.
 - Mutants did not predict PostgreSQL 12.3, where Jepsen-style load was 6 times better than the portfolio; see
