@@ -41,6 +41,7 @@ Each change switched off alone, in the final generator:
 | no stars | 955 |
 | no long prefix and no high first byte | 880 |
 | no new first key, and the former key reuse | 891 |
+| the former weights of scans, locking reads, maintenance, deletes, repeats and value sizes | 909 |
 
 Putting a register with a row first in rounds with deletes gains 13 to 30% on the delete triggers, and nothing overall.
 The extra share of the native upsert was not measured alone.
