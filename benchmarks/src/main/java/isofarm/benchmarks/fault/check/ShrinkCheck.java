@@ -147,6 +147,12 @@ final class ShrinkCheck {
         (id, finding) -> {
           String state = finding.path("state").asText();
           verdict.countEvents("findings " + state, 1);
+          if (!finding.at("/confirmation/label").asText("flaky").equals("flaky")) {
+            verdict.checkRule(
+                "P5 a shrink reproduces a finding that is not flaky",
+                !state.equals("not-reproduced"),
+                id);
+          }
           JsonNode summary =
               Objects.requireNonNull(reports.get(finding.path("campaign_id").asText()))
                   .reply()

@@ -67,6 +67,7 @@ class RecordCheckerTest {
       best_size:{operation_count:4} => best_size:{operation_count:5} => P5 the best schedule or case never grows
       } | {operation_count:6} => } | {operation_count:9} => P5 a checkpoint is stored unless
       state:'published' => state:'queued' => P5 a campaign without unfinished tasks has shrunk
+      state:'published' => state:'not-reproduced' => P5 a shrink reproduces a finding that is not flaky
       minimality:{}, => group_key:'g', => P5 a worker reported each published case as 1-minimal
       """)
   void reportsViolation(String correctText, String wrongText, String expectedRule)
