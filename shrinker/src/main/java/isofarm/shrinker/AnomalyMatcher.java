@@ -14,6 +14,7 @@ import isofarm.shrinker.edit.Recording;
 import isofarm.shrinker.edit.Schedule;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -29,7 +30,12 @@ final class AnomalyMatcher implements ReplayMatcher {
     /** The anomaly type on the reference's own transactions, so that the cause stays the same. */
     OWN_TYPE,
     /** Any anomaly on the reference's own transactions. */
-    OWN_TRANSACTIONS
+    OWN_TRANSACTIONS,
+    /**
+     * A cycle of read and write edges through one of the reference's transactions, while the
+     * reference's proof holds. The checker reports that cycle instead of a violation with no cycle.
+     */
+    SUBSUMING_CYCLE
   }
 
   private static final Reply UNKNOWN_OUTCOME = new Reply.Failure("UNKNOWN");
@@ -120,7 +126,19 @@ final class AnomalyMatcher implements ReplayMatcher {
               && (anomaly.isConfirmable() || !reference.isConfirmable())
               && isOwn(recorded, anomaly);
       case OWN_TRANSACTIONS -> isOwn(recorded, anomaly);
+      case SUBSUMING_CYCLE ->
+          anomaly.isConfirmable()
+              && !Collections.disjoint(
+                  ownTransactionIds,
+                  recorded.mapTransactionIds(anomaly.proof().listCoreTransactions()))
+              && isReferenceProved(recorded);
     };
+  }
+
+  private boolean isReferenceProved(Schedule recorded) {
+    return ProofMapping.mapProof(referenceRecording, recorded)
+        .filter(mapped -> ProofVerifier.verifyProof(recorded.getSteps(), model, mapped).isEmpty())
+        .isPresent();
   }
 
   private boolean isOwn(Schedule recorded, Anomaly anomaly) {

@@ -110,13 +110,10 @@ final class ScheduleSearch {
   private @Nullable Recording findCut() throws InterruptedException {
     progress.enterStage(Stage.CUTTING);
     for (Counterexample source : sources) {
-      Recording recording = Recording.fromCounterexample(source);
-      AnomalyMatcher matcher = new AnomalyMatcher(model, recording, Criterion.OWN_TYPE);
-      Optional<CutSearch.Hit> hit =
-          new CutSearch(runner, matcher, EnumSet.of(mode, ReplayMode.FRESH), CUT_ATTEMPTS)
-              .searchCuts(
-                  new Cuts(new IndexedHistory(source.steps()), source.anomaly().proof()),
-                  Integer.MAX_VALUE);
+      Optional<CutSearch.Hit> hit = searchCuts(source, Criterion.OWN_TYPE);
+      if (hit.isEmpty() && source.anomaly().proof().cycle().isEmpty()) {
+        hit = searchCuts(source, Criterion.SUBSUMING_CYCLE);
+      }
       if (hit.isPresent()) {
         if (hit.get().mode() == ReplayMode.FRESH) {
           checkpoints.saveCheckpoint(hit.get().recording());
@@ -125,6 +122,16 @@ final class ScheduleSearch {
       }
     }
     return null;
+  }
+
+  private Optional<CutSearch.Hit> searchCuts(Counterexample source, Criterion criterion)
+      throws InterruptedException {
+    AnomalyMatcher matcher =
+        new AnomalyMatcher(model, Recording.fromCounterexample(source), criterion);
+    return new CutSearch(runner, matcher, EnumSet.of(mode, ReplayMode.FRESH), CUT_ATTEMPTS)
+        .searchCuts(
+            new Cuts(new IndexedHistory(source.steps()), source.anomaly().proof()),
+            Integer.MAX_VALUE);
   }
 
   private Recording reduceAndVerify(Recording initial) throws InterruptedException {

@@ -14,6 +14,8 @@ import isofarm.history.finding.Label;
 import isofarm.history.finding.Minimality;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.Observation;
+import isofarm.history.proof.Proof;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
@@ -216,6 +218,30 @@ class ShrinkerTest {
 
     assertThat(finding.counterexample().anomaly().anomaly()).isEqualTo("changed-reread");
     assertMinimalFailure(build, result);
+  }
+
+  @Test
+  void shortViolationThatACycleSubsumesIsShrunkAsThatCycle() throws Exception {
+    InMemoryBuild build = InMemoryBuild.withBugs(Bug.LOCKING_READ_LATEST);
+    List<Step> steps =
+        build
+            .recordFinding("1 GET x; 2 PUT x 2; 2 COMMIT; 1 GETFORUPDATE x; 1 COMMIT")
+            .counterexample()
+            .steps();
+    List<Observation> reads =
+        List.of(
+            new Observation(0, 0, Verb.GET, "x", null),
+            new Observation(0, 1, Verb.GETFORUPDATE, "x", "2"));
+    String name = "changed-reread";
+    Anomaly reread =
+        new Anomaly(name, "internal", name, build.getModel(), new Proof(List.of(), reads));
+    assertThat(ProofVerifier.verifyProof(steps, build.getModel(), reread)).isEmpty();
+    assertThat(build.givesAnomaly(steps, name)).isFalse();
+
+    Shrunk result = shrinkFinding(build.createFinding(new Counterexample(steps, reread)), build);
+
+    assertMinimalFailure(build, result);
+    assertThat(result.label()).isEqualTo(Label.CONFIRMED);
   }
 
   @Test
