@@ -29,7 +29,7 @@ Seconds from a sighting, as median / worst.
 | interrupted shrinks first, short trials first, a standby slot | 25 | 7.4 / 30 | 62 / 176 | 78 / 110 |
 | `7e04c38`, with screening and mechanism groups | 400 | 8.9 / 60 | 25 / 94 | 88 / 196 |
 
-No record had a violation. The changes of the second row were not measured apart.
+No record broke a rule of the time, but the last broke P5, as described below. The changes of the second row were not measured apart.
 
 **The standby slot.** A slot leases only between runs, and a run of 500,000 operations lasts over a minute. All runs of a new
 campaign start together, so the first findings waited for the first run to end. Each worker now has one more slot, which takes
@@ -47,7 +47,7 @@ Standby slots wait in a queue of their own, and one is woken for a shrink. Wakin
 **What only 400 nodes showed.** 31 of 134 findings ended as `not-reproduced`, though the 25 with a label had failed in 10 of 10
 replays. All were changed re-reads. In a long history the checker samples its cycles, so it
 reported such a read without its cycle. Every cut then showed the cycle instead, and the shrinker refused that as another
-type. No rule of the record checker objects to that state; it showed in the counts. The finding's own proof now counts in
+type. No rule of the record checker objected to that state; it showed in the counts, and [has a rule now](final-check.md). The finding's own proof now counts in
 a long schedule, and the shrink goes on under the checker's type. The 14 smallest then gave confirmed cases of 3 to 5 operations.
 
 ## Left
