@@ -63,17 +63,23 @@ final class AnomalyMatcher implements ReplayMatcher {
    * say nothing about minimality.
    */
   static boolean isReportedByChecker(ConsistencyModel model, Recording recording) {
-    return Checker.checkSteps(recording.schedule().getSteps(), model).anomalies().stream()
+    return hasAnomalyType(
+        Checker.checkSteps(recording.schedule().getSteps(), model).anomalies(), recording);
+  }
+
+  private static boolean hasAnomalyType(List<Anomaly> anomalies, Recording recording) {
+    return anomalies.stream()
         .anyMatch(anomaly -> anomaly.anomaly().equals(recording.anomaly().anomaly()));
   }
 
   /** Returns {@code recording} with the checker's first anomaly, if that has to replace its own. */
   static Optional<Recording> findRenamedRecording(ConsistencyModel model, Recording recording) {
-    if (isReportedByChecker(model, recording)) {
+    List<Step> steps = recording.schedule().getSteps();
+    List<Anomaly> anomalies = Checker.checkSteps(steps, model).anomalies();
+    if (hasAnomalyType(anomalies, recording)) {
       return Optional.empty();
     }
-    List<Step> steps = recording.schedule().getSteps();
-    return Checker.checkSteps(steps, model).anomalies().stream()
+    return anomalies.stream()
         .filter(anomaly -> ProofVerifier.verifyProof(steps, model, anomaly).isEmpty())
         .findFirst()
         .map(anomaly -> new Recording(recording.schedule(), anomaly));

@@ -72,6 +72,11 @@ final class FarmState {
     throw describeMissing("campaign", idOrName);
   }
 
+  /** Returns the finding of a shrink or a confirmation. */
+  FindingRecord getFinding(Job job) {
+    return getFinding(requireNonNull(job.getFindingId()));
+  }
+
   FindingRecord getFinding(String id) {
     return requireEntry(findings, "finding", id);
   }

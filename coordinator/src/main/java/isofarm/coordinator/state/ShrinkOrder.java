@@ -1,7 +1,5 @@
 package isofarm.coordinator.state;
 
-import static java.util.Objects.requireNonNull;
-
 import isofarm.api.report.FindingState;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -125,7 +123,7 @@ final class ShrinkOrder {
   /** A reassigned shrink does not count against itself. */
   private static Rank computeRank(FarmState state, CampaignRecord campaign, int queueIndex) {
     Job job = campaign.jobs.getQueue(TaskKind.SHRINK).get(queueIndex);
-    FindingRecord finding = state.getFinding(requireNonNull(job.getFindingId()));
+    FindingRecord finding = state.getFinding(job);
     int ownCount = job.task().taskId() == 0 ? 0 : 1;
     return new Rank(
         queueIndex,

@@ -1,7 +1,5 @@
 package isofarm.coordinator.state;
 
-import static java.util.Objects.requireNonNull;
-
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.work.Task;
 import java.util.ArrayList;
@@ -146,7 +144,7 @@ final class TaskSelection {
                 || hasQueuedReducedShrink(state, campaign));
     Predicate<Job> mayStart =
         job -> {
-          FindingRecord finding = getFinding(state, job);
+          FindingRecord finding = state.getFinding(job);
           return finding.isReduced()
               || (!needsReduced && !fullGroups.contains(finding.getPredictedGroup()));
         };
@@ -156,20 +154,16 @@ final class TaskSelection {
         .map(rank -> new Choice(campaign, TaskKind.SHRINK, rank.queueIndex()));
   }
 
-  private static FindingRecord getFinding(FarmState state, Job job) {
-    return state.getFinding(requireNonNull(job.getFindingId()));
-  }
-
   private static boolean hasQueuedReducedShrink(FarmState state, CampaignRecord campaign) {
     return campaign.jobs.getQueue(TaskKind.SHRINK).stream()
-        .anyMatch(job -> getFinding(state, job).isReduced());
+        .anyMatch(job -> state.getFinding(job).isReduced());
   }
 
   private static List<FindingRecord> listRunningUnreducedShrinks(
       FarmState state, CampaignRecord campaign) {
     return state.listLeases(campaign).stream()
         .filter(lease -> lease.getTask() instanceof Task.Shrink)
-        .map(lease -> getFinding(state, lease.grant.job()))
+        .map(lease -> state.getFinding(lease.grant.job()))
         .filter(finding -> !finding.isReduced())
         .toList();
   }

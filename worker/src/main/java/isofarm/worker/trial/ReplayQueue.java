@@ -73,8 +73,11 @@ final class ReplayQueue {
       removeCancelledJobs();
       boolean isDispatchOnly = listPostedIds().size() >= DISPATCH_ONLY_TRIAL_COUNT;
       for (Job job : jobs) {
-        if ((job.trialId == null && (job.isLocalOnly || !isDispatchOnly))
-            || (job.trialId != null && System.nanoTime() - job.sinceNanos > overdueNanos)) {
+        boolean isEligible =
+            job.trialId == null
+                ? job.isLocalOnly || !isDispatchOnly
+                : System.nanoTime() - job.sinceNanos > overdueNanos;
+        if (isEligible) {
           withdrawTrial(job);
           jobs.remove(job);
           return job;
