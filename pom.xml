@@ -15,12 +15,14 @@
   </licenses>
 
   <modules>
+    <module>base</module>
     <module>config</module>
     <module>history</module>
     <module>checker</module>
     <module>standin</module>
     <module>target</module>
-    <module>scheduler</module>
+    <module>execution</module>
+    <module>search</module>
     <module>shrinker</module>
     <module>api</module>
     <module>replication</module>
@@ -59,6 +61,11 @@
       </dependency>
       <dependency>
         <groupId>isofarm</groupId>
+        <artifactId>isofarm-base</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>isofarm</groupId>
         <artifactId>isofarm-config</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -84,7 +91,12 @@
       </dependency>
       <dependency>
         <groupId>isofarm</groupId>
-        <artifactId>isofarm-scheduler</artifactId>
+        <artifactId>isofarm-execution</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>isofarm</groupId>
+        <artifactId>isofarm-search</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -211,6 +223,11 @@
         <groupId>org.apache.commons</groupId>
         <artifactId>commons-compress</artifactId>
         <version>1.28.0</version>
+      </dependency>
+      <dependency>
+        <groupId>commons-codec</groupId>
+        <artifactId>commons-codec</artifactId>
+        <version>1.19.0</version>
       </dependency>
     </dependencies>
   </dependencyManagement>

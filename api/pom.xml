@@ -12,7 +12,15 @@
   <dependencies>
     <dependency>
       <groupId>isofarm</groupId>
-      <artifactId>isofarm-scheduler</artifactId>
+      <artifactId>isofarm-history</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>commons-codec</groupId>
+      <artifactId>commons-codec</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
     </dependency>
   </dependencies>
 </project>

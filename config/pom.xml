@@ -11,12 +11,8 @@
 
   <dependencies>
     <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-databind</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.fasterxml.jackson.datatype</groupId>
-      <artifactId>jackson-datatype-jsr310</artifactId>
+      <groupId>isofarm</groupId>
+      <artifactId>isofarm-base</artifactId>
     </dependency>
     <dependency>
       <groupId>org.yaml</groupId>

@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>isofarm</groupId>
+      <artifactId>isofarm-checker</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>isofarm</groupId>
       <artifactId>isofarm-api</artifactId>
     </dependency>
     <dependency>
@@ -27,6 +31,11 @@
       <groupId>org.seleniumhq.selenium</groupId>
       <artifactId>selenium-chrome-driver</artifactId>
       <version>4.35.0</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>isofarm</groupId>
+      <artifactId>isofarm-execution</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>isofarm</groupId>
-      <artifactId>isofarm-scheduler</artifactId>
+      <artifactId>isofarm-search</artifactId>
     </dependency>
     <dependency>
       <groupId>isofarm</groupId>

@@ -1,6 +1,6 @@
 @import isofarm.api.report.CampaignReport
 @import isofarm.api.report.CampaignSummary
-@import isofarm.config.EnumNames
+@import isofarm.base.EnumNames
 @import isofarm.report.html.CampaignView
 @import isofarm.report.html.CaseView
 @import isofarm.report.html.Link

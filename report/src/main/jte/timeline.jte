@@ -1,4 +1,4 @@
-@import isofarm.config.EnumNames
+@import isofarm.base.EnumNames
 @import isofarm.report.timeline.Timeline
 @import java.util.stream.Collectors
 @param Timeline timeline

@@ -1,7 +1,7 @@
 package isofarm.api;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
-import isofarm.config.Json;
+import isofarm.base.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.http.HttpRequest;

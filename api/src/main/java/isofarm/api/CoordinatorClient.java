@@ -33,7 +33,7 @@ import isofarm.api.work.LeaseRequest;
 import isofarm.api.work.OfflineResult;
 import isofarm.api.work.ResultStatus;
 import isofarm.api.work.TaskReport;
-import isofarm.config.Json;
+import isofarm.base.Json;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package isofarm.api;
 
-import isofarm.config.InconclusiveException;
+import isofarm.base.InconclusiveException;
 
 /** No leader answered within the retry timeout. The request may nevertheless take effect. */
 public final class CoordinatorUnavailableException extends InconclusiveException {

@@ -1,7 +1,7 @@
 package isofarm.api;
 
 import com.fasterxml.jackson.annotation.JsonValue;
-import isofarm.config.EnumNames;
+import isofarm.base.EnumNames;
 
 /** The cause of an error reply. */
 public enum ErrorCode {

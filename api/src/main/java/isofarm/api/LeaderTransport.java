@@ -3,7 +3,7 @@ package isofarm.api;
 import static java.util.Objects.requireNonNull;
 
 import isofarm.api.status.ReplicaSummary;
-import isofarm.config.Json;
+import isofarm.base.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;

@@ -1,8 +1,8 @@
 package isofarm.benchmarks;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import isofarm.config.InconclusiveException;
-import isofarm.config.Json;
+import isofarm.base.InconclusiveException;
+import isofarm.base.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,11 +1,11 @@
 package isofarm.checker;
 
+import isofarm.base.EnumNames;
 import isofarm.checker.graph.Dependency;
 import isofarm.checker.inference.Inference;
 import isofarm.checker.inference.Violation;
 import isofarm.checker.inference.ViolationSink;
 import isofarm.config.ConsistencyModel;
-import isofarm.config.EnumNames;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Edge;
 import isofarm.history.proof.EdgeType;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import isofarm.base.Json;
 import isofarm.checker.verifier.ProofVerifier;
 import isofarm.config.ConsistencyModel;
-import isofarm.config.Json;
 import isofarm.history.format.HistoryFiles;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.table.History;

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.github.luben.zstd.Zstd;
+import isofarm.base.InvalidInputException;
 import isofarm.checker.verifier.ProofVerifier;
 import isofarm.config.ConsistencyModel;
-import isofarm.config.InvalidInputException;
 import isofarm.history.format.FindingFormat;
 import isofarm.history.format.HistoryFiles;
 import isofarm.history.proof.Anomaly;

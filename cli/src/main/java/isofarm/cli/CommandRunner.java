@@ -1,10 +1,10 @@
 package isofarm.cli;
 
 import isofarm.api.ApiException;
+import isofarm.base.Durations;
+import isofarm.base.InconclusiveException;
+import isofarm.base.InvalidInputException;
 import isofarm.config.ConsistencyModel;
-import isofarm.config.Durations;
-import isofarm.config.InconclusiveException;
-import isofarm.config.InvalidInputException;
 import isofarm.config.IsolationLevel;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -18,7 +18,12 @@ class ArchitectureTest {
   private static final String[] PURE_PACKAGES = {
     "isofarm.checker..",
     "isofarm.shrinker..",
-    "isofarm.scheduler.search.*..",
+    "isofarm.search.dispatch..",
+    "isofarm.search.feedback..",
+    "isofarm.search.plan..",
+    "isofarm.search.strategy..",
+    "isofarm.search.swarm..",
+    "isofarm.search.workload..",
     "isofarm.coordinator.state.."
   };
 
@@ -35,6 +40,17 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideInAPackage("isofarm.standin..")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void apiAndReportDoNotDependOnTarget() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("isofarm.api..", "isofarm.report..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("isofarm.target..", "isofarm.execution..", "isofarm.search..")
         .check(PRODUCT);
   }
 

@@ -3,7 +3,7 @@ package isofarm.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import isofarm.config.Json;
+import isofarm.base.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

@@ -4,8 +4,8 @@ import static isofarm.cli.IsofarmProcess.runIsofarm;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import isofarm.base.Json;
 import isofarm.cli.IsofarmProcess.Result;
-import isofarm.config.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package isofarm.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import isofarm.config.Json;
+import isofarm.base.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,7 +2,7 @@ package isofarm.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import isofarm.config.DurableFiles;
+import isofarm.base.DurableFiles;
 import java.io.IOException;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;

@@ -9,8 +9,8 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import isofarm.base.Json;
 import isofarm.cli.IsofarmProcess.Result;
-import isofarm.config.Json;
 import isofarm.target.resp.RespEncoder;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import isofarm.config.Json;
+import isofarm.base.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -7,7 +7,7 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import isofarm.config.Json;
+import isofarm.base.Json;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import isofarm.base.Json;
 import isofarm.cli.IsofarmProcess.Result;
-import isofarm.config.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

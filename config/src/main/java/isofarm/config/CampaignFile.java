@@ -2,6 +2,8 @@ package isofarm.config;
 
 import static java.util.Objects.requireNonNull;
 
+import isofarm.base.Durations;
+import isofarm.base.InvalidInputException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;

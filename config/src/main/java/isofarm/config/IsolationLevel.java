@@ -2,6 +2,7 @@ package isofarm.config;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import isofarm.base.EnumNames;
 
 /** The level that transactions request. {@link #REPEATABLE_READ} exists only on SQL targets. */
 public enum IsolationLevel {

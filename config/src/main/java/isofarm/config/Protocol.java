@@ -2,6 +2,7 @@ package isofarm.config;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import isofarm.base.EnumNames;
 
 /** The wire protocol of a target. */
 public enum Protocol {

@@ -1,5 +1,7 @@
 package isofarm.config;
 
+import isofarm.base.Durations;
+import isofarm.base.InvalidInputException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalTime;

@@ -1,5 +1,6 @@
 package isofarm.config;
 
+import isofarm.base.InvalidInputException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 

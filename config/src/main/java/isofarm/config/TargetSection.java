@@ -1,5 +1,6 @@
 package isofarm.config;
 
+import isofarm.base.InvalidInputException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;

@@ -1,5 +1,7 @@
 package isofarm.config;
 
+import isofarm.base.InputFiles;
+import isofarm.base.InvalidInputException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.Reader;

@@ -3,6 +3,9 @@ package isofarm.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import isofarm.base.Durations;
+import isofarm.base.InvalidInputException;
+import isofarm.base.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package isofarm.coordinator;
 
 import isofarm.api.status.Member;
-import isofarm.config.InvalidInputException;
+import isofarm.base.InvalidInputException;
 import isofarm.coordinator.http.ApiServer;
 import isofarm.coordinator.http.Authenticator;
 import isofarm.coordinator.leader.LeaderLoop;

@@ -8,7 +8,7 @@ import isofarm.api.campaign.Submission;
 import isofarm.api.finding.Checkpoint;
 import isofarm.api.report.CampaignReport;
 import isofarm.api.work.Task;
-import isofarm.config.InvalidInputException;
+import isofarm.base.InvalidInputException;
 import isofarm.history.format.FindingFormat;
 import isofarm.replication.BlobHash;
 import isofarm.replication.ReplicaTuning;

@@ -6,7 +6,7 @@ import isofarm.api.report.CaseSummary;
 import isofarm.api.report.FindingSummary;
 import isofarm.api.report.ReportSource;
 import isofarm.api.report.TargetFailureSummary;
-import isofarm.config.Json;
+import isofarm.base.Json;
 import isofarm.config.Protocol;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Finding;

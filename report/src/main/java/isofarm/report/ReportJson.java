@@ -8,7 +8,7 @@ import isofarm.api.report.CampaignTotals;
 import isofarm.api.report.CaseSummary;
 import isofarm.api.report.FindingSummary;
 import isofarm.api.report.RetestSummary;
-import isofarm.config.Json;
+import isofarm.base.Json;
 import isofarm.report.ci.ReportVerdict;
 import isofarm.report.table.GroupRow;
 import isofarm.report.table.ReportPaths;

@@ -2,8 +2,8 @@ package isofarm.report;
 
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.ReportSource;
-import isofarm.config.DurableFiles;
-import isofarm.config.InconclusiveException;
+import isofarm.base.DurableFiles;
+import isofarm.base.InconclusiveException;
 import isofarm.report.ci.FailOn;
 import isofarm.report.table.ReplayCommand;
 import isofarm.report.table.ReportPaths;

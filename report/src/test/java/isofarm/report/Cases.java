@@ -1,10 +1,10 @@
 package isofarm.report;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import isofarm.base.Json;
 import isofarm.checker.Checker;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.IsolationLevel;
-import isofarm.config.Json;
 import isofarm.config.Protocol;
 import isofarm.config.TargetSpec;
 import isofarm.history.finding.Case;

@@ -1,8 +1,8 @@
 package isofarm.shrinker;
 
+import isofarm.execution.replay.Replay;
+import isofarm.execution.replay.Traces;
 import isofarm.history.step.Request;
-import isofarm.scheduler.replay.Replay;
-import isofarm.scheduler.replay.Traces;
 import isofarm.shrinker.edit.Schedule;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;

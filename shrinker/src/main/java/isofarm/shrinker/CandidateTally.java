@@ -1,7 +1,7 @@
 package isofarm.shrinker;
 
+import isofarm.execution.replay.Replay;
 import isofarm.history.step.Reply;
-import isofarm.scheduler.replay.Replay;
 import isofarm.shrinker.CandidateCache.Run;
 import isofarm.shrinker.edit.Recording;
 import isofarm.shrinker.edit.Schedule;

@@ -1,10 +1,10 @@
 package isofarm.shrinker;
 
 import isofarm.config.ConsistencyModel;
+import isofarm.execution.replay.Replay;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
-import isofarm.scheduler.replay.Replay;
-import isofarm.scheduler.replay.ReplayMode;
+import isofarm.history.run.ReplayMode;
 import isofarm.shrinker.AnomalyMatcher.Criterion;
 import isofarm.shrinker.edit.Recording;
 import isofarm.shrinker.edit.Schedule;

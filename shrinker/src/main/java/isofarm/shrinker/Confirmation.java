@@ -1,11 +1,11 @@
 package isofarm.shrinker;
 
+import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.proof.Anomaly;
-import isofarm.scheduler.replay.ReplayMode;
-import isofarm.scheduler.replay.Replayer;
+import isofarm.history.run.ReplayMode;
 import isofarm.shrinker.AnomalyMatcher.Criterion;
 import isofarm.shrinker.edit.Recording;
 import java.util.concurrent.atomic.AtomicInteger;

@@ -1,6 +1,6 @@
 package isofarm.shrinker;
 
-import isofarm.scheduler.replay.ReplayMode;
+import isofarm.history.run.ReplayMode;
 import isofarm.shrinker.TrialRunner.Trial;
 import isofarm.shrinker.edit.Cuts;
 import isofarm.shrinker.edit.Recording;

@@ -1,6 +1,6 @@
 package isofarm.shrinker;
 
-import isofarm.config.EnumNames;
+import isofarm.base.EnumNames;
 import isofarm.history.proof.Observation;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;

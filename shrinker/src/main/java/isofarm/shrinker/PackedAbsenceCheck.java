@@ -1,7 +1,7 @@
 package isofarm.shrinker;
 
-import isofarm.scheduler.replay.Replay;
-import isofarm.scheduler.replay.ReplayMode;
+import isofarm.execution.replay.Replay;
+import isofarm.history.run.ReplayMode;
 import isofarm.shrinker.TrialRunner.Trial;
 import isofarm.shrinker.edit.Recording;
 import isofarm.shrinker.edit.Schedule;

@@ -1,8 +1,8 @@
 package isofarm.shrinker;
 
 import isofarm.config.ConsistencyModel;
-import isofarm.scheduler.replay.Replay;
-import isofarm.scheduler.replay.ReplayMode;
+import isofarm.execution.replay.Replay;
+import isofarm.history.run.ReplayMode;
 import isofarm.shrinker.AnomalyMatcher.Criterion;
 import isofarm.shrinker.CandidateTally.Rule;
 import isofarm.shrinker.TrialRunner.Trial;

@@ -1,6 +1,6 @@
 package isofarm.shrinker;
 
-import isofarm.scheduler.replay.Replay;
+import isofarm.execution.replay.Replay;
 import isofarm.shrinker.edit.Recording;
 import isofarm.shrinker.edit.Schedule;
 import java.util.Optional;

@@ -2,13 +2,13 @@ package isofarm.shrinker;
 
 import isofarm.checker.Checker;
 import isofarm.config.ConsistencyModel;
+import isofarm.execution.replay.Replay;
+import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.ReplayCounts;
+import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Step;
-import isofarm.scheduler.replay.Replay;
-import isofarm.scheduler.replay.ReplayMode;
-import isofarm.scheduler.replay.Replayer;
 import isofarm.shrinker.AnomalyMatcher.Criterion;
 import isofarm.shrinker.ReplayReport.Divergence;
 import isofarm.shrinker.ReplayReport.Outcome;

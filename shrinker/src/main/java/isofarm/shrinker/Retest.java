@@ -1,11 +1,11 @@
 package isofarm.shrinker;
 
+import isofarm.base.InconclusiveException;
 import isofarm.config.ConsistencyModel;
-import isofarm.config.InconclusiveException;
+import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.ReplayCounts;
-import isofarm.scheduler.replay.ReplayMode;
-import isofarm.scheduler.replay.Replayer;
+import isofarm.history.run.ReplayMode;
 import isofarm.shrinker.AnomalyMatcher.Criterion;
 import isofarm.shrinker.RetestResult.Verdict;
 import isofarm.shrinker.edit.Recording;

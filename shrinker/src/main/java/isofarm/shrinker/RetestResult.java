@@ -1,7 +1,7 @@
 package isofarm.shrinker;
 
 import com.fasterxml.jackson.annotation.JsonValue;
-import isofarm.config.EnumNames;
+import isofarm.base.EnumNames;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.ReplayCounts;
 import org.jspecify.annotations.Nullable;

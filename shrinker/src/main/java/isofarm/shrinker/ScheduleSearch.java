@@ -3,7 +3,7 @@ package isofarm.shrinker;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.ReplayCounts;
-import isofarm.scheduler.replay.ReplayMode;
+import isofarm.history.run.ReplayMode;
 import isofarm.shrinker.AnomalyMatcher.Criterion;
 import isofarm.shrinker.ShrinkProgress.Stage;
 import isofarm.shrinker.edit.Cuts;

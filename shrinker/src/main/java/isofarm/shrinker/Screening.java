@@ -1,10 +1,10 @@
 package isofarm.shrinker;
 
 import isofarm.config.ConsistencyModel;
+import isofarm.execution.replay.Replay;
 import isofarm.history.proof.Anomaly;
+import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Transactions;
-import isofarm.scheduler.replay.Replay;
-import isofarm.scheduler.replay.ReplayMode;
 import isofarm.shrinker.AnomalyMatcher.Criterion;
 import isofarm.shrinker.edit.Cuts;
 import isofarm.shrinker.edit.IndexedHistory;

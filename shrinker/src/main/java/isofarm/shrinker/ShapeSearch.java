@@ -1,14 +1,14 @@
 package isofarm.shrinker;
 
+import isofarm.base.EnumNames;
 import isofarm.config.ConsistencyModel;
-import isofarm.config.EnumNames;
+import isofarm.execution.replay.Replayer;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Observation;
+import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
-import isofarm.scheduler.replay.ReplayMode;
-import isofarm.scheduler.replay.Replayer;
 import isofarm.shrinker.AnomalyMatcher.Criterion;
 import isofarm.shrinker.edit.Cuts;
 import isofarm.shrinker.edit.IndexedHistory;

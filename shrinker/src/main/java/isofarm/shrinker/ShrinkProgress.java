@@ -1,7 +1,7 @@
 package isofarm.shrinker;
 
 import com.fasterxml.jackson.annotation.JsonValue;
-import isofarm.config.EnumNames;
+import isofarm.base.EnumNames;
 
 /**
  * The state of a running shrink.

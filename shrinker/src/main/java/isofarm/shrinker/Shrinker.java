@@ -1,11 +1,11 @@
 package isofarm.shrinker;
 
 import isofarm.config.ConsistencyModel;
+import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.Minimality;
-import isofarm.scheduler.replay.ReplayMode;
-import isofarm.scheduler.replay.Replayer;
+import isofarm.history.run.ReplayMode;
 import isofarm.shrinker.AnomalyMatcher.Criterion;
 import isofarm.shrinker.ShrinkProgress.Stage;
 import isofarm.shrinker.ShrinkResult.ConfirmedSchedule;

@@ -1,13 +1,13 @@
 package isofarm.shrinker;
 
-import isofarm.config.EnumNames;
+import isofarm.base.EnumNames;
+import isofarm.execution.replay.Replay;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Observation;
 import isofarm.history.proof.Proof;
 import isofarm.history.step.Statement;
 import isofarm.history.step.Transaction;
 import isofarm.history.step.Transactions;
-import isofarm.scheduler.replay.Replay;
 import isofarm.shrinker.edit.Recording;
 import isofarm.shrinker.edit.Schedule;
 import java.util.List;

@@ -1,7 +1,7 @@
 package isofarm.shrinker;
 
-import isofarm.scheduler.replay.Replay;
-import isofarm.scheduler.replay.Traces;
+import isofarm.execution.replay.Replay;
+import isofarm.execution.replay.Traces;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 
 /** Counts how often replays of one schedule gave each trace. */

@@ -1,11 +1,11 @@
 package isofarm.shrinker;
 
 import isofarm.config.ConsistencyModel;
+import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transactions;
-import isofarm.scheduler.replay.Replayer;
 import isofarm.shrinker.Screening.Need;
 import isofarm.shrinker.ShapeSearch.Shape;
 import isofarm.shrinker.SightingQueue.Sighting;

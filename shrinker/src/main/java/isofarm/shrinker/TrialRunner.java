@@ -2,9 +2,9 @@ package isofarm.shrinker;
 
 import static java.util.Objects.requireNonNull;
 
-import isofarm.scheduler.replay.Replay;
-import isofarm.scheduler.replay.ReplayMode;
-import isofarm.scheduler.replay.Replayer;
+import isofarm.execution.replay.Replay;
+import isofarm.execution.replay.Replayer;
+import isofarm.history.run.ReplayMode;
 import isofarm.shrinker.edit.Schedule;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,6 +1,6 @@
 /**
  * Triage, shrinking, confirmation and retesting. The only I/O is through {@link
- * isofarm.scheduler.replay.Replayer}.
+ * isofarm.execution.replay.Replayer}.
  *
  * <p>{@link isofarm.shrinker.Shrinker} searches with accelerated replays and spends fresh instances
  * only on claims:

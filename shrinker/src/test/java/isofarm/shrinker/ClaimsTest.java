@@ -4,13 +4,13 @@ import static isofarm.shrinker.Scripts.LOST_UPDATE;
 import static isofarm.shrinker.ShrinkerTest.shrinkFinding;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.Minimality;
 import isofarm.history.finding.ReplayCounts;
+import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Step;
-import isofarm.scheduler.replay.ReplayMode;
-import isofarm.scheduler.replay.Replayer;
 import isofarm.shrinker.ReplayReport.Outcome;
 import isofarm.shrinker.ShrinkResult.Shrunk;
 import isofarm.shrinker.edit.Recording;

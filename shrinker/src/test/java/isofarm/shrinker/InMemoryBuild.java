@@ -1,20 +1,20 @@
 package isofarm.shrinker;
 
+import isofarm.base.Json;
 import isofarm.checker.Checker;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.IsolationLevel;
-import isofarm.config.Json;
 import isofarm.config.TargetSpec;
+import isofarm.execution.replay.Replay;
+import isofarm.execution.replay.ReplayObserver;
+import isofarm.execution.replay.Replayer;
+import isofarm.execution.replay.ScheduleReplay;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.proof.Anomaly;
+import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Step;
-import isofarm.scheduler.replay.Replay;
-import isofarm.scheduler.replay.ReplayMode;
-import isofarm.scheduler.replay.ReplayObserver;
-import isofarm.scheduler.replay.Replayer;
-import isofarm.scheduler.replay.ScheduleReplay;
 import isofarm.standin.engine.Bug;
 import isofarm.standin.engine.EngineKind;
 import isofarm.standin.server.Database;

@@ -4,12 +4,12 @@ import static isofarm.shrinker.Scripts.LOST_UPDATE;
 import static isofarm.shrinker.Scripts.createFiller;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import isofarm.execution.replay.Replay;
+import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Finding;
+import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
-import isofarm.scheduler.replay.Replay;
-import isofarm.scheduler.replay.ReplayMode;
-import isofarm.scheduler.replay.Replayer;
 import isofarm.standin.engine.Bug;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,11 +3,11 @@ package isofarm.shrinker;
 import static isofarm.shrinker.Scripts.LOST_UPDATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
-import isofarm.scheduler.replay.Replayer;
 import isofarm.shrinker.RetestResult.Verdict;
 import isofarm.standin.engine.Bug;
 import org.junit.jupiter.api.Test;

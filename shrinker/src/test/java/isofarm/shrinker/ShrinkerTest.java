@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import isofarm.checker.Checker;
 import isofarm.checker.verifier.ProofVerifier;
+import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.Label;
@@ -20,7 +21,6 @@ import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
-import isofarm.scheduler.replay.Replayer;
 import isofarm.shrinker.ShrinkResult.Shrunk;
 import isofarm.shrinker.edit.Recording;
 import isofarm.shrinker.edit.Units;

@@ -5,10 +5,10 @@ import static isofarm.shrinker.Scripts.createFiller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.checker.verifier.ProofVerifier;
+import isofarm.execution.replay.Replayer;
 import isofarm.history.proof.Anomaly;
+import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Step;
-import isofarm.scheduler.replay.ReplayMode;
-import isofarm.scheduler.replay.Replayer;
 import isofarm.shrinker.TriageResult.Offer;
 import isofarm.standin.engine.Bug;
 import java.time.Duration;

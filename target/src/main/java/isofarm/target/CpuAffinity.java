@@ -3,7 +3,7 @@ package isofarm.target;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import isofarm.config.InconclusiveException;
+import isofarm.base.InconclusiveException;
 import isofarm.config.Protocol;
 import isofarm.config.TargetSpec;
 import java.io.IOException;

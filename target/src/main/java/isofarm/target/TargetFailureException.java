@@ -1,7 +1,7 @@
 package isofarm.target;
 
-import isofarm.config.Durations;
-import isofarm.config.InconclusiveException;
+import isofarm.base.Durations;
+import isofarm.base.InconclusiveException;
 import java.time.Duration;
 
 /** Thrown by an {@link Instance} that cannot be used any further. */

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import isofarm.config.InconclusiveException;
+import isofarm.base.InconclusiveException;
 import isofarm.config.Protocol;
 import isofarm.config.TargetSpec;
 import java.lang.reflect.Proxy;

@@ -5,7 +5,7 @@ import isofarm.api.CoordinatorClient;
 import isofarm.api.CoordinatorUnavailableException;
 import isofarm.api.work.Heartbeat;
 import isofarm.api.work.HeartbeatReply;
-import isofarm.config.DirectoryLocks;
+import isofarm.base.DirectoryLocks;
 import isofarm.target.CpuAffinity;
 import isofarm.target.DaemonThreadFactory;
 import isofarm.worker.build.Builds;

@@ -3,10 +3,10 @@ package isofarm.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.api.work.Task;
+import isofarm.execution.replay.Replay;
+import isofarm.execution.replay.Replayer;
+import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Step;
-import isofarm.scheduler.replay.Replay;
-import isofarm.scheduler.replay.ReplayMode;
-import isofarm.scheduler.replay.Replayer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,7 +1,7 @@
 package isofarm.api.campaign;
 
 import com.fasterxml.jackson.annotation.JsonValue;
-import isofarm.config.EnumNames;
+import isofarm.base.EnumNames;
 
 /** The phase of a campaign. */
 public enum CampaignState {

@@ -1,7 +1,7 @@
 package isofarm.api.finding;
 
 import com.fasterxml.jackson.annotation.JsonValue;
-import isofarm.config.EnumNames;
+import isofarm.base.EnumNames;
 import java.time.Duration;
 import java.util.List;
 

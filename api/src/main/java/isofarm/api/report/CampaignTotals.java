@@ -1,6 +1,6 @@
 package isofarm.api.report;
 
-import isofarm.scheduler.search.RunStatistics;
+import isofarm.history.run.RunStatistics;
 
 /**
  * Sums over the recorded seed results, leased and offline.

@@ -1,7 +1,7 @@
 package isofarm.api.report;
 
 import com.fasterxml.jackson.annotation.JsonValue;
-import isofarm.config.EnumNames;
+import isofarm.base.EnumNames;
 
 /** How far a finding has been shrunk. */
 public enum FindingState {

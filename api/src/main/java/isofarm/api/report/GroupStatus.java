@@ -1,7 +1,7 @@
 package isofarm.api.report;
 
 import com.fasterxml.jackson.annotation.JsonValue;
-import isofarm.config.EnumNames;
+import isofarm.base.EnumNames;
 
 /** A group's state on one campaign's build. Reports list groups in this order. */
 public enum GroupStatus {

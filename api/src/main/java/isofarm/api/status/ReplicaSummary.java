@@ -1,7 +1,7 @@
 package isofarm.api.status;
 
 import com.fasterxml.jackson.annotation.JsonValue;
-import isofarm.config.EnumNames;
+import isofarm.base.EnumNames;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package isofarm.api.trial;
 
-import isofarm.scheduler.replay.ReplayMode;
+import isofarm.history.run.ReplayMode;
 
 /**
  * One replay for another slot to run.

@@ -1,7 +1,7 @@
 package isofarm.api.work;
 
 import com.fasterxml.jackson.annotation.JsonValue;
-import isofarm.config.EnumNames;
+import isofarm.base.EnumNames;
 
 /** The result of replaying an earlier case on a new build. */
 public enum CaseVerdict {

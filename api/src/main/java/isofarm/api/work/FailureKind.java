@@ -1,7 +1,7 @@
 package isofarm.api.work;
 
 import com.fasterxml.jackson.annotation.JsonValue;
-import isofarm.config.EnumNames;
+import isofarm.base.EnumNames;
 
 /** Why a task could not be run. */
 public enum FailureKind {

@@ -1,7 +1,7 @@
 package isofarm.api.work;
 
 import com.fasterxml.jackson.annotation.JsonValue;
-import isofarm.config.EnumNames;
+import isofarm.base.EnumNames;
 
 /** What became of a reported result. */
 public enum ResultStatus {

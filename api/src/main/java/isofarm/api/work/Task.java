@@ -2,7 +2,7 @@ package isofarm.api.work;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import isofarm.scheduler.search.RunParameters;
+import isofarm.history.run.RunParameters;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

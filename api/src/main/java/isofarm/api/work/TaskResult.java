@@ -4,8 +4,8 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
-import isofarm.scheduler.search.RunFeedback;
-import isofarm.scheduler.search.RunStatistics;
+import isofarm.history.run.RunFeedback;
+import isofarm.history.run.RunStatistics;
 import org.jspecify.annotations.Nullable;
 
 /** The result of a {@link Task}. */

@@ -2,8 +2,8 @@ package isofarm.benchmarks.coordinator;
 
 import isofarm.api.campaign.Submission;
 import isofarm.api.report.SeedCounts;
-import isofarm.config.InconclusiveException;
-import isofarm.config.InvalidInputException;
+import isofarm.base.InconclusiveException;
+import isofarm.base.InvalidInputException;
 import isofarm.coordinator.setup.Role;
 import java.io.IOException;
 import java.time.Duration;

@@ -7,7 +7,7 @@ import isofarm.api.finding.OfferReply;
 import isofarm.api.finding.OfferReply.Decision;
 import isofarm.api.finding.Shape;
 import isofarm.api.work.Task;
-import isofarm.config.InconclusiveException;
+import isofarm.base.InconclusiveException;
 import isofarm.history.finding.Counterexample;
 import isofarm.target.CpuAffinity;
 import java.util.List;

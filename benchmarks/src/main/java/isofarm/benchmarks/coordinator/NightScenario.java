@@ -8,7 +8,7 @@ import isofarm.api.work.LeaseRequest;
 import isofarm.api.work.ResultStatus;
 import isofarm.api.work.TaskReport;
 import isofarm.api.work.WorkerIdentity;
-import isofarm.config.Json;
+import isofarm.base.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;

@@ -2,11 +2,11 @@ package isofarm.benchmarks.databases;
 
 import static java.util.stream.Collectors.joining;
 
+import isofarm.base.InconclusiveException;
 import isofarm.checker.Checker;
 import isofarm.checker.verifier.ProofVerifier;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
-import isofarm.config.InconclusiveException;
 import isofarm.config.IsolationLevel;
 import isofarm.config.PromisedModels;
 import isofarm.config.SearchSettings;
@@ -16,10 +16,10 @@ import isofarm.history.finding.Finding;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.format.FindingFormat;
 import isofarm.history.proof.Anomaly;
+import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transactions;
-import isofarm.scheduler.search.RunResult;
-import isofarm.scheduler.search.RunStatistics;
+import isofarm.search.RunResult;
 import isofarm.target.Target;
 import isofarm.target.Targets;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package isofarm.benchmarks.databases;
 
+import isofarm.base.InconclusiveException;
+import isofarm.base.InvalidInputException;
 import isofarm.benchmarks.search.PinnedPool;
-import isofarm.config.InconclusiveException;
-import isofarm.config.InvalidInputException;
 import isofarm.config.IsolationLevel;
 import isofarm.target.CpuAffinity;
 import java.io.IOException;

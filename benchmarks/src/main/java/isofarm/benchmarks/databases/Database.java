@@ -5,9 +5,9 @@ import static isofarm.config.IsolationLevel.REPEATABLE_READ;
 import static isofarm.config.IsolationLevel.SERIALIZABLE;
 import static isofarm.config.IsolationLevel.SNAPSHOT_ISOLATION;
 
+import isofarm.base.InvalidInputException;
 import isofarm.config.Campaign;
 import isofarm.config.CampaignFile;
-import isofarm.config.InvalidInputException;
 import isofarm.config.IsolationLevel;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,14 +1,14 @@
 package isofarm.benchmarks.databases;
 
+import isofarm.base.Json;
 import isofarm.config.Campaign;
-import isofarm.config.Json;
 import isofarm.history.finding.RunOrigin;
-import isofarm.scheduler.search.RunListener;
-import isofarm.scheduler.search.RunParameters;
-import isofarm.scheduler.search.RunResult;
-import isofarm.scheduler.search.RunStatistics;
-import isofarm.scheduler.search.SearchGuide;
-import isofarm.scheduler.search.SeedRunner;
+import isofarm.history.run.RunParameters;
+import isofarm.history.run.RunStatistics;
+import isofarm.search.RunListener;
+import isofarm.search.RunResult;
+import isofarm.search.SearchGuide;
+import isofarm.search.SeedRunner;
 import isofarm.target.Instance;
 import isofarm.target.Target;
 import java.time.Duration;

@@ -1,13 +1,13 @@
 package isofarm.benchmarks.databases;
 
 import isofarm.config.Campaign;
+import isofarm.execution.replay.ReplayObserver;
+import isofarm.execution.replay.ScheduleReplay;
+import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
-import isofarm.scheduler.replay.ReplayObserver;
-import isofarm.scheduler.replay.ScheduleReplay;
-import isofarm.scheduler.search.RunStatistics;
 import isofarm.target.Instance;
 import isofarm.target.Target;
 import isofarm.target.Targets;

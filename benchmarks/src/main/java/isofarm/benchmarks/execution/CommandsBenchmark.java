@@ -1,8 +1,8 @@
 package isofarm.benchmarks.execution;
 
+import isofarm.base.InconclusiveException;
+import isofarm.base.Json;
 import isofarm.benchmarks.Benchmarks;
-import isofarm.config.InconclusiveException;
-import isofarm.config.Json;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

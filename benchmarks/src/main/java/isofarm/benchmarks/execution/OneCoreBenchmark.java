@@ -1,10 +1,10 @@
 package isofarm.benchmarks.execution;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import isofarm.base.InconclusiveException;
+import isofarm.base.Json;
 import isofarm.benchmarks.Benchmarks;
 import isofarm.benchmarks.standin.PingPongProbe;
-import isofarm.config.InconclusiveException;
-import isofarm.config.Json;
 import isofarm.target.CpuAffinity;
 import java.io.IOException;
 import java.nio.file.Files;

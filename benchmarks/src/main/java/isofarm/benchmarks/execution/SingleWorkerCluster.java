@@ -1,6 +1,6 @@
 package isofarm.benchmarks.execution;
 
-import isofarm.config.InconclusiveException;
+import isofarm.base.InconclusiveException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

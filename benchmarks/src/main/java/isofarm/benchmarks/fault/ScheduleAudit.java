@@ -1,9 +1,9 @@
 package isofarm.benchmarks.fault;
 
+import isofarm.base.Json;
 import isofarm.benchmarks.fault.check.Verdict;
 import isofarm.benchmarks.shrinker.CaseAudit;
 import isofarm.checker.verifier.ProofVerifier;
-import isofarm.config.Json;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Label;

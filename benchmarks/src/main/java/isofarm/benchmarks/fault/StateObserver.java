@@ -5,7 +5,7 @@ import isofarm.api.TrafficLog;
 import isofarm.api.report.CampaignSummary;
 import isofarm.api.report.CaseSummary;
 import isofarm.api.report.FindingSummary;
-import isofarm.config.Json;
+import isofarm.base.Json;
 import isofarm.history.format.CaseFormat;
 import java.io.Closeable;
 import java.io.IOException;

@@ -2,8 +2,8 @@ package isofarm.benchmarks.replication;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import isofarm.base.LoopbackPorts;
 import isofarm.benchmarks.replication.BenchmarkReplica.Request;
-import isofarm.config.LoopbackPorts;
 import isofarm.replication.tls.CertificateAuthority;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;

@@ -1,6 +1,6 @@
 package isofarm.benchmarks.search;
 
-import isofarm.scheduler.search.RunStatistics;
+import isofarm.history.run.RunStatistics;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

@@ -1,9 +1,9 @@
 package isofarm.benchmarks.search;
 
+import isofarm.base.InvalidInputException;
 import isofarm.benchmarks.search.mutant.Trigger;
 import isofarm.config.Campaign;
 import isofarm.config.CampaignFile;
-import isofarm.config.InvalidInputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

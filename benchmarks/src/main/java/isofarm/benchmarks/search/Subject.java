@@ -2,12 +2,12 @@ package isofarm.benchmarks.search;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import isofarm.base.EnumNames;
 import isofarm.benchmarks.search.mutant.Fault;
 import isofarm.benchmarks.search.mutant.MutantInstance;
 import isofarm.benchmarks.search.mutant.Trigger;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
-import isofarm.config.EnumNames;
 import isofarm.config.IsolationLevel;
 import isofarm.config.SearchSettings;
 import isofarm.config.SessionRange;

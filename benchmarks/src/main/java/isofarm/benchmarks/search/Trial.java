@@ -1,20 +1,20 @@
 package isofarm.benchmarks.search;
 
+import isofarm.base.Json;
 import isofarm.cli.replay.LocalTarget;
 import isofarm.config.Campaign;
-import isofarm.config.Json;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.proof.Anomaly;
+import isofarm.history.run.RunParameters;
+import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transactions;
-import isofarm.scheduler.search.RunListener;
-import isofarm.scheduler.search.RunParameters;
-import isofarm.scheduler.search.RunResult;
-import isofarm.scheduler.search.RunStatistics;
-import isofarm.scheduler.search.SearchGuide;
-import isofarm.scheduler.search.SeedRunner;
+import isofarm.search.RunListener;
+import isofarm.search.RunResult;
+import isofarm.search.SearchGuide;
+import isofarm.search.SeedRunner;
 import isofarm.shrinker.ShrinkListener;
 import isofarm.shrinker.ShrinkResult;
 import isofarm.shrinker.Shrinker;

@@ -1,12 +1,12 @@
 package isofarm.benchmarks.search;
 
+import isofarm.base.EnumNames;
+import isofarm.base.InvalidInputException;
 import isofarm.config.Campaign;
-import isofarm.config.EnumNames;
-import isofarm.config.InvalidInputException;
 import isofarm.config.SearchSettings;
-import isofarm.scheduler.search.RunParameters;
-import isofarm.scheduler.search.SearchGuide;
-import isofarm.scheduler.search.swarm.Parameter;
+import isofarm.history.run.RunParameters;
+import isofarm.search.SearchGuide;
+import isofarm.search.swarm.Parameter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

@@ -1,10 +1,10 @@
 package isofarm.benchmarks.shrinker;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import isofarm.base.Json;
 import isofarm.checker.Checker;
 import isofarm.checker.verifier.ProofVerifier;
 import isofarm.config.ConsistencyModel;
-import isofarm.config.Json;
 import isofarm.history.finding.Case;
 import isofarm.history.format.CaseFormat;
 import isofarm.history.proof.Anomaly;

@@ -1,11 +1,11 @@
 package isofarm.benchmarks.shrinker;
 
 import isofarm.checker.Checker;
+import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Finding;
+import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
-import isofarm.scheduler.replay.ReplayMode;
-import isofarm.scheduler.replay.Replayer;
 import isofarm.shrinker.edit.Schedule;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;

@@ -4,9 +4,9 @@ import static java.util.stream.Collectors.joining;
 
 import isofarm.cli.replay.LocalTarget;
 import isofarm.history.finding.Finding;
-import isofarm.scheduler.search.RunListener;
-import isofarm.scheduler.search.RunResult;
-import isofarm.scheduler.search.SearchGuide;
+import isofarm.search.RunListener;
+import isofarm.search.RunResult;
+import isofarm.search.SearchGuide;
 import isofarm.shrinker.ShrinkListener;
 import isofarm.shrinker.ShrinkResult;
 import isofarm.shrinker.Shrinker;

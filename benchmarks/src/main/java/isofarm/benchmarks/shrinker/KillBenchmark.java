@@ -1,7 +1,7 @@
 package isofarm.benchmarks.shrinker;
 
+import isofarm.base.InconclusiveException;
 import isofarm.benchmarks.Benchmarks;
-import isofarm.config.InconclusiveException;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;

@@ -2,19 +2,19 @@ package isofarm.benchmarks.shrinker;
 
 import static java.util.stream.Collectors.joining;
 
+import isofarm.base.Json;
 import isofarm.cli.replay.LocalTarget;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.IsolationLevel;
-import isofarm.config.Json;
 import isofarm.config.TargetSpec;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.RunOrigin;
-import isofarm.scheduler.search.RunListener;
-import isofarm.scheduler.search.RunResult;
-import isofarm.scheduler.search.SearchGuide;
-import isofarm.scheduler.search.SeedRunner;
+import isofarm.search.RunListener;
+import isofarm.search.RunResult;
+import isofarm.search.SearchGuide;
+import isofarm.search.SeedRunner;
 import isofarm.standin.StandinCommand;
 import isofarm.standin.engine.Bug;
 import isofarm.standin.engine.EngineKind;

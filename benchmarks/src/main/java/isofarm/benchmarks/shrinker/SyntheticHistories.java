@@ -2,15 +2,15 @@ package isofarm.benchmarks.shrinker;
 
 import isofarm.checker.Checker;
 import isofarm.config.IsolationLevel;
+import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.proof.Anomaly;
+import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
-import isofarm.scheduler.replay.ReplayMode;
-import isofarm.scheduler.replay.Replayer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,8 +3,8 @@ package isofarm.benchmarks.shrinker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import isofarm.base.Json;
 import isofarm.checker.Checker;
-import isofarm.config.Json;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Label;

@@ -1,7 +1,7 @@
 package isofarm.cli.campaign;
 
+import isofarm.base.InconclusiveException;
 import isofarm.cli.Installation;
-import isofarm.config.InconclusiveException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,9 +1,9 @@
 package isofarm.cli.campaign;
 
+import isofarm.base.InputFiles;
+import isofarm.base.InvalidInputException;
+import isofarm.base.Json;
 import isofarm.cli.Installation;
-import isofarm.config.InputFiles;
-import isofarm.config.InvalidInputException;
-import isofarm.config.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

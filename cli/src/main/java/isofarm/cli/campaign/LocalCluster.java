@@ -2,7 +2,7 @@ package isofarm.cli.campaign;
 
 import isofarm.api.CoordinatorClient;
 import isofarm.api.status.Member;
-import isofarm.config.DirectoryLocks;
+import isofarm.base.DirectoryLocks;
 import isofarm.coordinator.setup.ClusterConfig;
 import isofarm.coordinator.setup.ClusterDirectory;
 import isofarm.coordinator.setup.ClusterInitializer;

@@ -4,7 +4,7 @@ import isofarm.api.campaign.CampaignState;
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.CampaignSummary;
 import isofarm.api.report.CaseSummary;
-import isofarm.config.Durations;
+import isofarm.base.Durations;
 import isofarm.report.table.Formats;
 import java.util.HashSet;
 import java.util.Set;

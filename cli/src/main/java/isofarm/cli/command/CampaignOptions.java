@@ -1,9 +1,9 @@
 package isofarm.cli.command;
 
+import isofarm.base.InvalidInputException;
 import isofarm.config.Campaign;
 import isofarm.config.CampaignFile;
-import isofarm.config.InvalidInputException;
-import isofarm.scheduler.search.SearchGuide;
+import isofarm.search.SearchGuide;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;

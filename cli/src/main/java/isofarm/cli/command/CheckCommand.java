@@ -2,12 +2,12 @@ package isofarm.cli.command;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import isofarm.base.InconclusiveException;
 import isofarm.checker.CheckResult;
 import isofarm.checker.Checker;
 import isofarm.checker.verifier.ProofVerifier;
 import isofarm.cli.ExitCodes;
 import isofarm.config.ConsistencyModel;
-import isofarm.config.InconclusiveException;
 import isofarm.history.format.HistoryFiles;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.table.History;

@@ -2,11 +2,11 @@ package isofarm.cli.command;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import isofarm.base.Json;
 import isofarm.checker.CheckResult;
 import isofarm.checker.render.ProofSvg;
 import isofarm.checker.render.ProofText;
 import isofarm.config.ConsistencyModel;
-import isofarm.config.Json;
 import isofarm.history.proof.Anomaly;
 import java.io.IOException;
 import java.io.StringWriter;

@@ -1,7 +1,7 @@
 package isofarm.cli.command;
 
 import isofarm.api.CoordinatorClient;
-import isofarm.config.InvalidInputException;
+import isofarm.base.InvalidInputException;
 import isofarm.coordinator.setup.ClusterConfig;
 import isofarm.coordinator.setup.ClusterDirectory;
 import isofarm.coordinator.setup.Role;

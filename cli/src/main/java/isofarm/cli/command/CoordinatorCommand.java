@@ -1,8 +1,8 @@
 package isofarm.cli.command;
 
 import isofarm.api.status.Member;
+import isofarm.base.InvalidInputException;
 import isofarm.cli.ExitCodes;
-import isofarm.config.InvalidInputException;
 import isofarm.coordinator.Coordinator;
 import isofarm.coordinator.CoordinatorSettings;
 import isofarm.coordinator.command.Timeouts;

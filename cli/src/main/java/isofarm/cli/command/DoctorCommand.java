@@ -1,10 +1,10 @@
 package isofarm.cli.command;
 
+import isofarm.base.Json;
 import isofarm.cli.ExitCodes;
 import isofarm.config.Campaign;
-import isofarm.config.Json;
-import isofarm.scheduler.doctor.Diagnosis;
-import isofarm.scheduler.doctor.Doctor;
+import isofarm.execution.doctor.Diagnosis;
+import isofarm.execution.doctor.Doctor;
 import isofarm.target.CpuAffinity;
 import isofarm.target.Target;
 import isofarm.target.Targets;

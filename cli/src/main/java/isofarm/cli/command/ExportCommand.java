@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import isofarm.base.DurableFiles;
+import isofarm.base.InputFiles;
+import isofarm.base.InvalidInputException;
+import isofarm.base.Json;
 import isofarm.cli.ExitCodes;
-import isofarm.config.DurableFiles;
-import isofarm.config.InputFiles;
-import isofarm.config.InvalidInputException;
-import isofarm.config.Json;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.format.CaseFormat;

@@ -1,8 +1,8 @@
 package isofarm.cli.command;
 
+import isofarm.base.InconclusiveException;
 import isofarm.checker.render.ProofText;
 import isofarm.checker.verifier.ProofVerifier;
-import isofarm.config.InconclusiveException;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.RunOrigin;
@@ -10,7 +10,7 @@ import isofarm.history.format.FindingFormat;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transactions;
-import isofarm.scheduler.search.RunListener;
+import isofarm.search.RunListener;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

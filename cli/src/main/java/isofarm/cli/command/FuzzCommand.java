@@ -1,12 +1,12 @@
 package isofarm.cli.command;
 
+import isofarm.base.InputFiles;
+import isofarm.base.InvalidInputException;
+import isofarm.base.Json;
 import isofarm.config.Campaign;
-import isofarm.config.InputFiles;
-import isofarm.config.InvalidInputException;
-import isofarm.config.Json;
-import isofarm.scheduler.search.RunParameters;
-import isofarm.scheduler.search.SearchGuide;
-import isofarm.scheduler.search.SeedRunner;
+import isofarm.history.run.RunParameters;
+import isofarm.search.SearchGuide;
+import isofarm.search.SeedRunner;
 import isofarm.target.CpuAffinity;
 import isofarm.target.Instance;
 import isofarm.target.Target;

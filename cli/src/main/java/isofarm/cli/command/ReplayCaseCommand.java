@@ -1,5 +1,6 @@
 package isofarm.cli.command;
 
+import isofarm.base.InvalidInputException;
 import isofarm.cli.ExitCodes;
 import isofarm.cli.replay.LocalTarget;
 import isofarm.cli.replay.ReplayOutput;
@@ -7,10 +8,9 @@ import isofarm.cli.replay.SteppingReplayer;
 import isofarm.cli.replay.StoredSchedule;
 import isofarm.cli.replay.Terminal;
 import isofarm.config.CampaignFile;
-import isofarm.config.InvalidInputException;
 import isofarm.config.TargetSpec;
+import isofarm.execution.replay.Replayer;
 import isofarm.history.proof.Anomaly;
-import isofarm.scheduler.replay.Replayer;
 import isofarm.shrinker.ReplayReport;
 import isofarm.shrinker.ReplayReport.Outcome;
 import isofarm.shrinker.ReplaySeries;

@@ -1,14 +1,14 @@
 package isofarm.cli.command;
 
+import isofarm.base.DurableFiles;
+import isofarm.base.Json;
 import isofarm.cli.ExitCodes;
 import isofarm.config.Campaign;
-import isofarm.config.DurableFiles;
-import isofarm.config.Json;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.format.ScheduleFormat;
-import isofarm.scheduler.search.RunParameters;
-import isofarm.scheduler.search.RunResult;
-import isofarm.scheduler.search.RunStatistics;
+import isofarm.history.run.RunParameters;
+import isofarm.history.run.RunStatistics;
+import isofarm.search.RunResult;
 import java.io.IOException;
 import java.nio.file.Path;
 

@@ -2,6 +2,7 @@ package isofarm.cli.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import isofarm.base.InconclusiveException;
 import isofarm.cli.ExitCodes;
 import isofarm.cli.Installation;
 import isofarm.cli.campaign.StatusLine;
@@ -9,7 +10,6 @@ import isofarm.cli.replay.LocalTarget;
 import isofarm.cli.replay.ShrinkDirectory;
 import isofarm.config.Campaign;
 import isofarm.config.CampaignFile;
-import isofarm.config.InconclusiveException;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;

@@ -3,8 +3,8 @@ package isofarm.cli.command;
 import static java.util.Objects.requireNonNullElse;
 
 import isofarm.api.TrafficLog;
+import isofarm.base.InvalidInputException;
 import isofarm.cli.ExitCodes;
-import isofarm.config.InvalidInputException;
 import isofarm.coordinator.setup.Role;
 import isofarm.target.CpuAffinity;
 import isofarm.worker.Worker;

@@ -1,8 +1,8 @@
 package isofarm.cli.replay;
 
 import isofarm.config.TargetSpec;
-import isofarm.scheduler.replay.LocalReplayer;
-import isofarm.scheduler.replay.Replayer;
+import isofarm.execution.replay.LocalReplayer;
+import isofarm.execution.replay.Replayer;
 import isofarm.target.Instance;
 import isofarm.target.InstancePool;
 import isofarm.target.Target;

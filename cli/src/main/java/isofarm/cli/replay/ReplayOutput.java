@@ -4,7 +4,7 @@ import static isofarm.report.table.ControlCharacters.escapeLine;
 import static isofarm.report.table.ControlCharacters.escapeLog;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import isofarm.config.Json;
+import isofarm.base.Json;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.step.Step;

@@ -4,8 +4,8 @@ import static isofarm.report.table.ControlCharacters.escapeLine;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import isofarm.base.Json;
 import isofarm.cli.ExitCodes;
-import isofarm.config.Json;
 import isofarm.history.finding.Case;
 import isofarm.shrinker.RetestResult;
 import isofarm.shrinker.RetestResult.Verdict;

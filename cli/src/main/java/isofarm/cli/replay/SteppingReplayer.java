@@ -2,15 +2,15 @@ package isofarm.cli.replay;
 
 import static isofarm.report.table.ControlCharacters.escapeLine;
 
+import isofarm.execution.Release;
+import isofarm.execution.replay.Replay;
+import isofarm.execution.replay.ReplayObserver;
+import isofarm.execution.replay.Replayer;
+import isofarm.execution.replay.ScheduleReplay;
+import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.report.timeline.StepText;
-import isofarm.scheduler.execution.Release;
-import isofarm.scheduler.replay.Replay;
-import isofarm.scheduler.replay.ReplayMode;
-import isofarm.scheduler.replay.ReplayObserver;
-import isofarm.scheduler.replay.Replayer;
-import isofarm.scheduler.replay.ScheduleReplay;
 import isofarm.target.Instance;
 import java.io.IOException;
 import java.io.UncheckedIOException;

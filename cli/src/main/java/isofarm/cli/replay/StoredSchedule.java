@@ -1,6 +1,6 @@
 package isofarm.cli.replay;
 
-import isofarm.config.InputFiles;
+import isofarm.base.InputFiles;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.ReplayCounts;

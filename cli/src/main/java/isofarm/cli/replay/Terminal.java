@@ -3,8 +3,8 @@ package isofarm.cli.replay;
 import static isofarm.report.table.ControlCharacters.escapeLine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import isofarm.config.InvalidInputException;
-import isofarm.config.Json;
+import isofarm.base.InvalidInputException;
+import isofarm.base.Json;
 import isofarm.config.TargetSpec;
 import java.io.BufferedReader;
 import java.io.IOException;

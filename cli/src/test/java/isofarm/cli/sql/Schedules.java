@@ -1,10 +1,10 @@
 package isofarm.cli.sql;
 
+import isofarm.execution.replay.ReplayObserver;
+import isofarm.execution.replay.ScheduleReplay;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
-import isofarm.scheduler.replay.ReplayObserver;
-import isofarm.scheduler.replay.ScheduleReplay;
 import isofarm.target.Instance;
 import java.util.List;
 

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import isofarm.execution.replay.Traces;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
-import isofarm.scheduler.replay.Traces;
 import isofarm.target.Instance;
 import isofarm.target.Target;
 import isofarm.target.TargetFailureException;

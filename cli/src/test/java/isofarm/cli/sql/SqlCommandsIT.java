@@ -2,12 +2,12 @@ package isofarm.cli.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import isofarm.base.Json;
 import isofarm.checker.Checker;
 import isofarm.cli.IsofarmProcess;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.IsolationLevel;
-import isofarm.config.Json;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Label;

@@ -9,7 +9,7 @@ import isofarm.api.work.Heartbeat;
 import isofarm.api.work.WorkerIdentity;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.finding.RunOrigin;
-import isofarm.scheduler.search.RunParameters;
+import isofarm.history.run.RunParameters;
 import java.net.URI;
 import java.time.Instant;
 import java.util.List;

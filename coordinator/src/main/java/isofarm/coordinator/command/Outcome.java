@@ -3,7 +3,7 @@ package isofarm.coordinator.command;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import isofarm.api.work.TaskResult;
-import isofarm.scheduler.search.RunStatistics;
+import isofarm.history.run.RunStatistics;
 import org.jspecify.annotations.Nullable;
 
 /** A verified {@link TaskResult} whose schedules are replaced by references. */

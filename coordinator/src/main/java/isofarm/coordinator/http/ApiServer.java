@@ -4,7 +4,7 @@ import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.JavalinConfig;
 import io.javalin.util.JavalinException;
-import isofarm.config.InconclusiveException;
+import isofarm.base.InconclusiveException;
 import isofarm.coordinator.leader.Services;
 import java.net.InetSocketAddress;
 import java.time.Duration;

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.javalin.http.Context;
 import isofarm.api.ApiException;
 import isofarm.api.ErrorCode;
-import isofarm.config.InvalidInputException;
+import isofarm.base.InvalidInputException;
 import isofarm.coordinator.setup.ClusterDirectory;
 import isofarm.coordinator.setup.Role;
 import isofarm.replication.BlobHash;

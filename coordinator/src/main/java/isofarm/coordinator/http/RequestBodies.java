@@ -6,7 +6,7 @@ import io.javalin.http.Context;
 import isofarm.api.ApiException;
 import isofarm.api.ApiLimits;
 import isofarm.api.ErrorCode;
-import isofarm.config.Json;
+import isofarm.base.Json;
 import isofarm.history.step.Step;
 import java.io.IOException;
 import java.io.InputStream;

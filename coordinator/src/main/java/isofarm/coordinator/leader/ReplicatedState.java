@@ -5,7 +5,7 @@ import isofarm.api.ApiException;
 import isofarm.api.ApiLimits;
 import isofarm.api.ErrorCode;
 import isofarm.api.status.Member;
-import isofarm.config.Json;
+import isofarm.base.Json;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.CommandResult;
 import isofarm.coordinator.command.LogEntry;

@@ -3,7 +3,7 @@ package isofarm.coordinator.leader;
 import isofarm.api.ApiException;
 import isofarm.api.ErrorCode;
 import isofarm.api.finding.ScheduleSize;
-import isofarm.config.Json;
+import isofarm.base.Json;
 import isofarm.coordinator.command.CaseRef;
 import isofarm.coordinator.command.ScheduleRef;
 import isofarm.coordinator.state.StateView;

@@ -1,6 +1,6 @@
 package isofarm.coordinator.leader;
 
-import isofarm.config.Json;
+import isofarm.base.Json;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.state.Notification;
 import isofarm.coordinator.state.StateView;

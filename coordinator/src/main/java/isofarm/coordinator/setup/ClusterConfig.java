@@ -1,7 +1,7 @@
 package isofarm.coordinator.setup;
 
 import isofarm.api.status.Member;
-import isofarm.config.InvalidInputException;
+import isofarm.base.InvalidInputException;
 import isofarm.replication.Peer;
 import java.net.URI;
 import java.util.List;

@@ -3,9 +3,9 @@ package isofarm.coordinator.setup;
 import static java.util.Objects.requireNonNull;
 
 import isofarm.api.status.Member;
-import isofarm.config.DurableFiles;
-import isofarm.config.Json;
-import isofarm.config.LoopbackPorts;
+import isofarm.base.DurableFiles;
+import isofarm.base.Json;
+import isofarm.base.LoopbackPorts;
 import isofarm.replication.tls.CertificateAuthority;
 import isofarm.replication.tls.TlsFiles;
 import java.io.IOException;

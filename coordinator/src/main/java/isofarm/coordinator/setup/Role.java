@@ -1,6 +1,6 @@
 package isofarm.coordinator.setup;
 
-import isofarm.config.EnumNames;
+import isofarm.base.EnumNames;
 
 /** What a token permits. The admin token also has the other two roles. */
 public enum Role {

@@ -2,7 +2,7 @@ package isofarm.coordinator.state;
 
 import isofarm.api.report.ProgressSample;
 import isofarm.coordinator.command.Outcome;
-import isofarm.scheduler.search.RunStatistics;
+import isofarm.history.run.RunStatistics;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -10,7 +10,7 @@ import isofarm.api.trial.TrialClaimReply;
 import isofarm.api.trial.TrialPoll;
 import isofarm.api.trial.TrialPollReply;
 import isofarm.api.trial.TrialResult;
-import isofarm.scheduler.replay.ReplayMode;
+import isofarm.history.run.ReplayMode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

@@ -8,10 +8,10 @@ import java.util.List;
 /** A recorded schedule and the anomaly that its replies prove. */
 public record Counterexample(List<Step> steps, Anomaly anomaly) {
   public int countOperations() {
-    return (int) steps.stream().filter(step -> step.request().verb().isOperation()).count();
+    return (int) steps.stream().filter(Step::isOperation).count();
   }
 
   public int countTransactions() {
-    return (int) steps.stream().filter(step -> step.request().verb() == Verb.BEGIN).count();
+    return (int) steps.stream().filter(step -> step.hasVerb(Verb.BEGIN)).count();
   }
 }

@@ -1,7 +1,7 @@
 package isofarm.history.finding;
 
 import com.fasterxml.jackson.annotation.JsonValue;
-import isofarm.config.EnumNames;
+import isofarm.base.EnumNames;
 
 /** How reliable and how strong a finding or a case is. */
 public enum Label {

@@ -3,8 +3,8 @@ package isofarm.history.format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.luben.zstd.ZstdInputStream;
-import isofarm.config.InputFiles;
-import isofarm.config.InvalidInputException;
+import isofarm.base.InputFiles;
+import isofarm.base.InvalidInputException;
 import it.unimi.dsi.fastutil.io.FastBufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;

@@ -1,8 +1,8 @@
 package isofarm.history.format;
 
-import isofarm.config.DurableFiles;
-import isofarm.config.InputFiles;
-import isofarm.config.Json;
+import isofarm.base.DurableFiles;
+import isofarm.base.InputFiles;
+import isofarm.base.Json;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
@@ -30,7 +30,7 @@ public final class FindingFormat {
         });
   }
 
-  /** Decodes {@code bytes}, or throws {@link isofarm.config.InvalidInputException}. */
+  /** Decodes {@code bytes}, or throws {@link isofarm.base.InvalidInputException}. */
   public static Finding decodeFinding(byte[] bytes) {
     return BinaryReader.readFrame(
         KIND,

@@ -1,6 +1,6 @@
 package isofarm.history.format;
 
-import isofarm.config.InvalidInputException;
+import isofarm.base.InvalidInputException;
 
 /** The version that every stored form of this package carries. */
 final class FormatVersion {

@@ -2,7 +2,7 @@ package isofarm.history.format;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import isofarm.config.InputFiles;
+import isofarm.base.InputFiles;
 import isofarm.history.jepsen.JepsenReader;
 import isofarm.history.table.History;
 import isofarm.history.table.StepTabulator;

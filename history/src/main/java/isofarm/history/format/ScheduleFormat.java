@@ -1,8 +1,8 @@
 package isofarm.history.format;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import isofarm.config.InputFiles;
-import isofarm.config.Json;
+import isofarm.base.InputFiles;
+import isofarm.base.Json;
 import isofarm.history.step.Step;
 import isofarm.history.step.StepJson;
 import java.io.IOException;

@@ -47,7 +47,7 @@ public final class StepCodec {
     return BinaryWriter.writeFrame(KIND, writer -> writeSteps(writer, steps));
   }
 
-  /** Decodes {@code bytes}, or throws {@link isofarm.config.InvalidInputException}. */
+  /** Decodes {@code bytes}, or throws {@link isofarm.base.InvalidInputException}. */
   public static List<Step> decodeSteps(byte[] bytes) {
     return BinaryReader.readFrame(KIND, bytes, StepCodec::readSteps);
   }

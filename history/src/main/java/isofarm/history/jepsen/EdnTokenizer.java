@@ -2,7 +2,7 @@ package isofarm.history.jepsen;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import isofarm.config.InvalidInputException;
+import isofarm.base.InvalidInputException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;

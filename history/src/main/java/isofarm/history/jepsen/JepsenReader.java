@@ -2,7 +2,7 @@ package isofarm.history.jepsen;
 
 import static isofarm.history.table.History.NONE;
 
-import isofarm.config.InvalidInputException;
+import isofarm.base.InvalidInputException;
 import isofarm.history.step.Outcome;
 import isofarm.history.table.History;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;

@@ -1,6 +1,6 @@
 package isofarm.history.proof;
 
-import isofarm.config.EnumNames;
+import isofarm.base.EnumNames;
 import java.util.List;
 import java.util.StringJoiner;
 

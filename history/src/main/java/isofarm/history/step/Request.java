@@ -1,7 +1,7 @@
 package isofarm.history.step;
 
-import isofarm.config.EnumNames;
-import isofarm.config.InvalidInputException;
+import isofarm.base.EnumNames;
+import isofarm.base.InvalidInputException;
 import java.util.List;
 
 /**
@@ -11,7 +11,7 @@ import java.util.List;
  * @param second the value, suffix or scan end; empty if the verb takes none
  * @param form which equivalent statement form a SQL target uses, modulo the number that it has
  */
-public record Request(Verb verb, String first, String second, int form) {
+public record Request(Verb verb, String first, String second, int form) implements Action {
   public static final Request COMMIT = new Request(Verb.COMMIT, "", "");
   public static final Request ROLLBACK = new Request(Verb.ROLLBACK, "", "");
   public static final Request RESUME = new Request(Verb.RESUME, "", "");

@@ -5,8 +5,10 @@ import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One released request and its eventual reply.
+ * One released action and its eventual reply.
  *
+ * @param session 0 if {@code action} belongs to no session
+ * @param reply {@link Reply#OK} for a completed action that is not a request
  * @param delay how many later steps were released before the reply arrived; 0 unless the step
  *     blocked or raced
  * @param raced whether the next step was released without waiting for quiescence
@@ -15,9 +17,27 @@ import org.jspecify.annotations.Nullable;
 @JsonSerialize(using = StepJson.Serializer.class)
 @JsonDeserialize(using = StepJson.Deserializer.class)
 public record Step(
-    int session, Request request, Reply reply, int delay, boolean raced, @Nullable String sql) {
-  public Step(int session, Request request, Reply reply, int delay) {
-    this(session, request, reply, delay, false, null);
+    int session, Action action, Reply reply, int delay, boolean raced, @Nullable String sql) {
+  public Step(int session, Action action, Reply reply, int delay) {
+    this(session, action, reply, delay, false, null);
+  }
+
+  public boolean isRequest() {
+    return action instanceof Request;
+  }
+
+  /** Returns {@code action}. Requires {@link #isRequest}. */
+  public Request request() {
+    return (Request) action;
+  }
+
+  public boolean hasVerb(Verb verb) {
+    return action instanceof Request request && request.verb() == verb;
+  }
+
+  /** Returns whether {@code action} is a data statement. */
+  public boolean isOperation() {
+    return action instanceof Request request && request.verb().isOperation();
   }
 
   /** Returns whether the step had no reply when the next was released. */

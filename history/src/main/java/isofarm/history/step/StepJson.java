@@ -7,7 +7,7 @@ import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.SerializerProvider;
-import isofarm.config.InvalidInputException;
+import isofarm.base.InvalidInputException;
 import java.io.IOException;
 import java.util.List;
 

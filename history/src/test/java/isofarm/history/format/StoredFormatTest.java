@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.Zstd;
-import isofarm.config.InvalidInputException;
+import isofarm.base.InvalidInputException;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.Label;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import isofarm.config.InvalidInputException;
+import isofarm.base.InvalidInputException;
 import isofarm.history.format.HistoryFiles;
 import isofarm.history.proof.Observation;
 import isofarm.history.table.History;

@@ -1,6 +1,6 @@
 package isofarm.replication.blob;
 
-import isofarm.config.DurableFiles;
+import isofarm.base.DurableFiles;
 import isofarm.replication.BlobHash;
 import isofarm.replication.ReplicationException;
 import isofarm.replication.state.Receipts;

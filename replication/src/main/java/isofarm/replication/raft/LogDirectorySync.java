@@ -1,6 +1,6 @@
 package isofarm.replication.raft;
 
-import isofarm.config.DurableFiles;
+import isofarm.base.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

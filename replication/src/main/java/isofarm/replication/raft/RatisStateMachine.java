@@ -1,6 +1,6 @@
 package isofarm.replication.raft;
 
-import isofarm.config.DurableFiles;
+import isofarm.base.DurableFiles;
 import isofarm.replication.state.LogCodec;
 import isofarm.replication.state.Outcome;
 import isofarm.replication.state.ReplicatedState;

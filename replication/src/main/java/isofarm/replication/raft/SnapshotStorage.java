@@ -1,6 +1,6 @@
 package isofarm.replication.raft;
 
-import isofarm.config.DurableFiles;
+import isofarm.base.DurableFiles;
 import isofarm.replication.storage.SnapshotFile;
 import java.io.IOException;
 import java.nio.file.Files;

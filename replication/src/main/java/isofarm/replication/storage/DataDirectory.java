@@ -1,7 +1,7 @@
 package isofarm.replication.storage;
 
-import isofarm.config.DurableFiles;
-import isofarm.config.InvalidInputException;
+import isofarm.base.DurableFiles;
+import isofarm.base.InvalidInputException;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

@@ -2,7 +2,7 @@ package isofarm.replication.storage;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import isofarm.config.DurableFiles;
+import isofarm.base.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

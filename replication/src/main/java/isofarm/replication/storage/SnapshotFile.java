@@ -1,6 +1,6 @@
 package isofarm.replication.storage;
 
-import isofarm.config.DurableFiles;
+import isofarm.base.DurableFiles;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;

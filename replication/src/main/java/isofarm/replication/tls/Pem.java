@@ -2,8 +2,8 @@ package isofarm.replication.tls;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import isofarm.config.InputFiles;
-import isofarm.config.InvalidInputException;
+import isofarm.base.InputFiles;
+import isofarm.base.InvalidInputException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,7 +2,7 @@ package isofarm.replication.fault;
 
 import static isofarm.replication.fixture.LocalGroup.awaitCondition;
 
-import isofarm.config.DurableFiles;
+import isofarm.base.DurableFiles;
 import isofarm.replication.fixture.GroupFiles;
 import java.io.IOException;
 import java.nio.file.Files;

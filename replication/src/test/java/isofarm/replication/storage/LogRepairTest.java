@@ -2,7 +2,7 @@ package isofarm.replication.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import isofarm.config.DurableFiles;
+import isofarm.base.DurableFiles;
 import isofarm.replication.fixture.GroupFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;

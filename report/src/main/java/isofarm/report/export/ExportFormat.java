@@ -1,7 +1,7 @@
 package isofarm.report.export;
 
-import isofarm.config.EnumNames;
-import isofarm.config.InvalidInputException;
+import isofarm.base.EnumNames;
+import isofarm.base.InvalidInputException;
 import isofarm.config.Protocol;
 import isofarm.history.finding.Case;
 import java.util.List;

@@ -7,7 +7,7 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
 
 import isofarm.config.Protocol;
-import isofarm.config.SqlSchema;
+import isofarm.config.sql.SqlSchema;
 import isofarm.history.finding.Case;
 import java.util.List;
 import java.util.TreeMap;

@@ -2,7 +2,7 @@ package isofarm.report.export;
 
 import static isofarm.report.export.SqlStatement.terminateSql;
 
-import isofarm.config.SqlSchema;
+import isofarm.config.sql.SqlSchema;
 import isofarm.history.finding.Case;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

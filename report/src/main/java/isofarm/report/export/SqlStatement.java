@@ -1,6 +1,6 @@
 package isofarm.report.export;
 
-import isofarm.config.SqlSchema;
+import isofarm.config.sql.SqlSchema;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;

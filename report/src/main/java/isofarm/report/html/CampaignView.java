@@ -5,7 +5,7 @@ import static isofarm.report.table.Formats.formatCount;
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.CampaignSummary;
 import isofarm.api.report.CampaignTotals;
-import isofarm.config.Durations;
+import isofarm.base.Durations;
 import isofarm.report.ci.ReportVerdict;
 import isofarm.report.table.Fact;
 import isofarm.report.table.Formats;

@@ -8,7 +8,7 @@ import static java.util.Objects.requireNonNullElse;
 import isofarm.api.report.CampaignSummary;
 import isofarm.api.status.ReplicaSummary;
 import isofarm.api.status.WorkerSummary;
-import isofarm.config.Durations;
+import isofarm.base.Durations;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -1,7 +1,7 @@
 package isofarm.report.table;
 
 import isofarm.api.finding.ScheduleSize;
-import isofarm.config.Durations;
+import isofarm.base.Durations;
 import isofarm.history.finding.ReplayCounts;
 import java.time.Duration;
 import java.time.Instant;

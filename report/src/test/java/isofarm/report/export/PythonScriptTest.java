@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.config.Protocol;
 import isofarm.config.TargetSpec;
+import isofarm.execution.replay.LocalReplayer;
+import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Step;
 import isofarm.report.Cases;
 import isofarm.report.Programs;
-import isofarm.scheduler.replay.LocalReplayer;
-import isofarm.scheduler.replay.ReplayMode;
 import isofarm.standin.StandinCommand;
 import isofarm.target.InstancePool;
 import isofarm.target.Target;

@@ -1,9 +1,9 @@
 package isofarm.shrinker.edit;
 
+import isofarm.execution.replay.Replay;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
-import isofarm.scheduler.replay.Replay;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;

@@ -1,10 +1,10 @@
 package isofarm.shrinker.edit;
 
+import isofarm.execution.replay.Replay;
 import isofarm.history.step.KeyPrefix;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
-import isofarm.scheduler.replay.Replay;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

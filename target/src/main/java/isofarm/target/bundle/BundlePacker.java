@@ -3,7 +3,7 @@ package isofarm.target.bundle;
 import static java.util.Objects.requireNonNull;
 
 import com.github.luben.zstd.ZstdOutputStream;
-import isofarm.config.InvalidInputException;
+import isofarm.base.InvalidInputException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

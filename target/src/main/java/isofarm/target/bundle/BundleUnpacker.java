@@ -3,8 +3,8 @@ package isofarm.target.bundle;
 import static java.util.Objects.requireNonNull;
 
 import com.github.luben.zstd.ZstdInputStream;
-import isofarm.config.InputFiles;
-import isofarm.config.InvalidInputException;
+import isofarm.base.InputFiles;
+import isofarm.base.InvalidInputException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

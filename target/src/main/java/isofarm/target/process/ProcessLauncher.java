@@ -1,6 +1,6 @@
 package isofarm.target.process;
 
-import isofarm.config.InconclusiveException;
+import isofarm.base.InconclusiveException;
 import isofarm.config.TargetSpec;
 import isofarm.target.bundle.BundleUnpacker;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package isofarm.target.process;
 
-import isofarm.config.Durations;
-import isofarm.config.InconclusiveException;
+import isofarm.base.Durations;
+import isofarm.base.InconclusiveException;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;

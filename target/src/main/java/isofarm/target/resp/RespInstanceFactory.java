@@ -1,6 +1,6 @@
 package isofarm.target.resp;
 
-import isofarm.config.InconclusiveException;
+import isofarm.base.InconclusiveException;
 import isofarm.config.TargetSpec;
 import isofarm.target.Instance;
 import isofarm.target.InstanceFactory;

@@ -1,8 +1,8 @@
 package isofarm.target.sql;
 
-import isofarm.config.InconclusiveException;
+import isofarm.base.InconclusiveException;
 import isofarm.config.Protocol;
-import isofarm.config.SqlSchema;
+import isofarm.config.sql.SqlSchema;
 import isofarm.target.Instance;
 import isofarm.target.InstanceFactory;
 import isofarm.target.sql.dialect.Endpoint;

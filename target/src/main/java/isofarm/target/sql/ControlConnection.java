@@ -1,6 +1,6 @@
 package isofarm.target.sql;
 
-import isofarm.config.SqlSchema;
+import isofarm.config.sql.SqlSchema;
 import isofarm.target.TargetFailure;
 import isofarm.target.TargetFailureException;
 import isofarm.target.process.TargetProcess;

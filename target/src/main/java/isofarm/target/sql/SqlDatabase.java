@@ -1,7 +1,7 @@
 package isofarm.target.sql;
 
 import isofarm.config.Protocol;
-import isofarm.config.SqlSchema;
+import isofarm.config.sql.SqlSchema;
 import isofarm.target.sql.dialect.Dialect;
 import isofarm.target.sql.dialect.H2Dialect;
 import isofarm.target.sql.dialect.MariadbDialect;

@@ -1,6 +1,6 @@
 package isofarm.target.sql;
 
-import isofarm.config.SqlSchema;
+import isofarm.config.sql.SqlSchema;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;

@@ -2,9 +2,9 @@ package isofarm.target.sql;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import isofarm.config.InvalidInputException;
+import isofarm.base.InvalidInputException;
 import isofarm.config.IsolationLevel;
-import isofarm.config.SqlSchema;
+import isofarm.config.sql.SqlSchema;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import isofarm.target.sql.dialect.Dialect;

@@ -1,6 +1,6 @@
 package isofarm.worker.build;
 
-import isofarm.config.DurableFiles;
+import isofarm.base.DurableFiles;
 import isofarm.target.bundle.BundlePacker;
 import isofarm.target.bundle.BundleUnpacker;
 import isofarm.worker.outbox.CoordinatorLink;

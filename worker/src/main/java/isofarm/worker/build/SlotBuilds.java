@@ -1,6 +1,6 @@
 package isofarm.worker.build;
 
-import isofarm.scheduler.replay.LocalReplayer;
+import isofarm.execution.replay.LocalReplayer;
 import isofarm.shrinker.Triage;
 import isofarm.target.InstancePool;
 import java.io.IOException;

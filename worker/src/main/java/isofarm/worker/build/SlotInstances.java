@@ -1,7 +1,7 @@
 package isofarm.worker.build;
 
 import isofarm.config.Campaign;
-import isofarm.scheduler.replay.LocalReplayer;
+import isofarm.execution.replay.LocalReplayer;
 import isofarm.shrinker.Triage;
 import isofarm.target.InstancePool;
 

@@ -2,9 +2,9 @@ package isofarm.worker.outbox;
 
 import isofarm.api.finding.FindingUpload;
 import isofarm.api.finding.Shape;
-import isofarm.config.DurableFiles;
-import isofarm.config.InvalidInputException;
-import isofarm.config.Json;
+import isofarm.base.DurableFiles;
+import isofarm.base.InvalidInputException;
+import isofarm.base.Json;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,8 +1,8 @@
 package isofarm.worker.trial;
 
+import isofarm.execution.replay.Replay;
+import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Step;
-import isofarm.scheduler.replay.Replay;
-import isofarm.scheduler.replay.ReplayMode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

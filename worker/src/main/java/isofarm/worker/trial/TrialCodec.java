@@ -1,8 +1,8 @@
 package isofarm.worker.trial;
 
-import isofarm.config.Json;
+import isofarm.base.Json;
+import isofarm.execution.replay.Replay;
 import isofarm.history.format.StepCodec;
-import isofarm.scheduler.replay.Replay;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Optional;

@@ -2,8 +2,8 @@ package isofarm.worker.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import isofarm.scheduler.replay.Replay;
-import isofarm.scheduler.replay.ReplayMode;
+import isofarm.execution.replay.Replay;
+import isofarm.history.run.ReplayMode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;

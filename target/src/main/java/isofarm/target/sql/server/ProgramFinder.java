@@ -1,6 +1,6 @@
 package isofarm.target.sql.server;
 
-import isofarm.config.InvalidInputException;
+import isofarm.base.InvalidInputException;
 import isofarm.config.TargetSpec;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.attribute.PosixFilePermissions.asFileAttribute;
 import static java.nio.file.attribute.PosixFilePermissions.fromString;
 
-import isofarm.config.Durations;
-import isofarm.config.InconclusiveException;
+import isofarm.base.Durations;
+import isofarm.base.InconclusiveException;
 import isofarm.config.TargetSpec;
 import isofarm.target.process.DirectoryInitializer;
 import isofarm.target.process.ProcessLauncher;

@@ -1,0 +1,46 @@
+package isofarm.config.sql;
+
+import isofarm.config.Protocol;
+import java.util.List;
+
+/**
+ * The statements that precede the steps of a schedule on a SQL server. The adapter runs them, and
+ * exports repeat them.
+ *
+ * @param createTable creates {@link #TABLE}, whose keys sort bytewise, unless it exists
+ * @param sessionSetup what each session runs after it connects
+ */
+public record SqlSchema(String createTable, List<String> sessionSetup) {
+  public static final String TABLE = "isofarm_kv";
+
+  /** Starts the reply to a statement that the adapter cancelled because it closed a lock cycle. */
+  public static final String DEADLOCK_VICTIM_REPLY = "ABORTED deadlock victim";
+
+  /** Lock timeouts are disabled, because they would make a schedule depend on timing. */
+  public static SqlSchema forProtocol(Protocol protocol) {
+    String create = "CREATE TABLE IF NOT EXISTS " + TABLE;
+    return switch (protocol) {
+      case POSTGRESQL ->
+          new SqlSchema(
+              create + " (k bytea PRIMARY KEY, v bytea NOT NULL)",
+              List.of("SET bytea_output = 'escape'", "SET deadlock_timeout = '1d'"));
+      case MYSQL, MARIADB ->
+          new SqlSchema(
+              create + " (k VARBINARY(256) PRIMARY KEY, v MEDIUMBLOB NOT NULL) ENGINE = InnoDB",
+              List.of("SET innodb_lock_wait_timeout = 86400"));
+      // Only on an integer primary key does H2 wait for a concurrent insert of the same key. On any
+      // other unique index it retries in a busy loop, which no probe can tell from progress.
+      case H2 ->
+          new SqlSchema(
+              create
+                  + " (k VARCHAR(256) NOT NULL, v VARCHAR NOT NULL, key_hash BIGINT PRIMARY KEY);"
+                  + " CREATE INDEX IF NOT EXISTS "
+                  + TABLE
+                  + "_k ON "
+                  + TABLE
+                  + " (k)",
+              List.of("SET LOCK_TIMEOUT 86400000"));
+      case RESP -> throw new IllegalArgumentException("protocol resp has no SQL schema");
+    };
+  }
+}

@@ -1,0 +1,5 @@
+/** The table that SQL adapters and SQL exports share. */
+@NullMarked
+package isofarm.config.sql;
+
+import org.jspecify.annotations.NullMarked;

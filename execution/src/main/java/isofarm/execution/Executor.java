@@ -1,0 +1,210 @@
+package isofarm.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import isofarm.base.InvalidInputException;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import isofarm.target.Feature;
+import isofarm.target.Instance;
+import isofarm.target.TargetFailure;
+import isofarm.target.TargetFailureException;
+import java.time.Duration;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Releases the statements of a {@link StatementSource} on an {@link Instance}, one at a time, and
+ * records them. Fuzzing, replay, shrinking and the proxy all run through it.
+ */
+public final class Executor {
+  private static final Duration UNLIMITED = Duration.ofNanos(Long.MAX_VALUE);
+
+  /** How many stalls without a reply in between are resolved before they count as a hang. */
+  private static final int MAX_CONSECUTIVE_STALLS = 2;
+
+  private final Instance instance;
+  private final StatementSource source;
+  private final Sessions sessions;
+  private final QuiescenceDetector detector;
+  private final ReplyInterner interner = new ReplyInterner();
+
+  private final StepLog steps = new StepLog();
+
+  /** The latest release, if it raced and quiescence is still to be awaited. */
+  private @Nullable Session racing;
+
+  private int consecutiveStallCount;
+  private boolean hasBegunTransaction;
+  private boolean isFinished;
+  private @Nullable TargetFailure failure;
+
+  public Executor(Instance instance, StatementSource source) {
+    this.instance = instance;
+    this.source = source;
+    sessions = new Sessions(instance);
+    detector =
+        instance.getInfo().features().contains(Feature.WAITS)
+            ? new ProbingDetector(instance, sessions, source)
+            : new TimeoutDetector(instance, sessions, source);
+  }
+
+  /** Runs until the source is exhausted or the target fails. */
+  public void executeAllSteps() throws InterruptedException {
+    executeSteps(Integer.MAX_VALUE, UNLIMITED);
+  }
+
+  /**
+   * Continues the run, and pauses it at the first quiescence at which the run has {@code
+   * totalStepCount} steps or this call has taken {@code timeLimit}.
+   *
+   * @return false if the run has ended, because the source is exhausted or the target failed
+   * @throws InvalidInputException if the target does not support the isolation level
+   */
+  public boolean executeSteps(int totalStepCount, Duration timeLimit) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    long limitNanos = timeLimit.toNanos();
+    try {
+      while (!isFinished
+          && (racing != null
+              || (steps.getSize() < totalStepCount
+                  && System.nanoTime() - startNanos < limitNanos))) {
+        if (Thread.interrupted()) {
+          throw new InterruptedException();
+        }
+        executeNextStep();
+      }
+    } catch (TargetFailureException e) {
+      failure = e.toFailure(instance.readLog());
+      isFinished = true;
+    }
+    return !isFinished;
+  }
+
+  public int getStepCount() {
+    return steps.getSize();
+  }
+
+  /**
+   * Returns an immutable list of the steps so far. A step with no reply yet has {@link
+   * Reply#CLOSED}.
+   */
+  public List<Step> getSteps() {
+    NavigableMap<Integer, Step> unsetSteps = new TreeMap<>();
+    for (Session session : sessions.getOutstanding()) {
+      unsetSteps.put(session.stepIndex, createStep(session, Reply.CLOSED));
+    }
+    for (Session session : sessions.getAnswered()) {
+      if (session.reply != null) {
+        unsetSteps.put(session.stepIndex, createStep(session, session.reply));
+      }
+    }
+    return steps.createSnapshot(unsetSteps);
+  }
+
+  /** Returns the crash, hang or protocol violation that ended the run, or null. */
+  public @Nullable TargetFailure getFailure() {
+    return failure;
+  }
+
+  private void executeNextStep() throws InterruptedException {
+    Release release = source.chooseRelease();
+    if (release != null) {
+      sessions.sendRelease(release, steps.getSize());
+      steps.reserveStep();
+      interner.rememberRequest(release.request());
+      Session released = sessions.getSession(release.session());
+      if (release.raced()) {
+        racing = released;
+      } else {
+        settleTarget(released);
+      }
+    } else if (racing != null) {
+      // No step followed, so this one did not race after all.
+      racing.isRaced = false;
+      settleTarget(racing);
+    } else if (source.isAwaitingInput()) {
+      if (sessions.pollReplies(0)) {
+        settleTarget(null);
+      }
+    } else if (sessions.getOutstanding().isEmpty()) {
+      isFinished = true;
+    } else {
+      awaitBlockedStatements();
+      settleTarget(null);
+    }
+  }
+
+  /** With nothing to release, only the target can end a wait, as it does on a lock timeout. */
+  private void awaitBlockedStatements() throws InterruptedException {
+    if (sessions.getOutstanding().size() > 1) {
+      source.acceptSlowDeadlock();
+    }
+    if (sessions.pollReplies(instance.getStatementTimeout().toNanos())) {
+      consecutiveStallCount = 0;
+      return;
+    }
+    instance.checkHealth();
+    Session latest = sessions.getOutstanding().get(sessions.getOutstanding().size() - 1);
+    if (!sessions.hasPossibleHolder(latest) || ++consecutiveStallCount > MAX_CONSECUTIVE_STALLS) {
+      throw TargetFailureException.forTimeout(
+          latest.request.verb().name(), instance.getStatementTimeout());
+    }
+    sessions.cancelStatement(latest);
+  }
+
+  /** Waits for quiescence, then records the replies and passes them on in session order. */
+  private void settleTarget(@Nullable Session released) throws InterruptedException {
+    racing = null;
+    detector.awaitQuiescence(released);
+    List<Session> answered = sessions.getAnswered();
+    boolean hasLostConnection = false;
+    for (int index = 0; index < answered.size(); index++) {
+      Session session = answered.get(index);
+      recordReply(session, interner.internReply(requireNonNull(session.reply)));
+      hasLostConnection |= session.state.isClosed();
+    }
+    answered.clear();
+    if (hasLostConnection) {
+      instance.checkHealth();
+    }
+  }
+
+  private void recordReply(Session session, Reply reply) {
+    session.reply = null;
+    steps.setStep(session.stepIndex, createStep(session, reply));
+    if (session.request.verb() == Verb.COMMIT && !session.state.isClosed()) {
+      consecutiveStallCount = 0;
+    } else if (!hasBegunTransaction && session.request.verb() == Verb.BEGIN) {
+      // A separate test transaction would be missing from the schedule, so the first BEGIN decides.
+      checkIsolationLevel(session.request, reply);
+      hasBegunTransaction = !(reply instanceof Reply.Failure);
+    }
+    source.acceptReply(session.number, reply);
+  }
+
+  /** Throws {@link InvalidInputException} if {@code reply} refuses the level of {@code begin}. */
+  public static void checkIsolationLevel(Request begin, Reply reply) {
+    if (reply instanceof Reply.Failure error && error.text().startsWith("ERR")) {
+      throw new InvalidInputException(
+          "the target does not support isolation level "
+              + begin.first()
+              + ": it answered BEGIN with -"
+              + error.text());
+    }
+  }
+
+  private Step createStep(Session session, Reply reply) {
+    return new Step(
+        session.number,
+        session.request,
+        reply,
+        steps.getSize() - 1 - session.stepIndex,
+        session.isRaced,
+        null);
+  }
+}

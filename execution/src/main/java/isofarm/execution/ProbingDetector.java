@@ -1,0 +1,167 @@
+package isofarm.execution;
+
+import isofarm.history.step.Reply;
+import isofarm.history.step.Verb;
+import isofarm.target.Instance;
+import isofarm.target.TargetFailureException;
+import isofarm.target.WaitGraph;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Exact quiescence through the target's wait probe. The target is quiescent if one probe lists
+ * every statement that was outstanding when the probe was sent, with no cycle among them. A reply
+ * that arrives meanwhile may have woken a listed waiter, so it calls for another probe. Timing only
+ * decides when to probe, never the result.
+ */
+final class ProbingDetector implements QuiescenceDetector {
+  private static final long SLOW_DEADLOCK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long MAX_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long STALE_HOLDER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long SHORT_DEADLOCK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final Instance instance;
+  private final Sessions sessions;
+  private final StatementSource source;
+  private final ProbeDelay probeDelay;
+  private final long statementTimeoutNanos;
+
+  /** How long the target has to resolve a deadlock; short once it has failed to do so. */
+  private long deadlockTimeoutNanos;
+
+  /** False once the target has kept naming a holder whose transaction had ended. */
+  private boolean hasAccurateHolders = true;
+
+  ProbingDetector(Instance instance, Sessions sessions, StatementSource source) {
+    this.source = source;
+    this.instance = instance;
+    this.sessions = sessions;
+    probeDelay = new ProbeDelay(instance.getPollResolution().toNanos());
+    statementTimeoutNanos = instance.getStatementTimeout().toNanos();
+    deadlockTimeoutNanos = statementTimeoutNanos;
+  }
+
+  @Override
+  public void awaitQuiescence(@Nullable Session released) throws InterruptedException {
+    if (released != null) {
+      sessions.pollReplies(0);
+      if (released.isOutstanding && awaitReplyOrBlocking(released)) {
+        return;
+      }
+      if (cannotWakeWaiters(released)) {
+        return;
+      }
+    }
+    while (!sessions.getOutstanding().isEmpty() && !probeUntilReply()) {
+      // Each reply calls for a new probe.
+    }
+  }
+
+  /** Returns true if the target is quiescent with {@code released} blocked; false at its reply. */
+  private boolean awaitReplyOrBlocking(Session released) throws InterruptedException {
+    Verb verb = released.request.verb();
+    long delayNanos = probeDelay.getDelayNanos(verb);
+    if (delayNanos > 0) {
+      sessions.pollReplies(delayNanos);
+    }
+    while (released.isOutstanding) {
+      if (probeUntilReply()) {
+        probeDelay.recordBlocking(verb);
+        return true;
+      }
+    }
+    probeDelay.recordReply(verb, System.nanoTime() - released.releaseNanos);
+    return false;
+  }
+
+  /** Starting a transaction releases nothing, so the previous probe still holds. */
+  private boolean cannotWakeWaiters(Session released) {
+    if (released.request.verb() != Verb.BEGIN
+        || sessions.getAnswered().size() != 1
+        || !Reply.OK.equals(released.reply)) {
+      return false;
+    }
+    List<Session> outstanding = sessions.getOutstanding();
+    return outstanding.isEmpty() || !outstanding.get(outstanding.size() - 1).isRaced;
+  }
+
+  /** Returns true at quiescence, or false as soon as a statement has replied. */
+  private boolean probeUntilReply() throws InterruptedException {
+    long startNanos = System.nanoTime();
+    for (int probeCount = 1; ; probeCount++) {
+      long elapsedNanos = System.nanoTime() - startNanos;
+      WaitGraph graph = instance.probeWaits();
+      probeDelay.recordProbe(System.nanoTime() - startNanos - elapsedNanos);
+      Session running = findRunningSession(graph);
+      Session victim = running == null ? findDeadlockVictim(graph) : null;
+      if (running == null && victim == null && !awaitsStaleHolder(graph, elapsedNanos)) {
+        return true;
+      }
+      if (victim != null && instance.resolveDeadlock(victim.number)) {
+        awaitVictimReply(victim);
+        return false;
+      }
+      if (victim != null && elapsedNanos > SLOW_DEADLOCK_NANOS) {
+        source.acceptSlowDeadlock();
+      }
+      if (sessions.pollReplies(
+          Math.min(probeDelay.getRetryNanos(probeCount), MAX_PROBE_INTERVAL_NANOS))) {
+        return false;
+      }
+      if (running != null && elapsedNanos > statementTimeoutNanos) {
+        throw TargetFailureException.forTimeout(
+            running.request.verb().name(), instance.getStatementTimeout());
+      }
+      if (victim != null && elapsedNanos > deadlockTimeoutNanos) {
+        deadlockTimeoutNanos = Math.min(deadlockTimeoutNanos, SHORT_DEADLOCK_TIMEOUT_NANOS);
+        sessions.cancelStatement(victim);
+        return false;
+      }
+    }
+  }
+
+  private @Nullable Session findRunningSession(WaitGraph graph) {
+    List<Session> outstanding = sessions.getOutstanding();
+    for (int index = outstanding.size() - 1; index >= 0; index--) {
+      if (!graph.isWaiting(outstanding.get(index).number)) {
+        return outstanding.get(index);
+      }
+    }
+    return null;
+  }
+
+  /** Returns the last statement to be released among those on a cycle, or null without a cycle. */
+  private @Nullable Session findDeadlockVictim(WaitGraph graph) {
+    List<Session> outstanding = sessions.getOutstanding();
+    for (int index = outstanding.size() - 1; index > 0; index--) {
+      if (graph.isOnCycle(outstanding.get(index).number)) {
+        return outstanding.get(index);
+      }
+    }
+    return null;
+  }
+
+  /** A closed connection's locks are released asynchronously, so its waiters are about to wake. */
+  private boolean awaitsStaleHolder(WaitGraph graph, long elapsedNanos) {
+    for (int edgeIndex = 0; hasAccurateHolders && edgeIndex < graph.countEdges(); edgeIndex++) {
+      int holder = graph.getHolder(edgeIndex);
+      if (holder != WaitGraph.UNKNOWN_SESSION
+          && !sessions.getSession(holder).isActive()
+          && sessions.getSession(graph.getWaiter(edgeIndex)).isOutstanding) {
+        hasAccurateHolders = elapsedNanos < STALE_HOLDER_TIMEOUT_NANOS;
+        return hasAccurateHolders;
+      }
+    }
+    return false;
+  }
+
+  private void awaitVictimReply(Session victim) throws InterruptedException {
+    while (victim.isOutstanding) {
+      if (!sessions.pollReplies(statementTimeoutNanos)) {
+        throw TargetFailureException.forTimeout(
+            "a cancelled " + victim.request.verb(), instance.getStatementTimeout());
+      }
+    }
+  }
+}

@@ -1,0 +1,14 @@
+package isofarm.execution;
+
+import org.jspecify.annotations.Nullable;
+
+/** Decides when the target has done everything that the released statements make it do. */
+interface QuiescenceDetector {
+  /**
+   * Collects replies until each outstanding statement has replied or is blocked.
+   *
+   * @param released the session of the statement that was just released, or null after a reply that
+   *     no release caused
+   */
+  void awaitQuiescence(@Nullable Session released) throws InterruptedException;
+}

@@ -1,0 +1,31 @@
+package isofarm.execution;
+
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.target.SessionState;
+import org.jspecify.annotations.Nullable;
+
+/** The executor's view of one session and its latest step. */
+final class Session {
+  final int number;
+  final SessionState state = new SessionState();
+
+  int stepIndex;
+  Request request = Request.ROLLBACK;
+  boolean isRaced;
+  long releaseNanos;
+
+  /** The reply to the latest step, from its arrival until it is recorded at quiescence. */
+  @Nullable Reply reply;
+
+  boolean isOutstanding;
+
+  Session(int number) {
+    this.number = number;
+  }
+
+  /** Returns whether the session can hold a lock or a latch. */
+  boolean isActive() {
+    return isOutstanding || state.isInTransaction() || state.isPaused();
+  }
+}

@@ -1,0 +1,91 @@
+package isofarm.execution;
+
+import isofarm.history.step.Reply;
+import isofarm.target.Instance;
+import isofarm.target.ReplyConsumer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The sessions of a run: sends their requests and collects their replies. */
+final class Sessions implements ReplyConsumer {
+  private final Instance instance;
+
+  /** Indexed by session number. */
+  private final List<Session> sessions = new ArrayList<>();
+
+  /** In release order. */
+  private final List<Session> outstanding = new ArrayList<>();
+
+  /** The sessions with an unrecorded reply, in session order. */
+  private final List<Session> answered = new ArrayList<>();
+
+  Sessions(Instance instance) {
+    this.instance = instance;
+  }
+
+  Session getSession(int number) {
+    while (sessions.size() <= number) {
+      sessions.add(new Session(sessions.size()));
+    }
+    return sessions.get(number);
+  }
+
+  List<Session> getOutstanding() {
+    return outstanding;
+  }
+
+  List<Session> getAnswered() {
+    return answered;
+  }
+
+  /** Returns whether a session other than {@code waiter} could be holding what it waits for. */
+  boolean hasPossibleHolder(Session waiter) {
+    for (Session session : sessions) {
+      if (session != waiter && session.isActive()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void sendRelease(Release release, int stepIndex) throws InterruptedException {
+    Session session = getSession(release.session());
+    if (session.isOutstanding || session.reply != null || session.state.isClosed()) {
+      throw new IllegalStateException(
+          "session " + session.number + " is busy or closed and cannot take " + release.request());
+    }
+    session.stepIndex = stepIndex;
+    session.request = release.request();
+    session.isRaced = release.raced();
+    session.releaseNanos = System.nanoTime();
+    instance.sendRequest(session.number, release.request());
+    session.isOutstanding = true;
+    session.state.acceptRequest(release.request());
+    outstanding.add(session);
+  }
+
+  /** Collects replies, waiting up to {@code timeoutNanos}, and returns whether there was one. */
+  boolean pollReplies(long timeoutNanos) throws InterruptedException {
+    return instance.pollReplies(timeoutNanos, this);
+  }
+
+  /** Cancels the outstanding statement of {@code session} by closing its connection. */
+  void cancelStatement(Session session) throws InterruptedException {
+    instance.closeSession(session.number);
+    acceptReply(session.number, Reply.CLOSED);
+  }
+
+  @Override
+  public void acceptReply(int number, Reply reply) {
+    Session session = sessions.get(number);
+    session.reply = reply;
+    session.isOutstanding = false;
+    session.state.acceptReply(reply);
+    outstanding.remove(outstanding.lastIndexOf(session));
+    int index = answered.size();
+    while (index > 0 && answered.get(index - 1).number > number) {
+      index--;
+    }
+    answered.add(index, session);
+  }
+}

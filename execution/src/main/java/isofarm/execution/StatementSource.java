@@ -1,0 +1,43 @@
+package isofarm.execution;
+
+import isofarm.history.step.Reply;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the statements of a run. The executor alternates between {@link #chooseRelease} and, at
+ * quiescence, one {@link #acceptReply} for each statement that has replied, in session order. A
+ * released statement with no reply by the next {@link #chooseRelease} is blocked.
+ *
+ * <p>Sessions are numbered from 1 and connect on first use. The source sends ROLLBACK after an
+ * error other than ABORTED, RESUME after YIELD, and never reuses a session after CLOSED.
+ */
+public interface StatementSource {
+  /**
+   * Returns the next statement, or null if there is none now. After null the executor waits for an
+   * outstanding reply, or ends the run if no statement is outstanding.
+   */
+  @Nullable Release chooseRelease();
+
+  void acceptReply(int session, Reply reply);
+
+  /**
+   * Reports that the target left a deadlock to a timeout, so that a source may avoid further ones.
+   */
+  default void acceptSlowDeadlock() {}
+
+  /**
+   * Returns whether a recording says that the outstanding statement of {@code session} replies
+   * before the next release. Only a target without a wait probe needs this.
+   */
+  default boolean isReplyDue(int session) {
+    return false;
+  }
+
+  /**
+   * Returns whether the source may have a statement later although {@link #chooseRelease} returned
+   * null, as when it waits for an external client. The executor then asks again.
+   */
+  default boolean isAwaitingInput() {
+    return false;
+  }
+}

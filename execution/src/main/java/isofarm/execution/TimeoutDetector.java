@@ -1,0 +1,139 @@
+package isofarm.execution;
+
+import isofarm.history.step.Reply;
+import isofarm.history.step.Verb;
+import isofarm.target.Instance;
+import isofarm.target.TargetFailureException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Approximate quiescence for a target without a wait probe: a statement counts as blocked if it has
+ * no reply within the {@link AdaptiveTimeout}. A wrong guess changes the interleaving but never the
+ * soundness of the history, which records when each reply really arrived.
+ */
+final class TimeoutDetector implements QuiescenceDetector {
+  private static final int MIN_PING_COUNT = 2;
+
+  private final Instance instance;
+  private final Sessions sessions;
+  private final StatementSource source;
+  private final long resolutionNanos;
+  private final AdaptiveTimeout timeout = new AdaptiveTimeout();
+
+  /** The index of the latest step after which a blocked statement could have been woken. */
+  private int lastWakingStepIndex = -1;
+
+  private int currentStepIndex = -1;
+
+  TimeoutDetector(Instance instance, Sessions sessions, StatementSource source) {
+    this.instance = instance;
+    this.sessions = sessions;
+    this.source = source;
+    resolutionNanos = instance.getPollResolution().toNanos();
+  }
+
+  @Override
+  public void awaitQuiescence(@Nullable Session released) throws InterruptedException {
+    if (released != null) {
+      currentStepIndex = released.stepIndex;
+      awaitReleasedStatement(released);
+    }
+    if (mayHaveWokenWaiters()) {
+      awaitWokenStatements();
+    }
+    for (Session session : sessions.getAnswered()) {
+      if (session.stepIndex < currentStepIndex && !session.isRaced) {
+        recordLateReply(session);
+      }
+    }
+  }
+
+  private void awaitReleasedStatement(Session released) throws InterruptedException {
+    Verb verb = released.state.getStatementVerb();
+    if (!sessions.hasPossibleHolder(released)) {
+      if (!awaitReply(released, instance.getStatementTimeout().toNanos())) {
+        throw TargetFailureException.forTimeout(
+            released.request.verb().name(), instance.getStatementTimeout());
+      }
+    } else if (!awaitReply(released, getTimeoutNanos(released))) {
+      // A target that was descheduled answers PING only once it runs again.
+      instance.checkHealth();
+      if (!awaitReply(released, timeout.getTimeoutNanos(verb) / 2)) {
+        return;
+      }
+    }
+    // A reply that followed another session's may include a lock wait, such as a deadlock's.
+    if (sessions.getAnswered().size() == 1 && !(released.reply instanceof Reply.Failure)) {
+      timeout.recordLatency(verb, System.nanoTime() - released.releaseNanos);
+    }
+  }
+
+  private boolean awaitReply(Session session, long timeoutNanos) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeoutNanos;
+    long remainingNanos = timeoutNanos;
+    while (session.isOutstanding && awaitAnyReply(remainingNanos)) {
+      remainingNanos = deadlineNanos - System.nanoTime();
+    }
+    return !session.isOutstanding;
+  }
+
+  /** A wait that is too short to sleep is spent on PINGs, during which the target gets the core. */
+  private boolean awaitAnyReply(long timeoutNanos) throws InterruptedException {
+    if (timeoutNanos >= resolutionNanos) {
+      return sessions.pollReplies(timeoutNanos);
+    }
+    long deadlineNanos = System.nanoTime() + timeoutNanos;
+    for (int pingCount = 0; !sessions.pollReplies(0); pingCount++) {
+      if (pingCount >= MIN_PING_COUNT && System.nanoTime() - deadlineNanos >= 0) {
+        return false;
+      }
+      instance.checkHealth();
+    }
+    return true;
+  }
+
+  private void awaitWokenStatements() throws InterruptedException {
+    lastWakingStepIndex = currentStepIndex;
+    boolean hasReply = true;
+    while (hasReply && !sessions.getOutstanding().isEmpty()) {
+      long timeoutNanos = 0;
+      for (Session session : sessions.getOutstanding()) {
+        timeoutNanos = Math.max(timeoutNanos, getTimeoutNanos(session));
+      }
+      hasReply = awaitAnyReply(timeoutNanos);
+    }
+  }
+
+  /** Locks are released when a transaction ends, and latches when a paused statement moves on. */
+  private boolean mayHaveWokenWaiters() {
+    for (Session session : sessions.getAnswered()) {
+      if (!session.isActive() || session.request.verb() == Verb.RESUME) {
+        return true;
+      }
+    }
+    for (Session session : sessions.getOutstanding()) {
+      if (session.stepIndex < currentStepIndex && source.isReplyDue(session.number)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private long getTimeoutNanos(Session session) {
+    Verb verb = session.state.getStatementVerb();
+    return source.isReplyDue(session.number)
+        ? Math.min(timeout.getDueReplyTimeoutNanos(verb), instance.getStatementTimeout().toNanos())
+        : timeout.getTimeoutNanos(verb);
+  }
+
+  private void recordLateReply(Session session) {
+    if (session.stepIndex > lastWakingStepIndex) {
+      timeout.recordSlowStatement(
+          session.state.getStatementVerb(), System.nanoTime() - session.releaseNanos);
+    } else if (lastWakingStepIndex == currentStepIndex) {
+      timeout.recordBlockedStatement();
+    } else if (!(session.reply instanceof Reply.Failure)) {
+      timeout.recordLateWakeUp();
+    }
+  }
+}

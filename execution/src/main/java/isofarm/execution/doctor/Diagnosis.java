@@ -1,0 +1,45 @@
+package isofarm.execution.doctor;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of examining a target.
+ *
+ * @param missingFeatures each optional feature that the target lacks, and what it would gain
+ * @param measurements null if the target is too broken to run a workload
+ */
+public record Diagnosis(
+    String build,
+    List<String> features,
+    Map<String, String> missingFeatures,
+    List<Check> checks,
+    @Nullable Measurements measurements) {
+
+  /**
+   * One protocol rule.
+   *
+   * @param problem how the target broke the rule, or null if it passed
+   */
+  public record Check(String rule, @Nullable String problem) {}
+
+  /**
+   * Figures of one client and one instance.
+   *
+   * @param startMillis the median time from launch to readiness
+   * @param divergedReplayCount how many of {@code replayCount} replays differed from their
+   *     recording
+   */
+  public record Measurements(
+      double startMillis,
+      int statementCount,
+      double statementsPerSecond,
+      double blockedShare,
+      int replayCount,
+      int divergedReplayCount) {}
+
+  public long countProblems() {
+    return checks.stream().filter(check -> check.problem() != null).count();
+  }
+}

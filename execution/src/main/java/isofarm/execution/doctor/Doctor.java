@@ -1,0 +1,192 @@
+package isofarm.execution.doctor;
+
+import static isofarm.execution.doctor.ScriptClient.createGet;
+import static isofarm.execution.doctor.ScriptClient.createPut;
+
+import isofarm.base.Durations;
+import isofarm.base.EnumNames;
+import isofarm.base.InconclusiveException;
+import isofarm.config.Campaign;
+import isofarm.execution.Executor;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.target.Feature;
+import isofarm.target.Instance;
+import isofarm.target.RawCommandSupport;
+import isofarm.target.Target;
+import isofarm.target.TargetFailureException;
+import isofarm.target.TargetInfo;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Examines one target. Checks share an instance until one fails, because starts can be slow. */
+public final class Doctor {
+  private static final int MAX_CHECK_ATTEMPTS = 5;
+  private static final String RESTART_KEY = "doctor:restart";
+
+  private final Campaign campaign;
+  private final Consumer<Diagnosis.Check> listener;
+  private final TargetMeter meter;
+  private final List<Diagnosis.Check> checks = new ArrayList<>();
+  private @Nullable ScriptClient client;
+
+  /** Creates a doctor that tells {@code listener} of each check as it ends. */
+  public Doctor(Target target, Campaign campaign, Consumer<Diagnosis.Check> listener) {
+    this.campaign = campaign;
+    this.listener = listener;
+    meter = new TargetMeter(target, campaign);
+  }
+
+  /**
+   * Runs all checks and measurements.
+   *
+   * @throws InconclusiveException if the target does not start
+   * @throws InvalidInputException if it does not support the campaign's isolation level
+   */
+  public Diagnosis examineTarget() throws InterruptedException {
+    try {
+      Instance first = getClient().getInstance();
+      TargetInfo info = first.getInfo();
+      requireIsolationLevel();
+      checkRules(RequiredRules.listTransactionRules(campaign.search().sessions().maximum()));
+      boolean runsTransactions = checks.stream().allMatch(check -> check.problem() == null);
+      if (first instanceof RawCommandSupport) {
+        checkRules(RequiredRules.listWireRules());
+      }
+      checkRules(info.features().stream().sorted().map(FeatureRules::getRule).toList());
+      checkLaunchRules();
+      return new Diagnosis(
+          info.build(),
+          info.features().stream().sorted().map(EnumNames::formatName).toList(),
+          describeMissingFeatures(info),
+          checks,
+          runsTransactions ? measureTarget() : null);
+    } finally {
+      stopInstance();
+    }
+  }
+
+  private void requireIsolationLevel() throws InterruptedException {
+    ScriptClient current = getClient();
+    Request begin = current.createBegin();
+    Executor.checkIsolationLevel(begin, current.callStatement(current.openSession(), begin));
+    current.finishCheck();
+  }
+
+  private void checkLaunchRules() throws InterruptedException {
+    if (!Objects.equals(campaign.target().maxInstances(), 1)) {
+      checkRules(
+          List.of(
+              new Rule(
+                  "two instances run side by side with separate data", this::checkSecondInstance)));
+    }
+    checkRules(
+        List.of(
+            new Rule("a fresh instance is empty", this::checkFreshInstance),
+            new Rule("the target exits on SIGTERM", unused -> checkTermination())));
+  }
+
+  private void checkSecondInstance(ScriptClient first) throws RuleViolation, InterruptedException {
+    String key = first.createKey("k");
+    first.commitWrites(createPut(key, "1"));
+    try (Instance second = meter.startInstance()) {
+      new ScriptClient(second, campaign.isolation()).expectRead(createGet(key), Reply.NIL);
+    } catch (InconclusiveException e) {
+      throw new RuleViolation(
+          "use {port:NAME} for further ports and {data_dir} for files, or set max_instances: 1; "
+              + e.getMessage(),
+          false);
+    }
+  }
+
+  private void checkFreshInstance(ScriptClient first) throws RuleViolation, InterruptedException {
+    first.commitWrites(createPut(RESTART_KEY, "1"));
+    stopInstance();
+    getClient().expectRead(createGet(RESTART_KEY), Reply.NIL);
+  }
+
+  private void checkTermination() throws RuleViolation {
+    long startNanos = System.nanoTime();
+    stopInstance();
+    Duration timeout = campaign.target().stopTimeout();
+    if (System.nanoTime() - startNanos >= timeout.toNanos()) {
+      throw new RuleViolation(
+          "it needed SIGKILL after " + Durations.formatDuration(timeout) + " (stop_timeout)",
+          false);
+    }
+  }
+
+  private void checkRules(List<Rule> rules) throws InterruptedException {
+    for (Rule rule : rules) {
+      recordCheck(rule.text(), findProblem(rule));
+    }
+  }
+
+  private void recordCheck(String rule, @Nullable String problem) {
+    Diagnosis.Check check = new Diagnosis.Check(rule, problem);
+    checks.add(check);
+    listener.accept(check);
+  }
+
+  private @Nullable String findProblem(Rule rule) throws InterruptedException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        rule.script().runScript(getClient());
+        if (client != null) {
+          client.finishCheck();
+        }
+        return null;
+      } catch (RuleViolation e) {
+        stopInstance();
+        if (!e.isTransient() || attempt == MAX_CHECK_ATTEMPTS) {
+          return e.getMessage();
+        }
+      } catch (TargetFailureException e) {
+        stopInstance();
+        return e.getMessage();
+      }
+    }
+  }
+
+  private Diagnosis.@Nullable Measurements measureTarget() throws InterruptedException {
+    String rule = "concurrent transactions run without a crash or a hang";
+    try {
+      Diagnosis.Measurements measurements = meter.measureTarget();
+      recordCheck(rule, null);
+      return measurements;
+    } catch (TargetFailureException e) {
+      recordCheck(rule, e.getMessage());
+      return null;
+    }
+  }
+
+  private static Map<String, String> describeMissingFeatures(TargetInfo info) {
+    Map<String, String> gains = new LinkedHashMap<>();
+    for (Feature feature : Feature.values()) {
+      if (!info.features().contains(feature)) {
+        gains.put(EnumNames.formatName(feature), FeatureRules.describeGain(feature));
+      }
+    }
+    return gains;
+  }
+
+  private ScriptClient getClient() throws InterruptedException {
+    if (client == null) {
+      client = new ScriptClient(meter.startInstance(), campaign.isolation());
+    }
+    return client;
+  }
+
+  private void stopInstance() {
+    if (client != null) {
+      client.getInstance().close();
+      client = null;
+    }
+  }
+}

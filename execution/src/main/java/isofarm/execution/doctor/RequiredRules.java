@@ -1,0 +1,123 @@
+package isofarm.execution.doctor;
+
+import static isofarm.execution.doctor.ScriptClient.createGet;
+import static isofarm.execution.doctor.ScriptClient.createPut;
+
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Verb;
+import isofarm.target.RawCommandSupport;
+import java.util.List;
+
+/** The rules for the required commands. */
+final class RequiredRules {
+  private static final int MAX_KEY_BYTES = 256;
+  private static final int MAX_VALUE_BYTES = 64 << 10;
+
+  private RequiredRules() {}
+
+  /** Returns the rules that hold on every protocol. */
+  static List<Rule> listTransactionRules(int sessionCount) {
+    return List.of(
+        new Rule(
+            "an absent key reads as nil",
+            client -> client.expectRead(createGet(client.createKey("k")), Reply.NIL)),
+        new Rule("a transaction reads its own write", RequiredRules::checkOwnWrite),
+        new Rule(
+            "a committed write is visible to a later transaction",
+            client -> checkRoundTrip(client, client.createKey("k"), "1")),
+        new Rule("ROLLBACK discards writes", RequiredRules::checkRollback),
+        new Rule(
+            "ROLLBACK outside a transaction returns +OK",
+            client -> client.expectReply(client.openSession(), Request.ROLLBACK, Reply.OK)),
+        new Rule("closing a connection rolls back its transaction", RequiredRules::checkClose),
+        new Rule(
+            sessionCount + " connections can be open at once",
+            client -> checkConnections(client, sessionCount)));
+  }
+
+  /** Returns the rules that only a server of the target protocol itself can break. */
+  static List<Rule> listWireRules() {
+    return List.of(
+        new Rule(
+            "a statement or COMMIT outside a transaction returns -ERR",
+            RequiredRules::checkOutsideTransaction),
+        new Rule(
+            "BEGIN inside a transaction returns -ERR",
+            client -> client.expectError(client.beginTransaction(), client.createBegin())),
+        new Rule(
+            "BEGIN with an unknown level returns -ERR",
+            client ->
+                client.expectError(
+                    client.openSession(), new Request(Verb.BEGIN, "no-such-level", ""))),
+        new Rule("command names are case-insensitive", RequiredRules::checkLetterCase),
+        new Rule(
+            "keys and values are byte strings",
+            client -> checkRoundTrip(client, client.createKey("\0\r\n \u00ff"), "\u00c3\r\n$1\0")),
+        new Rule(
+            "an empty value differs from nil",
+            client -> checkRoundTrip(client, client.createKey("k"), "")),
+        new Rule("256-byte keys and 64 KiB values are accepted", RequiredRules::checkSizeLimits));
+  }
+
+  private static void checkOwnWrite(ScriptClient client)
+      throws RuleViolation, InterruptedException {
+    int session = client.beginTransaction();
+    client.expectReply(session, createPut(client.createKey("k"), "1"), Reply.OK);
+    client.expectReply(session, createGet(client.createKey("k")), new Reply.Value("1"));
+    client.expectReply(session, Request.COMMIT, Reply.OK);
+  }
+
+  private static void checkRoundTrip(ScriptClient client, String key, String value)
+      throws RuleViolation, InterruptedException {
+    client.commitWrites(createPut(key, value));
+    client.expectRead(createGet(key), new Reply.Value(value));
+  }
+
+  private static void checkRollback(ScriptClient client)
+      throws RuleViolation, InterruptedException {
+    int session = client.beginTransaction();
+    client.expectReply(session, createPut(client.createKey("k"), "1"), Reply.OK);
+    client.expectReply(session, Request.ROLLBACK, Reply.OK);
+    client.expectRead(createGet(client.createKey("k")), Reply.NIL);
+  }
+
+  private static void checkClose(ScriptClient client) throws RuleViolation, InterruptedException {
+    int session = client.beginTransaction();
+    client.expectReply(session, createPut(client.createKey("k"), "1"), Reply.OK);
+    client.closeSession(session);
+    client.expectRead(createGet(client.createKey("k")), Reply.NIL);
+    checkRoundTrip(client, client.createKey("k"), "2");
+  }
+
+  private static void checkConnections(ScriptClient client, int sessionCount)
+      throws RuleViolation, InterruptedException {
+    for (int count = 0; count < sessionCount; count++) {
+      client.expectReply(client.openSession(), Request.ROLLBACK, Reply.OK);
+    }
+  }
+
+  private static void checkOutsideTransaction(ScriptClient client)
+      throws RuleViolation, InterruptedException {
+    int session = client.openSession();
+    client.expectError(session, createGet(client.createKey("k")));
+    client.expectError(session, createPut(client.createKey("k"), "1"));
+    client.expectError(session, Request.COMMIT);
+  }
+
+  private static void checkLetterCase(ScriptClient client)
+      throws RuleViolation, InterruptedException {
+    Reply reply = ((RawCommandSupport) client.getInstance()).callRawCommand(List.of("pInG"));
+    if (!reply.equals(new Reply.Status("PONG"))) {
+      throw new RuleViolation(
+          "pInG returned " + ScriptClient.describeReply(reply) + "; expected +PONG", false);
+    }
+  }
+
+  private static void checkSizeLimits(ScriptClient client)
+      throws RuleViolation, InterruptedException {
+    String prefix = client.createKey("");
+    checkRoundTrip(
+        client, prefix + "k".repeat(MAX_KEY_BYTES - prefix.length()), "v".repeat(MAX_VALUE_BYTES));
+  }
+}

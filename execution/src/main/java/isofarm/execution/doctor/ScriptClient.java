@@ -1,0 +1,170 @@
+package isofarm.execution.doctor;
+
+import isofarm.config.IsolationLevel;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Verb;
+import isofarm.target.Instance;
+import isofarm.target.TargetFailureException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the statements of checks on one instance. Each check gets its own sessions and keys. */
+final class ScriptClient {
+  private static final int MAX_QUOTED_LENGTH = 60;
+
+  private final Instance instance;
+  private final IsolationLevel isolation;
+  private final Map<Integer, Reply> replies = new HashMap<>();
+  private final Set<Integer> openSessions = new TreeSet<>();
+  private int sessionCount;
+  private int checkCount;
+
+  ScriptClient(Instance instance, IsolationLevel isolation) {
+    this.instance = instance;
+    this.isolation = isolation;
+  }
+
+  Instance getInstance() {
+    return instance;
+  }
+
+  /** Closes the sessions of the current check and moves on to unused keys. */
+  void finishCheck() throws InterruptedException {
+    for (int session : List.copyOf(openSessions)) {
+      closeSession(session);
+    }
+    checkCount++;
+  }
+
+  String createKey(String name) {
+    return "doctor" + checkCount + ":" + name;
+  }
+
+  int openSession() {
+    openSessions.add(++sessionCount);
+    return sessionCount;
+  }
+
+  void closeSession(int session) throws InterruptedException {
+    openSessions.remove(session);
+    instance.closeSession(session);
+  }
+
+  Request createBegin() {
+    return new Request(Verb.BEGIN, isolation.toString(), "");
+  }
+
+  /** Returns a new session with an open transaction. */
+  int beginTransaction() throws RuleViolation, InterruptedException {
+    int session = openSession();
+    expectReply(session, createBegin(), Reply.OK);
+    return session;
+  }
+
+  /** Runs {@code writes} in a transaction of their own. */
+  void commitWrites(Request... writes) throws RuleViolation, InterruptedException {
+    int session = beginTransaction();
+    for (Request write : writes) {
+      expectReply(session, write, Reply.OK);
+    }
+    expectReply(session, Request.COMMIT, Reply.OK);
+  }
+
+  /** Runs {@code read} in a transaction of its own. */
+  void expectRead(Request read, Reply expected) throws RuleViolation, InterruptedException {
+    int session = beginTransaction();
+    expectReply(session, read, expected);
+    expectReply(session, Request.COMMIT, Reply.OK);
+  }
+
+  void expectReply(int session, Request request, Reply expected)
+      throws RuleViolation, InterruptedException {
+    Reply reply = callStatement(session, request);
+    if (!reply.equals(expected)) {
+      throw createViolation(request, describeReply(expected), reply);
+    }
+  }
+
+  void expectError(int session, Request request) throws RuleViolation, InterruptedException {
+    Reply reply = callStatement(session, request);
+    if (!(reply instanceof Reply.Failure failure && failure.text().startsWith("ERR"))) {
+      throw createViolation(request, "-ERR", reply);
+    }
+  }
+
+  Reply callStatement(int session, Request request) throws InterruptedException {
+    instance.sendRequest(session, request);
+    return awaitReply(session, request);
+  }
+
+  Reply awaitReply(int session, Request request) throws InterruptedException {
+    Reply reply = pollReply(session, instance.getStatementTimeout());
+    if (reply == null) {
+      throw TargetFailureException.forTimeout(
+          request.verb().name(), instance.getStatementTimeout());
+    }
+    return reply;
+  }
+
+  @Nullable Reply pollReply(int session, Duration timeout) throws InterruptedException {
+    boolean hasReply = true;
+    while (hasReply && !replies.containsKey(session)) {
+      hasReply = instance.pollReplies(timeout.toNanos(), replies::put);
+    }
+    return replies.remove(session);
+  }
+
+  static RuleViolation createViolation(Request request, String expected, Reply actual) {
+    boolean isTransient =
+        actual instanceof Reply.Failure failure && !failure.text().startsWith("ERR");
+    String statement =
+        request.listWords().stream().map(ScriptClient::escapeText).collect(Collectors.joining(" "));
+    return new RuleViolation(
+        statement + " returned " + describeReply(actual) + "; expected " + expected, isTransient);
+  }
+
+  static String describeReply(Reply reply) {
+    if (reply instanceof Reply.Status status) {
+      return "+" + escapeText(status.text());
+    } else if (reply instanceof Reply.Failure failure) {
+      return "-" + escapeText(failure.text());
+    } else if (reply instanceof Reply.Value value) {
+      return '"' + escapeText(value.text()) + '"';
+    } else if (reply instanceof Reply.Rows rows) {
+      return rows.keysAndValues().stream()
+          .limit(12)
+          .map(ScriptClient::escapeText)
+          .toList()
+          .toString();
+    }
+    return "nil";
+  }
+
+  private static String escapeText(String text) {
+    StringBuilder escaped = new StringBuilder();
+    text.chars()
+        .limit(MAX_QUOTED_LENGTH)
+        .forEach(
+            c ->
+                escaped.append(
+                    c >= ' ' && c <= '~' ? Character.toString(c) : String.format("\\x%02x", c)));
+    return text.length() > MAX_QUOTED_LENGTH
+        ? escaped + "... (" + text.length() + " bytes)"
+        : escaped.toString();
+  }
+
+  static Request createGet(String key) {
+    return new Request(Verb.GET, key, "");
+  }
+
+  static Request createPut(String key, String value) {
+    return new Request(Verb.PUT, key, value);
+  }
+}

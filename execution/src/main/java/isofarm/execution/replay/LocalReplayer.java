@@ -1,0 +1,106 @@
+package isofarm.execution.replay;
+
+import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.target.DaemonThreadFactory;
+import isofarm.target.Instance;
+import isofarm.target.InstancePool;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** Replays schedules on the instances of a pool, in the order in which they were queued. */
+public final class LocalReplayer implements Replayer, AutoCloseable {
+  /** Longer replays are intermediate results, which are never shown as SQL. */
+  private static final int MAX_STEPS_WITH_SQL = 20_000;
+
+  /** From this length on, round trips outweigh the start, which is faster on several cores. */
+  private static final int MIN_STEPS_ON_ONE_CORE = 10_000;
+
+  private final InstancePool pool;
+  private final int parallelism;
+  private final ExecutorService threads;
+
+  /**
+   * Creates a replayer that runs up to {@code parallelism} replays at once. It does not own {@code
+   * pool}.
+   */
+  public LocalReplayer(InstancePool pool, int parallelism) {
+    this.pool = pool;
+    this.parallelism = Math.min(parallelism, pool.getMaxInstances());
+    threads = Executors.newFixedThreadPool(this.parallelism, new DaemonThreadFactory("replay"));
+  }
+
+  @Override
+  public CompletableFuture<Replay> replaySchedule(List<Step> schedule, ReplayMode mode) {
+    CompletableFuture<Replay> result = new CompletableFuture<>();
+    threads.execute(new ReplayTask(this, schedule, mode, result));
+    return result;
+  }
+
+  private record ReplayTask(
+      LocalReplayer replayer,
+      List<Step> schedule,
+      ReplayMode mode,
+      CompletableFuture<Replay> result)
+      implements Runnable {
+    @Override
+    public void run() {
+      replayer.completeReplay(schedule, mode, result);
+    }
+  }
+
+  private void completeReplay(
+      List<Step> schedule, ReplayMode mode, CompletableFuture<Replay> result) {
+    try {
+      if (!result.isDone()) {
+        result.complete(runReplay(schedule, mode));
+      }
+    } catch (InterruptedException e) {
+      result.cancel(false);
+    } catch (RuntimeException | Error e) {
+      result.completeExceptionally(e);
+    }
+  }
+
+  private Replay runReplay(List<Step> schedule, ReplayMode mode) throws InterruptedException {
+    if (mode == ReplayMode.FRESH && schedule.size() >= MIN_STEPS_ON_ONE_CORE) {
+      pool.shareCoreWithFreshInstances();
+    }
+    Instance instance =
+        mode == ReplayMode.FRESH ? pool.acquireFreshInstance() : pool.acquireResetInstance();
+    boolean isReusable = false;
+    try {
+      Replay replay = ScheduleReplay.replaySchedule(instance, schedule, ReplayObserver.NONE);
+      isReusable = replay.targetFailure() == null;
+      if (instance.formatSql(Request.COMMIT) == null || schedule.size() > MAX_STEPS_WITH_SQL) {
+        return replay;
+      }
+      return new Replay(
+          ScheduleReplay.attachSql(instance, replay.steps()),
+          replay.sourceIndexes(),
+          replay.firstDivergentStep(),
+          replay.targetFailure(),
+          replay.targetLog());
+    } finally {
+      if (isReusable) {
+        pool.releaseInstance(instance);
+      } else {
+        pool.discardInstance(instance);
+      }
+    }
+  }
+
+  @Override
+  public int getParallelism() {
+    return parallelism;
+  }
+
+  /** Cancels the queued replays and interrupts the running ones. */
+  @Override
+  public void close() {
+    threads.shutdownNow().forEach(task -> ((ReplayTask) task).result().cancel(false));
+  }
+}

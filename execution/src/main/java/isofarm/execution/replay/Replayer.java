@@ -1,0 +1,15 @@
+package isofarm.execution.replay;
+
+import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Step;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Replays schedules on one build, locally or on other workers. */
+public interface Replayer {
+  /** Queues a replay. Cancelling the future drops a replay that has not started. */
+  CompletableFuture<Replay> replaySchedule(List<Step> schedule, ReplayMode mode);
+
+  /** Returns how many replays can make progress at the same time. */
+  int getParallelism();
+}

@@ -1,0 +1,165 @@
+package isofarm.execution.replay;
+
+import static java.util.Objects.requireNonNull;
+
+import isofarm.execution.Release;
+import isofarm.execution.StatementSource;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Releases a stored schedule: always its earliest step whose session is idle. The steps of a
+ * blocked session therefore wait, in order, while the other sessions go on. Once only blocked
+ * sessions have work left, paused statements are finished and idle transactions rolled back.
+ */
+final class ScheduleSource implements StatementSource {
+  static final int ADDED_STEP = -1;
+
+  private final List<Step> schedule;
+  private final ReplayObserver observer;
+
+  /** By current session number, so that iteration is in session order. */
+  private final Map<Integer, SessionScript> scripts = new TreeMap<>();
+
+  /** The idle scripts that have steps left, by the schedule index of the next one. */
+  private final Queue<SessionScript> readyScripts =
+      new PriorityQueue<>(Comparator.comparingInt(SessionScript::getNextIndex));
+
+  /** Scripts that have just become idle or dropped a step, and may need a repair. */
+  private final Queue<SessionScript> changedScripts = new ArrayDeque<>();
+
+  private final IntStream.Builder sourceIndexes = IntStream.builder();
+  private int highestSession;
+  private int highestReleasedIndex = -1;
+  private boolean isRacing;
+
+  ScheduleSource(List<Step> schedule, ReplayObserver observer) {
+    this.schedule = schedule;
+    this.observer = observer;
+    for (int index = 0; index < schedule.size(); index++) {
+      int session = schedule.get(index).session();
+      scripts.computeIfAbsent(session, key -> new SessionScript(schedule, key)).addStep(index);
+      highestSession = Math.max(highestSession, session);
+    }
+    readyScripts.addAll(scripts.values());
+  }
+
+  /**
+   * Returns the schedule index of each release, or {@link #ADDED_STEP}. Call it once, at the end.
+   */
+  int[] buildSourceIndexes() {
+    return sourceIndexes.build().toArray();
+  }
+
+  @Override
+  public @Nullable Release chooseRelease() {
+    if (isRacing
+        && (readyScripts.isEmpty()
+            || readyScripts.element().getNextIndex() != highestReleasedIndex + 1)) {
+      return endRace();
+    }
+    while (!changedScripts.isEmpty() || !readyScripts.isEmpty()) {
+      Release release =
+          changedScripts.isEmpty()
+              ? releaseNextStep(readyScripts.remove())
+              : repairScript(changedScripts.remove());
+      if (release != null) {
+        return release;
+      }
+    }
+    return isRacing ? endRace() : releaseFinalRepair();
+  }
+
+  /** Lets the executor reach quiescence, because the step that was to race next cannot run now. */
+  private @Nullable Release endRace() {
+    isRacing = false;
+    return null;
+  }
+
+  private @Nullable Release repairScript(SessionScript script) {
+    Request repair = script.findImmediateRepair();
+    if (repair != null) {
+      return createRelease(script, repair, ADDED_STEP);
+    }
+    if (script.getNextIndex() != SessionScript.NO_STEP) {
+      readyScripts.add(script);
+    }
+    return null;
+  }
+
+  private @Nullable Release releaseNextStep(SessionScript script) {
+    Request repair = script.findPrecedingRepair();
+    if (repair != null) {
+      return createRelease(script, repair, ADDED_STEP);
+    }
+    int index = script.getNextIndex();
+    highestReleasedIndex = Math.max(highestReleasedIndex, index);
+    if (script.advanceStep()) {
+      return createRelease(script, schedule.get(index).request(), index);
+    }
+    changedScripts.add(script);
+    return null;
+  }
+
+  private @Nullable Release releaseFinalRepair() {
+    SessionScript openTransaction = null;
+    boolean hasBlockedSession = false;
+    for (SessionScript script : scripts.values()) {
+      hasBlockedSession |= script.isOutstanding();
+      if (!script.isOutstanding() && script.getState().isPaused()) {
+        return createRelease(script, Request.RESUME, ADDED_STEP);
+      } else if (openTransaction == null
+          && !script.isOutstanding()
+          && script.getState().isInTransaction()) {
+        openTransaction = script;
+      }
+    }
+    return hasBlockedSession && openTransaction != null
+        ? createRelease(openTransaction, Request.ROLLBACK, ADDED_STEP)
+        : null;
+  }
+
+  private Release createRelease(SessionScript script, Request request, int scheduleIndex) {
+    isRacing = scheduleIndex != ADDED_STEP && schedule.get(scheduleIndex).raced();
+    Release release = new Release(script.getSession(), request, isRacing);
+    script.acceptRelease(request);
+    sourceIndexes.add(scheduleIndex);
+    observer.observeRelease(scheduleIndex, release);
+    return release;
+  }
+
+  @Override
+  public void acceptReply(int session, Reply reply) {
+    SessionScript script = requireNonNull(scripts.get(session));
+    script.acceptReply(reply);
+    if (script.getState().isClosed()) {
+      scripts.remove(session);
+      script.reconnectAs(++highestSession);
+      scripts.put(highestSession, script);
+    }
+    changedScripts.add(script);
+    observer.observeReply(session, reply);
+  }
+
+  @Override
+  public boolean isReplyDue(int session) {
+    int index = requireNonNull(scripts.get(session)).getCurrentIndex();
+    if (index == SessionScript.NO_STEP) {
+      return true;
+    }
+    Step recorded = schedule.get(index);
+    // Only at the recorded moment: a reply that is overdue by then has diverged.
+    return index + recorded.delay() == highestReleasedIndex
+        && !recorded.reply().equals(Reply.CLOSED);
+  }
+}

@@ -1,0 +1,141 @@
+package isofarm.execution.replay;
+
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import isofarm.target.SessionState;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The steps of one session of a schedule, and the repairs that keep them valid when the target
+ * answers differently from the recording.
+ */
+final class SessionScript {
+  static final int NO_STEP = -1;
+
+  private final List<Step> schedule;
+  private final Deque<Integer> remainingIndexes = new ArrayDeque<>();
+
+  private int session;
+  private SessionState state = new SessionState();
+  private boolean isOutstanding;
+  private boolean needsYieldsOn;
+
+  /** The schedule's latest step that was released or dropped. */
+  private int currentIndex = NO_STEP;
+
+  /** Whether the current transaction failed although its recording went on. */
+  private boolean hasUnexpectedFailure;
+
+  SessionScript(List<Step> schedule, int session) {
+    this.schedule = schedule;
+    this.session = session;
+  }
+
+  void addStep(int scheduleIndex) {
+    remainingIndexes.add(scheduleIndex);
+  }
+
+  int getSession() {
+    return session;
+  }
+
+  SessionState getState() {
+    return state;
+  }
+
+  boolean isOutstanding() {
+    return isOutstanding;
+  }
+
+  int getCurrentIndex() {
+    return currentIndex;
+  }
+
+  /** Returns the schedule index of the next step, or {@link #NO_STEP}. */
+  int getNextIndex() {
+    return remainingIndexes.isEmpty() ? NO_STEP : remainingIndexes.getFirst();
+  }
+
+  /** Returns the request that brings the session to its recorded state right now, or null. */
+  @Nullable Request findImmediateRepair() {
+    if (isOutstanding || currentIndex == NO_STEP) {
+      return null;
+    }
+    Reply recordedReply = schedule.get(currentIndex).reply();
+    Verb nextVerb =
+        remainingIndexes.isEmpty() ? null : schedule.get(getNextIndex()).request().verb();
+    if (state.isPaused()) {
+      return nextVerb != Verb.RESUME && !Reply.isYield(recordedReply) ? Request.RESUME : null;
+    }
+    if (!state.isInTransaction() || nextVerb == Verb.ROLLBACK) {
+      return null;
+    }
+    // A transaction that the target aborted in the recording must not keep its locks now.
+    boolean hasEndedInRecording =
+        Reply.isAborted(recordedReply) || recordedReply.equals(Reply.CLOSED);
+    return hasUnexpectedFailure || (hasEndedInRecording && !isTransactional(nextVerb))
+        ? Request.ROLLBACK
+        : null;
+  }
+
+  /** Returns the request that must precede the next step, or null. */
+  @Nullable Request findPrecedingRepair() {
+    Verb nextVerb = schedule.get(getNextIndex()).request().verb();
+    if (nextVerb == Verb.RESUME) {
+      return null;
+    } else if (state.isPaused()) {
+      return Request.RESUME;
+    } else if (isTransactional(nextVerb)) {
+      return null;
+    } else if (state.isInTransaction() && nextVerb != Verb.YIELDS) {
+      return Request.ROLLBACK;
+    }
+    return needsYieldsOn ? Request.YIELDS_ON : null;
+  }
+
+  /** Advances to the next step, and returns whether it can still run. */
+  boolean advanceStep() {
+    currentIndex = remainingIndexes.removeFirst();
+    Verb verb = schedule.get(currentIndex).request().verb();
+    if (verb == Verb.RESUME) {
+      return state.isPaused();
+    } else if (verb == Verb.ROLLBACK) {
+      return state.isInTransaction() || !hasUnexpectedFailure;
+    } else if (isTransactional(verb)) {
+      return state.isInTransaction() && !hasUnexpectedFailure;
+    }
+    hasUnexpectedFailure = false;
+    return true;
+  }
+
+  private static boolean isTransactional(@Nullable Verb verb) {
+    return verb != null && (verb.isOperation() || verb == Verb.COMMIT || verb == Verb.ROLLBACK);
+  }
+
+  void acceptRelease(Request request) {
+    isOutstanding = true;
+    needsYieldsOn &= request.verb() != Verb.YIELDS;
+    state.acceptRequest(request);
+  }
+
+  void acceptReply(Reply reply) {
+    isOutstanding = false;
+    state.acceptReply(reply);
+    if (reply instanceof Reply.Failure && currentIndex != NO_STEP) {
+      hasUnexpectedFailure |=
+          !Traces.areEquivalentReplies(reply, schedule.get(currentIndex).reply());
+    }
+  }
+
+  /** Continues on a new connection after the old one was lost. */
+  void reconnectAs(int newSession) {
+    session = newSession;
+    needsYieldsOn |= state.hasYieldsOn();
+    state = new SessionState();
+  }
+}

@@ -1,0 +1,53 @@
+package isofarm.execution.replay;
+
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Compares what two executions did. */
+public final class Traces {
+  private Traces() {}
+
+  /** Returns whether both have the same requests, equivalent replies and the same blocking. */
+  public static boolean areEqual(List<Step> first, List<Step> second) {
+    return first.size() == second.size()
+        && IntStream.range(0, first.size())
+            .allMatch(index -> areEqualSteps(first.get(index), second.get(index)));
+  }
+
+  /** Returns a 64-bit hash that equal traces share. It is valid within one process. */
+  public static long hashTrace(List<Step> steps) {
+    long hash = steps.size();
+    for (Step step : steps) {
+      Object reply =
+          step.reply() instanceof Reply.Failure failure ? getErrorCode(failure) : step.reply();
+      for (int part :
+          new int[] {step.session(), step.request().hashCode(), step.delay(), reply.hashCode()}) {
+        hash = HashCommon.murmurHash3(hash + part);
+      }
+    }
+    return hash;
+  }
+
+  private static boolean areEqualSteps(Step first, Step second) {
+    return first.session() == second.session()
+        && first.request().equals(second.request())
+        && first.delay() == second.delay()
+        && areEquivalentReplies(first.reply(), second.reply());
+  }
+
+  /** Errors are compared by their first word, since a reason may hold an address or a time. */
+  static boolean areEquivalentReplies(Reply first, Reply second) {
+    if (first instanceof Reply.Failure firstFailure
+        && second instanceof Reply.Failure secondFailure) {
+      return getErrorCode(firstFailure).equals(getErrorCode(secondFailure));
+    }
+    return first.equals(second);
+  }
+
+  private static String getErrorCode(Reply.Failure failure) {
+    return failure.text().split(" ", 2)[0];
+  }
+}

@@ -1,0 +1,104 @@
+package isofarm.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.config.Protocol;
+import isofarm.config.TargetSpec;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import isofarm.standin.StandinCommand;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Targets and schedules for tests. */
+public final class TestTargets {
+  public static final Duration LONG_TIMEOUT = Duration.ofSeconds(60);
+
+  private TestTargets() {}
+
+  public static TargetSpec createSpec(List<String> command, Duration statementTimeout) {
+    return new TargetSpec(
+        Protocol.RESP,
+        command,
+        Path.of("").toAbsolutePath().toString(),
+        Map.of(),
+        null,
+        Map.of(),
+        LONG_TIMEOUT,
+        statementTimeout,
+        LONG_TIMEOUT,
+        null,
+        null);
+  }
+
+  /** Returns a {@link ThreadedServer} with {@code properties} such as {@code waits=true}. */
+  public static TargetSpec createThreadedSpec(Duration statementTimeout, String... properties)
+      throws Exception {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:+UseSerialGC",
+                "-XX:TieredStopAtLevel=1"));
+    Arrays.stream(properties).forEach(property -> command.add("-D" + property));
+    Path classPath =
+        Path.of(ThreadedServer.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+    Collections.addAll(
+        command, "-cp", classPath.toString(), ThreadedServer.class.getName(), "{port}");
+    return createSpec(command, statementTimeout);
+  }
+
+  /** Returns the stand-in with space-separated {@code arguments}. */
+  public static TargetSpec createStandinSpec(String arguments) {
+    return createSpec(StandinCommand.build(arguments.split(" ")), LONG_TIMEOUT);
+  }
+
+  /**
+   * Parses lines such as {@code 2 PUT x 1 -> +OK ~3}: session, request, reply (default +OK; nil, or
+   * a bare value) and delay. A bare BEGIN is serializable. A trailing {@code &} marks a raced step.
+   */
+  public static List<Step> parseSteps(String text) {
+    Pattern syntax =
+        Pattern.compile(
+            "(\\d+) (\\w+)(?: (\\w+))?(?: (\\w+))?(?: -> ([^~&]+?))?(?: ~(\\d+))?( &)?");
+    List<Step> steps = new ArrayList<>();
+    for (String line : text.strip().lines().toList()) {
+      Matcher matcher = syntax.matcher(line.strip());
+      assertThat(matcher.matches()).as(line).isTrue();
+      Verb verb = Verb.valueOf(matcher.group(2));
+      Request request =
+          new Request(
+              verb,
+              Objects.requireNonNullElse(
+                  matcher.group(3), verb == Verb.BEGIN ? "serializable" : ""),
+              Objects.requireNonNullElse(matcher.group(4), ""));
+      steps.add(
+          new Step(
+              Integer.parseInt(matcher.group(1)),
+              request,
+              parseReply(Objects.requireNonNullElse(matcher.group(5), "+OK")),
+              Integer.parseInt(Objects.requireNonNullElse(matcher.group(6), "0")),
+              matcher.group(7) != null,
+              null));
+    }
+    return steps;
+  }
+
+  private static Reply parseReply(String text) {
+    return switch (text.charAt(0)) {
+      case '+' -> new Reply.Status(text.substring(1));
+      case '-' -> new Reply.Failure(text.substring(1));
+      default -> text.equals("nil") ? Reply.NIL : new Reply.Value(text);
+    };
+  }
+}

@@ -1,0 +1,68 @@
+package isofarm.execution.doctor;
+
+import static isofarm.execution.TestTargets.LONG_TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.config.Campaign;
+import isofarm.config.ConsistencyModel;
+import isofarm.config.IsolationLevel;
+import isofarm.config.TargetSpec;
+import isofarm.execution.TestTargets;
+import isofarm.target.Feature;
+import isofarm.target.Target;
+import isofarm.target.Targets;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class DoctorTest {
+  @TempDir Path workDirectory;
+
+  private Diagnosis examineTarget(TargetSpec spec) throws InterruptedException {
+    Campaign campaign =
+        Campaign.forTarget(
+            "test", spec, IsolationLevel.SERIALIZABLE, ConsistencyModel.SERIALIZABLE);
+    try (Target target = Targets.openTarget(spec, workDirectory)) {
+      return new Doctor(target, campaign, check -> {}).examineTarget();
+    }
+  }
+
+  @Test
+  void standinPassesEveryCheckWithoutDrift() throws Exception {
+    Diagnosis diagnosis = examineTarget(TestTargets.createStandinSpec("--engine locking"));
+
+    assertThat(diagnosis.checks()).allMatch(check -> check.problem() == null);
+    assertThat(diagnosis.missingFeatures()).isEmpty();
+    assertThat(diagnosis.measurements().replayCount()).isPositive();
+    assertThat(diagnosis.measurements().divergedReplayCount()).isZero();
+  }
+
+  @Test
+  void commitOnCloseIsTheOnlyProblemFoundAndMissingFeaturesAreExplained() throws Exception {
+    Diagnosis diagnosis =
+        examineTarget(TestTargets.createThreadedSpec(LONG_TIMEOUT, "defect=commit-on-close"));
+
+    assertThat(diagnosis.checks())
+        .filteredOn(check -> check.problem() != null)
+        .singleElement()
+        .satisfies(check -> assertThat(check.rule()).contains("closing a connection"))
+        .satisfies(check -> assertThat(check.problem()).contains("returned \"1\"; expected nil"));
+    assertThat(diagnosis.missingFeatures()).hasSize(Feature.values().length);
+  }
+
+  @Test
+  void waitsThatOmitsAWaiterIsReported() throws Exception {
+    Diagnosis diagnosis =
+        examineTarget(
+            TestTargets.createThreadedSpec(
+                Duration.ofSeconds(2), "waits=true", "defect=empty-waits"));
+
+    assertThat(diagnosis.checks())
+        .anyMatch(
+            check ->
+                String.valueOf(check.problem()).contains("PUT neither replied nor was listed"));
+  }
+}

@@ -1,0 +1,267 @@
+package isofarm.execution.replay;
+
+import static isofarm.execution.TestTargets.LONG_TIMEOUT;
+import static isofarm.execution.TestTargets.createStandinSpec;
+import static isofarm.execution.TestTargets.parseSteps;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.config.IsolationLevel;
+import isofarm.config.TargetSpec;
+import isofarm.execution.Executor;
+import isofarm.execution.RandomTransactionSource;
+import isofarm.execution.TestTargets;
+import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import isofarm.target.Instance;
+import isofarm.target.InstancePool;
+import isofarm.target.Target;
+import isofarm.target.Targets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(180)
+class ScheduleReplayTest {
+  private static final String WAKE_UP_CHAIN =
+      """
+      1 BEGIN
+      2 BEGIN
+      3 BEGIN
+      1 PUT x 1
+      2 PUT x 2 ~2
+      3 GET x -> 2 ~2
+      1 COMMIT
+      2 COMMIT
+      3 COMMIT
+      """;
+
+  private static final String DEADLOCK =
+      """
+      1 BEGIN
+      2 BEGIN
+      1 PUT x 1
+      2 PUT y 2
+      1 PUT y 3
+      2 PUT x 4
+      """;
+
+  @TempDir Path workDirectory;
+
+  private Replay replaySteps(TargetSpec spec, List<Step> schedule) throws InterruptedException {
+    try (Target target = Targets.openTarget(spec, workDirectory);
+        Instance instance = target.startInstance()) {
+      return ScheduleReplay.replaySchedule(instance, schedule, ReplayObserver.NONE);
+    }
+  }
+
+  /** Also checks that the recorded steps need no repair when they are replayed in turn. */
+  private Replay replayOnStandin(String arguments, String schedule) throws InterruptedException {
+    Replay replay = replaySteps(createStandinSpec(arguments), parseSteps(schedule));
+    Replay second = replaySteps(createStandinSpec(arguments), replay.steps());
+    assertThat(second.steps()).isEqualTo(replay.steps());
+    assertThat(second.firstDivergentStep()).isEqualTo(-1);
+    return replay;
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "waits=true,delayMillis=0",
+    "waits=true,delayMillis=20",
+    "waits=false,delayMillis=0",
+    "waits=false,delayMillis=20"
+  })
+  void independentServerReplaysAChainOfWakeUps(String waits, String delay) throws Exception {
+    Replay replay =
+        replaySteps(
+            TestTargets.createThreadedSpec(LONG_TIMEOUT, waits, delay), parseSteps(WAKE_UP_CHAIN));
+
+    assertThat(replay.steps()).isEqualTo(parseSteps(WAKE_UP_CHAIN));
+    assertThat(replay.firstDivergentStep()).isEqualTo(-1);
+  }
+
+  @Test
+  void waitForCycleIsNotQuiescentUntilTheLockTimeoutEndsIt() throws Exception {
+    Replay replay =
+        replaySteps(
+            TestTargets.createThreadedSpec(LONG_TIMEOUT, "waits=true", "lockTimeoutMillis=1000"),
+            parseSteps(DEADLOCK + "3 BEGIN"));
+
+    assertThat(replay.steps().subList(4, 6)).anyMatch(step -> Reply.isAborted(step.reply()));
+    assertThat(replay.steps().get(5).delay()).isZero();
+  }
+
+  @Test
+  void deadlockThatTheTargetNeverResolvesIsCancelledInsteadOfWaitingForever() throws Exception {
+    Replay replay =
+        replaySteps(
+            TestTargets.createThreadedSpec(Duration.ofSeconds(2), "waits=true"),
+            parseSteps(DEADLOCK));
+
+    // This server's blocked threads do not notice a closed connection, so the other waiter hangs.
+    assertThat(replay.steps().get(5).reply()).isEqualTo(Reply.CLOSED);
+    assertThat(replay.targetFailure()).contains("did not answer PUT");
+  }
+
+  @Test
+  void stepsOfANewlyBlockedSessionWaitWhileOthersGoOn() throws Exception {
+    Replay replay =
+        replayOnStandin(
+            "--engine locking",
+            """
+        1 BEGIN
+        2 BEGIN
+        1 PUT x 1
+        2 PUT x 2
+        2 COMMIT
+        1 COMMIT
+        """);
+
+    assertThat(replay.sourceIndexes()).containsExactly(0, 1, 2, 3, 5, 4);
+    assertThat(replay.firstDivergentStep()).isEqualTo(3);
+  }
+
+  @Test
+  void holderThatNeverEndsIsRolledBack() throws Exception {
+    Replay replay =
+        replayOnStandin(
+            "--engine locking",
+            """
+        1 BEGIN
+        2 BEGIN
+        1 PUT x 1
+        2 GET x -> 1 ~9
+        2 COMMIT
+        """);
+
+    assertThat(replay.steps().subList(3, 6))
+        .isEqualTo(parseSteps("2 GET x -> nil ~1\n1 ROLLBACK\n2 COMMIT"));
+    assertThat(replay.sourceIndexes()).containsExactly(0, 1, 2, 3, -1, 4);
+  }
+
+  @Test
+  void restOfANewlyAbortedTransactionIsSkipped() throws Exception {
+    Replay replay =
+        replayOnStandin(
+            "--engine locking",
+            DEADLOCK + "1 COMMIT\n2 GET y\n2 COMMIT\n2 BEGIN\n2 GET x\n2 COMMIT");
+
+    assertThat(Reply.isAborted(replay.steps().get(5).reply())).isTrue();
+    assertThat(replay.sourceIndexes()).containsExactly(0, 1, 2, 3, 4, 5, 6, 9, 10, 11);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-ABORTED timer", "-CLOSED"})
+  void transactionThatEndedInTheRecordingReleasesItsLocksAtTheSameStep(String recordedReply)
+      throws Exception {
+    Replay replay =
+        replayOnStandin(
+            "--engine locking",
+            "1 BEGIN\n1 PUT x 1 -> " + recordedReply + "\n2 BEGIN\n2 GET x -> nil\n2 COMMIT");
+
+    assertThat(replay.steps())
+        .isEqualTo(parseSteps("1 BEGIN\n1 PUT x 1\n1 ROLLBACK\n2 BEGIN\n2 GET x -> nil\n2 COMMIT"));
+    assertThat(replay.firstDivergentStep()).isEqualTo(1);
+  }
+
+  @Test
+  void errorIsFollowedByRollback() throws Exception {
+    Replay replay =
+        replayOnStandin(
+            "--features none", "1 BEGIN\n1 DELETE x\n1 PUT x 1\n1 COMMIT\n1 BEGIN\n1 COMMIT");
+
+    assertThat(replay.sourceIndexes()).containsExactly(0, 1, -1, 4, 5);
+    assertThat(replay.steps().get(2).request()).isEqualTo(Request.ROLLBACK);
+  }
+
+  @Test
+  void surplusResumeIsDropped() throws Exception {
+    Replay replay =
+        replayOnStandin(
+            "--engine serializable", "1 BEGIN\n1 PUT x 1 -> +YIELD p\n1 RESUME\n1 COMMIT");
+
+    assertThat(replay.steps()).isEqualTo(parseSteps("1 BEGIN\n1 PUT x 1\n1 COMMIT"));
+  }
+
+  @Test
+  void pausedStatementIsFinished() throws Exception {
+    Replay replay =
+        replayOnStandin(
+            "--engine serializable",
+            "1 YIELDS ON\n1 BEGIN\n1 PUT x 1\n1 COMMIT\n2 BEGIN\n2 GET x -> 1");
+
+    assertThat(replay.steps()).anyMatch(step -> step.request().equals(Request.RESUME));
+    assertThat(replay.steps()).last().extracting(Step::reply).isEqualTo(new Reply.Value("1"));
+  }
+
+  @Test
+  void racedStepsAreOutstandingTogether() throws Exception {
+    String schedule = "1 BEGIN\n2 BEGIN\n1 PUT x 1 ~1 &\n2 PUT y 2\n1 COMMIT ~1 &\n2 COMMIT";
+
+    assertThat(replayOnStandin("--engine locking", schedule).steps())
+        .isEqualTo(parseSteps(schedule));
+  }
+
+  @Test
+  void raceEndsWhereItsPartnerWasRemoved() throws Exception {
+    Replay replay = replayOnStandin("--engine locking", "1 BEGIN\n1 PUT x 1 ~1 &\n1 COMMIT ~1 &");
+
+    assertThat(replay.steps()).isEqualTo(parseSteps("1 BEGIN\n1 PUT x 1\n1 COMMIT"));
+  }
+
+  @Test
+  void sessionThatLosesItsConnectionContinuesUnderANewNumber() throws Exception {
+    Replay replay =
+        replaySteps(
+            createStandinSpec("--dropped-connections 20"),
+            parseSteps("1 YIELDS ON\n" + "1 BEGIN\n1 GET x\n1 COMMIT\n".repeat(100)));
+
+    assertThat(replay.targetFailure()).isNull();
+    assertThat(replay.steps()).filteredOn(step -> step.request().verb() == Verb.BEGIN).hasSize(100);
+    assertThat(replay.steps())
+        .filteredOn(step -> step.session() == 2)
+        .first()
+        .extracting(Step::request)
+        .isEqualTo(Request.YIELDS_ON);
+  }
+
+  @Test
+  void randomSubsetsOfARecordingReplayToValidRepeatableSchedules() throws Exception {
+    SplittableRandom random = new SplittableRandom(7);
+    try (Target target = Targets.openTarget(createStandinSpec("--engine locking"), workDirectory);
+        InstancePool pool = new InstancePool(target, 0);
+        LocalReplayer replayer = new LocalReplayer(pool, 1)) {
+      Instance instance = pool.acquireFreshInstance();
+      Executor executor =
+          new Executor(
+              instance, new RandomTransactionSource(2, IsolationLevel.SERIALIZABLE, 5, 3, 25));
+      executor.executeAllSteps();
+      pool.releaseInstance(instance);
+      for (int trial = 0; trial < 100; trial++) {
+        List<Step> subset =
+            executor.getSteps().stream().filter(step -> random.nextInt(6) > 0).toList();
+
+        Replay replay = replayer.replaySchedule(subset, ReplayMode.ACCELERATED).get();
+        Replay second = replayer.replaySchedule(replay.steps(), ReplayMode.ACCELERATED).get();
+
+        assertThat(replay.steps())
+            .as("trial %d", trial)
+            .allMatch(
+                step -> !(step.reply() instanceof Reply.Failure) || Reply.isAborted(step.reply()));
+        assertThat(Traces.areEqual(second.steps(), replay.steps())).as("trial %d", trial).isTrue();
+        assertThat(second.sourceIndexes())
+            .isEqualTo(IntStream.range(0, replay.steps().size()).toArray());
+      }
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package isofarm.history.run;
+
+import java.time.Duration;
+
+/**
+ * What one run tells the {@link SearchGuide}.
+ *
+ * @param startTime how long the instance took to start
+ * @param runTime how long the run took, including its checks
+ * @param spanLimit the lifetime limit that the run inferred, in steps; 0 for none
+ * @param patterns the bit set of the coverage patterns that the run observed
+ */
+public record RunFeedback(
+    Duration startTime,
+    Duration runTime,
+    int operationCount,
+    int spanLimit,
+    byte[] patterns,
+    LevelShares shares) {
+  /** The feedback of a run that says nothing about the search, such as an external client's. */
+  public static final RunFeedback EMPTY =
+      new RunFeedback(Duration.ZERO, Duration.ZERO, 0, 0, new byte[0], LevelShares.NONE);
+}

@@ -1,0 +1,49 @@
+package isofarm.history.run;
+
+import isofarm.base.InvalidInputException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The stored parameters that fix a run together with its seed and the target's features.
+ *
+ * @param format the version of the generator that interprets these parameters
+ * @param strategy the campaign's strategy name
+ * @param operationCount the number of operations after which no transaction begins
+ * @param timeLimit truncates a run on a slow target; it never changes the released statements
+ * @param raceWidth how many statements are released at once; 1 for a deterministic run
+ * @param spanLimit the number of steps that earlier runs found a transaction to survive; 0 if the
+ *     target has shown no lifetime limit
+ * @param weights by swarm parameter, the weight of each level; a missing entry means the default
+ */
+public record RunParameters(
+    int format,
+    String strategy,
+    int sessionCount,
+    int operationCount,
+    Duration timeLimit,
+    int raceWidth,
+    int spanLimit,
+    Map<String, List<Integer>> weights) {
+  public static final int FORMAT = 1;
+
+  public RunParameters {
+    if (format != FORMAT) {
+      throw new InvalidInputException(
+          "run parameters have format " + format + "; this version reads format " + FORMAT);
+    }
+  }
+
+  public RunParameters withLength(int newOperationCount, Duration newTimeLimit) {
+    return new RunParameters(
+        format,
+        strategy,
+        sessionCount,
+        newOperationCount,
+        newTimeLimit,
+        raceWidth,
+        spanLimit,
+        weights);
+  }
+}

@@ -1,0 +1,49 @@
+package isofarm.history.run;
+
+import isofarm.history.step.Verb;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Summable counts of one or more runs.
+ *
+ * @param statementCount every released step, including BEGIN, COMMIT, RESUME and MAINTAIN
+ * @param abortedCount transactions that the target aborted or answered with an error
+ * @param rolledBackCount transactions that the workload rolled back on purpose
+ * @param unknownCount transactions whose COMMIT has an unknown outcome
+ * @param blockedCount steps that had no reply when the next was released
+ * @param verbCounts the released steps by verb, which shows the features exercised
+ */
+public record RunStatistics(
+    long statementCount,
+    long operationCount,
+    long transactionCount,
+    long committedCount,
+    long abortedCount,
+    long rolledBackCount,
+    long unknownCount,
+    long blockedCount,
+    Map<Verb, Long> verbCounts) {
+  public static final RunStatistics ZERO = new RunStatistics(0, 0, 0, 0, 0, 0, 0, 0, Map.of());
+
+  public RunStatistics addCounts(RunStatistics other) {
+    Map<Verb, Long> verbSums = new TreeMap<>(verbCounts);
+    other.verbCounts.forEach((verb, count) -> verbSums.merge(verb, count, Long::sum));
+    return new RunStatistics(
+        statementCount + other.statementCount,
+        operationCount + other.operationCount,
+        transactionCount + other.transactionCount,
+        committedCount + other.committedCount,
+        abortedCount + other.abortedCount,
+        rolledBackCount + other.rolledBackCount,
+        unknownCount + other.unknownCount,
+        blockedCount + other.blockedCount,
+        verbSums);
+  }
+
+  /** Returns the committed share of the transactions that were meant to commit; 0 if none was. */
+  public double computeCommitRate() {
+    long attemptCount = transactionCount - rolledBackCount;
+    return attemptCount == 0 ? 0 : (double) committedCount / attemptCount;
+  }
+}

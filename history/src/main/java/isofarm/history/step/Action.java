@@ -1,0 +1,60 @@
+package isofarm.history.step;
+
+/** What one step of a schedule does. Nodes are numbered from 1. */
+public sealed interface Action
+    permits Request,
+        Action.Connect,
+        Action.Disconnect,
+        Action.Sleep,
+        Action.AwaitRecovery,
+        Action.NodeAction,
+        Action.LinkAction {
+
+  /**
+   * Opens the connection of the step's session to {@code node}. Without this step a session
+   * connects to node 1 on first use.
+   */
+  record Connect(int node) implements Action {}
+
+  /** Closes the connection of the step's session, whose number is not used again. */
+  record Disconnect() implements Action {}
+
+  /** Releases nothing for {@code millis}, so that timers in the target fire. */
+  record Sleep(int millis) implements Action {}
+
+  /** Waits until {@code node} serves transactions, for at most {@code timeoutMillis}. */
+  record AwaitRecovery(int node, int timeoutMillis) implements Action {}
+
+  /** A fault of one node's process, or its end. */
+  sealed interface NodeAction extends Action {
+    int node();
+  }
+
+  /** Sends SIGKILL. */
+  record Kill(int node) implements NodeAction {}
+
+  /** Starts a killed node on its directory and ports. */
+  record Start(int node) implements NodeAction {}
+
+  /** Sends SIGSTOP. */
+  record Pause(int node) implements NodeAction {}
+
+  /** Sends SIGCONT. */
+  record Resume(int node) implements NodeAction {}
+
+  /** A fault of the directed link between two nodes, or its end. */
+  sealed interface LinkAction extends Action {
+    int from();
+
+    int to();
+  }
+
+  /** Buffers the link's traffic once {@code afterMessageCount} further messages have passed. */
+  record Stall(int from, int to, int afterMessageCount) implements LinkAction {}
+
+  /** Ends a stall and delivers the buffered traffic. */
+  record Heal(int from, int to) implements LinkAction {}
+
+  /** Ends a stall, discards the buffered traffic and closes the link's connections. */
+  record Reset(int from, int to) implements LinkAction {}
+}

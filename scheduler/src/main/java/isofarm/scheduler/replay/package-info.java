@@ -1,5 +1,0 @@
-/** Replays stored schedules, tolerating divergence. */
-@NullMarked
-package isofarm.scheduler.replay;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Black-box coverage of a run, and the steering of later runs' swarm weights by it. */
-@NullMarked
-package isofarm.scheduler.search.feedback;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Combines workloads and strategies into the stages of a run. */
-@NullMarked
-package isofarm.scheduler.search.plan;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,8 +1,0 @@
-/**
- * Generates transactions whose histories reveal their version orders: list appends, and unique
- * register writes that follow a read or create the key.
- */
-@NullMarked
-package isofarm.scheduler.search.workload;
-
-import org.jspecify.annotations.NullMarked;

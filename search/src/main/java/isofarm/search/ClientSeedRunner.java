@@ -1,0 +1,74 @@
+package isofarm.search;
+
+import isofarm.base.InvalidInputException;
+import isofarm.checker.Checker;
+import isofarm.config.Campaign;
+import isofarm.config.ConsistencyModel;
+import isofarm.history.run.RunParameters;
+import isofarm.search.proxy.ClientProgram;
+import isofarm.search.proxy.ProxySettings;
+import isofarm.search.proxy.ProxySource;
+import isofarm.target.Instance;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Executes one run whose workload is the campaign's client command. */
+public final class ClientSeedRunner {
+  /** A client decides its own length; these bounds only stop one that never exits. */
+  private static final int DEFAULT_OPERATION_LIMIT = 500_000;
+
+  private static final Duration MIN_TIME_LIMIT = Duration.ofMinutes(1);
+
+  private ClientSeedRunner() {}
+
+  static RunResult runSeed(
+      Instance instance,
+      Duration startTime,
+      Campaign campaign,
+      long seed,
+      RunParameters parameters,
+      RunListener listener)
+      throws InterruptedException {
+    List<String> command = campaign.search().clientCommand();
+    ProxySettings settings =
+        new ProxySettings(
+            0,
+            ClientProgram.takesSessionCount(command) ? parameters.sessionCount() : 0,
+            false,
+            ProxySettings.DEFAULT_IDLE_TIMEOUT,
+            Objects.requireNonNullElse(campaign.search().operations(), DEFAULT_OPERATION_LIMIT));
+    Duration timeLimit = Collections.max(List.of(parameters.timeLimit(), MIN_TIME_LIMIT));
+    try (ProxySource proxy = new ProxySource(instance, campaign, seed, settings);
+        ClientProgram program =
+            new ClientProgram(command, campaign, seed, parameters.sessionCount(), proxy)) {
+      RunResult result =
+          SeedRunner.runClients(instance, startTime, campaign.model(), proxy, timeLimit, listener);
+      program.checkExit();
+      // Without this, a campaign that can check nothing would pass.
+      String problem =
+          result.sightingCount() > 0 ? null : describeUncheckedKeys(result, campaign.model());
+      if (problem != null) {
+        throw new InvalidInputException(problem);
+      }
+      return result;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Returns a message about the keys that the checker had to exclude, or null if there are none.
+   */
+  public static @Nullable String describeUncheckedKeys(RunResult result, ConsistencyModel model) {
+    List<String> warnings = Checker.checkSteps(result.steps(), model).warnings();
+    return warnings.isEmpty()
+        ? null
+        : "the clients' history cannot be checked in full; each value written to a key must be unique:\n  "
+            + String.join("\n  ", warnings);
+  }
+}

@@ -1,0 +1,104 @@
+package isofarm.search;
+
+import isofarm.base.EnumNames;
+import isofarm.config.Campaign;
+import isofarm.execution.ContentionGuard;
+import isofarm.execution.StatementSource;
+import isofarm.history.run.RunFeedback;
+import isofarm.history.run.RunParameters;
+import isofarm.history.run.RunStatistics;
+import isofarm.search.dispatch.DispatchLimits;
+import isofarm.search.dispatch.Dispatcher;
+import isofarm.search.dispatch.Plan;
+import isofarm.search.feedback.PatternCoverage;
+import isofarm.search.feedback.RoundCredits;
+import isofarm.search.plan.ContinuousPlan;
+import isofarm.search.plan.RoundPlan;
+import isofarm.search.proxy.ProxySource;
+import isofarm.search.strategy.StrategyName;
+import isofarm.search.swarm.SeededRandom;
+import isofarm.search.swarm.SettingsSampler;
+import isofarm.search.workload.Workload;
+import isofarm.target.Feature;
+import isofarm.target.TargetInfo;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The statements of one run, and the statistics and feedback of their replies. Does no I/O. */
+final class RunGenerator {
+  private final PatternCoverage coverage = new PatternCoverage();
+  private final RoundCredits credits = new RoundCredits();
+  private final @Nullable Dispatcher dispatcher;
+  private final RunTally tally;
+
+  RunGenerator(Campaign campaign, TargetInfo info, long seed, RunParameters parameters) {
+    StrategyName strategy = StrategyName.parseName(parameters.strategy());
+    TargetInfo target = selectUsableFeatures(campaign, info, strategy);
+    SeededRandom random = new SeededRandom(seed);
+    Workload workload = new Workload(target, campaign.isolation(), campaign.model(), random);
+    SettingsSampler sampler = new SettingsSampler(parameters.weights(), target.features(), random);
+    DispatchLimits limits =
+        new DispatchLimits(
+            parameters.sessionCount(),
+            parameters.operationCount(),
+            strategy.isScheduled() ? parameters.raceWidth() : DispatchLimits.UNSCHEDULED,
+            parameters.spanLimit());
+    Plan plan =
+        strategy.usesRounds()
+            ? new RoundPlan(workload, sampler, strategy, limits.operationCount(), credits::addRound)
+            : new ContinuousPlan(workload, sampler, strategy, limits);
+    dispatcher = new Dispatcher(plan, limits, random);
+    tally = new RunTally(new ContentionGuard(dispatcher), coverage);
+  }
+
+  /** Creates a run whose statements come from external clients. */
+  RunGenerator(ProxySource proxy) {
+    dispatcher = null;
+    tally = new RunTally(proxy, coverage);
+  }
+
+  StatementSource getSource() {
+    return tally;
+  }
+
+  RunStatistics summarizeCounts() {
+    return tally.summarizeCounts();
+  }
+
+  /** Credits a sighting to the round that contains the step at {@code stepIndex}. */
+  void recordSighting(int stepIndex) {
+    credits.addSighting(stepIndex);
+  }
+
+  /** Returns the feedback of the finished run. Call it once. */
+  RunFeedback createFeedback(Duration startTime, Duration runTime) {
+    RunStatistics statistics = summarizeCounts();
+    coverage.creditNovelty(credits);
+    return new RunFeedback(
+        startTime,
+        runTime,
+        (int) statistics.operationCount(),
+        dispatcher == null ? 0 : dispatcher.getSpanLimit(),
+        coverage.collectPatterns().toByteArray(),
+        credits.computeShares((int) statistics.statementCount()));
+  }
+
+  private static TargetInfo selectUsableFeatures(
+      Campaign campaign, TargetInfo info, StrategyName strategy) {
+    Set<Feature> features = EnumSet.noneOf(Feature.class);
+    features.addAll(info.features());
+    for (String name : campaign.search().disabledFeatures()) {
+      features.remove(EnumNames.parseName(Feature.class, "feature", name));
+    }
+    if (info.tasks().isEmpty()) {
+      features.remove(Feature.MAINTAIN);
+    }
+    if (!strategy.isScheduled()) {
+      features.remove(Feature.YIELD);
+    }
+    return new TargetInfo(
+        info.build(), features, info.tasks().stream().sorted().toList(), info.writeFormCount());
+  }
+}

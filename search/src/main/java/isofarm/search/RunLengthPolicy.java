@@ -1,0 +1,82 @@
+package isofarm.search;
+
+import isofarm.config.Campaign;
+import isofarm.history.run.RunFeedback;
+import isofarm.search.swarm.SeededRandom;
+import java.time.Duration;
+
+/**
+ * Chooses run lengths. The first runs are short, so that results arrive early; later ones amortize
+ * the measured start time of an instance; a few are long, for bugs that need accumulated state.
+ */
+final class RunLengthPolicy {
+  /** The bounds of one run. */
+  record RunLength(int operationCount, Duration timeLimit) {}
+
+  static final int FIRST_OPERATION_COUNT = 4_000;
+  static final int MAXIMUM_OPERATION_COUNT = 500_000;
+  private static final int MINIMUM_OPERATION_COUNT = 200;
+  private static final Duration FIRST_TIME_LIMIT = Duration.ofMinutes(3);
+
+  /** A fresh instance also costs its warm-up, which its start time does not show. */
+  private static final double MINIMUM_RUN_SECONDS = 10;
+
+  private static final int RUN_TO_START_RATIO = 12;
+  private static final int GROWTH_FACTOR = 2;
+  private static final int LONG_RUN_PERCENT = 2;
+  private static final int LONG_RUN_FACTOR = 10;
+  private static final int RUNS_BEFORE_LONG_RUNS = 16;
+  private static final int TIME_LIMIT_FACTOR = 4;
+  private static final double DECAY = 0.9;
+
+  private final Campaign campaign;
+  private int runCount;
+  private int longestOperationCount;
+
+  // Decayed sums over the completed runs.
+  private double runWeight;
+  private double startSeconds;
+  private double runSeconds;
+  private double operationCount;
+
+  RunLengthPolicy(Campaign campaign) {
+    this.campaign = campaign;
+  }
+
+  void acceptFeedback(RunFeedback feedback) {
+    if (feedback.operationCount() <= 0) {
+      return;
+    }
+    runCount++;
+    longestOperationCount = Math.max(longestOperationCount, feedback.operationCount());
+    runWeight = DECAY * runWeight + 1;
+    startSeconds = DECAY * startSeconds + feedback.startTime().toNanos() / 1e9;
+    runSeconds = DECAY * runSeconds + feedback.runTime().toNanos() / 1e9;
+    operationCount = DECAY * operationCount + feedback.operationCount();
+  }
+
+  RunLength chooseLength(SeededRandom random) {
+    Integer forcedCount = campaign.search().operations();
+    if (forcedCount != null) {
+      return new RunLength(forcedCount, campaign.duration());
+    }
+    if (runCount == 0) {
+      return new RunLength(FIRST_OPERATION_COUNT, FIRST_TIME_LIMIT);
+    }
+    double seconds = Math.max(MINIMUM_RUN_SECONDS, RUN_TO_START_RATIO * startSeconds / runWeight);
+    double limit = (double) GROWTH_FACTOR * longestOperationCount;
+    if (runCount >= RUNS_BEFORE_LONG_RUNS && random.drawChance(LONG_RUN_PERCENT)) {
+      seconds =
+          Math.max(
+              seconds, Math.min(LONG_RUN_FACTOR * seconds, campaign.duration().toSeconds() / 4.0));
+      limit = MAXIMUM_OPERATION_COUNT;
+    } else {
+      // Varied lengths keep the workers from restarting their instances in step.
+      seconds *= 0.5 + random.drawFraction();
+    }
+    double count = Math.min(seconds * operationCount / runSeconds, limit);
+    return new RunLength(
+        (int) Math.max(MINIMUM_OPERATION_COUNT, Math.min(count, MAXIMUM_OPERATION_COUNT)),
+        Duration.ofSeconds((long) (TIME_LIMIT_FACTOR * seconds)));
+  }
+}

@@ -1,0 +1,33 @@
+package isofarm.search;
+
+import isofarm.history.proof.Anomaly;
+import isofarm.history.run.RunStatistics;
+import isofarm.history.step.Step;
+import java.util.List;
+
+/** Observes a run on the thread that executes it. The run is paused during each call. */
+public interface RunListener {
+  /** Ignores every event. */
+  RunListener NONE = new RunListener() {};
+
+  /**
+   * Receives the anomalies that no earlier call of this run reported.
+   *
+   * @param steps an immutable copy of the run so far
+   */
+  default void acceptAnomalies(List<Step> steps, List<Anomaly> anomalies) {}
+
+  /**
+   * Receives the run's counts so far, several times a second.
+   *
+   * @return false to end the run; the steps so far are still checked
+   */
+  default boolean acceptProgress(RunStatistics statistics) {
+    return true;
+  }
+
+  /** Returns whether an interrupt ends the run like a time limit, instead of discarding it. */
+  default boolean keepsInterruptedRun() {
+    return false;
+  }
+}

@@ -1,0 +1,25 @@
+package isofarm.search;
+
+import isofarm.history.proof.Anomaly;
+import isofarm.history.run.RunFeedback;
+import isofarm.history.run.RunStatistics;
+import isofarm.history.step.Step;
+import isofarm.target.TargetFailure;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One finished run.
+ *
+ * @param anomalies the anomalies that {@code steps} as a whole prove
+ * @param sightingCount how many anomalies the listener received; a prefix can prove one that later
+ *     steps make ambiguous
+ * @param failure the crash or hang that ended the run, or null
+ */
+public record RunResult(
+    List<Step> steps,
+    List<Anomaly> anomalies,
+    int sightingCount,
+    RunStatistics statistics,
+    RunFeedback feedback,
+    @Nullable TargetFailure failure) {}

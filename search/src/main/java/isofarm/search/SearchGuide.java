@@ -1,0 +1,78 @@
+package isofarm.search;
+
+import isofarm.base.InvalidInputException;
+import isofarm.config.Campaign;
+import isofarm.config.SearchSettings;
+import isofarm.history.run.RunFeedback;
+import isofarm.history.run.RunParameters;
+import isofarm.search.RunLengthPolicy.RunLength;
+import isofarm.search.feedback.WeightSteering;
+import isofarm.search.strategy.StrategyName;
+import isofarm.search.swarm.SeededRandom;
+import java.util.BitSet;
+import java.util.Map;
+
+/**
+ * Chooses the parameters of a campaign's runs from the feedback of earlier ones. Losing its state
+ * costs only a few short runs. Not thread-safe.
+ */
+public final class SearchGuide {
+  /** The other runs keep the default weights, which bounds the harm of a misleading signal. */
+  private static final int STEERED_PERCENT = 50;
+
+  private static final int MAXIMUM_RACE_WIDTH = 4;
+
+  private final SearchSettings settings;
+  private final RunLengthPolicy lengthPolicy;
+  private final WeightSteering steering = new WeightSteering();
+  private final BitSet patterns = new BitSet();
+  private int spanLimit;
+
+  public SearchGuide(Campaign campaign) {
+    settings = campaign.search();
+    lengthPolicy = new RunLengthPolicy(campaign);
+  }
+
+  /** Throws {@link InvalidInputException} unless {@code name} is a strategy's name. */
+  public static void validateStrategy(String name) {
+    StrategyName.parseName(name);
+  }
+
+  public RunParameters chooseParameters(long seed) {
+    // The complement keeps these draws independent of the run's own.
+    SeededRandom random = new SeededRandom(~seed);
+    StrategyName strategy = StrategyName.parseName(settings.strategy());
+    int sessionCount =
+        random.drawInteger(settings.sessions().minimum(), settings.sessions().maximum());
+    int raceWidth =
+        random.drawFraction() < settings.raceShare()
+            ? random.drawInteger(2, MAXIMUM_RACE_WIDTH)
+            : 1;
+    boolean isSteered =
+        random.drawChance(STEERED_PERCENT) && strategy.usesRounds() && !patterns.isEmpty();
+    RunLength length = lengthPolicy.chooseLength(random);
+    return new RunParameters(
+        RunParameters.FORMAT,
+        strategy.toString(),
+        sessionCount,
+        length.operationCount(),
+        length.timeLimit(),
+        raceWidth,
+        spanLimit,
+        isSteered ? steering.computeWeights() : Map.of());
+  }
+
+  public void acceptFeedback(RunParameters parameters, RunFeedback feedback) {
+    lengthPolicy.acceptFeedback(feedback);
+    steering.acceptShares(feedback.shares());
+    patterns.or(BitSet.valueOf(feedback.patterns()));
+    // A run that only repeats the limit that it was given is no newer evidence.
+    if (feedback.spanLimit() != parameters.spanLimit()) {
+      spanLimit = feedback.spanLimit();
+    }
+  }
+
+  public CoverageSummary summarizeCoverage() {
+    return new CoverageSummary(patterns.cardinality());
+  }
+}

@@ -1,0 +1,150 @@
+package isofarm.search;
+
+import isofarm.checker.Checker;
+import isofarm.config.Campaign;
+import isofarm.config.ConsistencyModel;
+import isofarm.execution.Executor;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.run.RunParameters;
+import isofarm.history.step.Step;
+import isofarm.search.proxy.ProxySource;
+import isofarm.target.Instance;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Executes one run and checks it at growing prefixes, so that a slow target reports early. The
+ * prefix lengths are fixed, which makes the sightings as deterministic as the schedule.
+ */
+public final class SeedRunner {
+  private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(200);
+  private static final int FIRST_CHECK_STEP_COUNT = 128;
+
+  /** Below this length checks are denser, because their cost is negligible. */
+  private static final int DOUBLING_STEP_COUNT = 8_192;
+
+  /** A long prefix is not checked if it has more than this share of the planned operations. */
+  private static final double LAST_PREFIX_SHARE = 0.3;
+
+  /** Identifies a sighting across prefixes, whose proofs may cite different witnesses. */
+  private record SightingKey(String anomaly, List<Long> transactions) {}
+
+  private final ConsistencyModel model;
+  private final RunGenerator generator;
+  private final Executor executor;
+  private final RunListener listener;
+  private final Set<SightingKey> reportedSightings = new HashSet<>();
+
+  private SeedRunner(
+      ConsistencyModel model, RunGenerator generator, Instance instance, RunListener listener) {
+    this.model = model;
+    this.generator = generator;
+    this.listener = listener;
+    executor = new Executor(instance, generator.getSource());
+  }
+
+  /**
+   * Runs {@code seed} on {@code instance}, which must be fresh. The caller closes the instance.
+   *
+   * @param startTime how long an instance takes to start, which later run lengths amortize
+   */
+  public static RunResult runSeed(
+      Instance instance,
+      Duration startTime,
+      Campaign campaign,
+      long seed,
+      RunParameters parameters,
+      RunListener listener)
+      throws InterruptedException {
+    if (!campaign.search().clientCommand().isEmpty()) {
+      return ClientSeedRunner.runSeed(instance, startTime, campaign, seed, parameters, listener);
+    }
+    RunGenerator generator = new RunGenerator(campaign, instance.getInfo(), seed, parameters);
+    return new SeedRunner(campaign.model(), generator, instance, listener)
+        .completeRun(startTime, parameters.timeLimit(), parameters.operationCount());
+  }
+
+  /**
+   * Runs the statements of the clients of {@code proxy} on {@code instance}, which must be fresh.
+   */
+  public static RunResult runClients(
+      Instance instance,
+      Duration startTime,
+      ConsistencyModel model,
+      ProxySource proxy,
+      Duration timeLimit,
+      RunListener listener)
+      throws InterruptedException {
+    return new SeedRunner(model, new RunGenerator(proxy), instance, listener)
+        .completeRun(startTime, timeLimit, Integer.MAX_VALUE);
+  }
+
+  private RunResult completeRun(Duration startTime, Duration timeLimit, int plannedOperationCount)
+      throws InterruptedException {
+    long startNanos = System.nanoTime();
+    try {
+      executeRun(timeLimit, plannedOperationCount);
+    } catch (InterruptedException e) {
+      if (!listener.keepsInterruptedRun()) {
+        throw e;
+      }
+    }
+    List<Step> steps = executor.getSteps();
+    List<Anomaly> anomalies = checkPrefix(steps);
+    return new RunResult(
+        steps,
+        anomalies,
+        reportedSightings.size(),
+        generator.summarizeCounts(),
+        generator.createFeedback(startTime, Duration.ofNanos(System.nanoTime() - startNanos)),
+        executor.getFailure());
+  }
+
+  private void executeRun(Duration timeLimit, int plannedOperationCount)
+      throws InterruptedException {
+    long startNanos = System.nanoTime();
+    int checkStepCount = FIRST_CHECK_STEP_COUNT;
+    while (executor.executeSteps(checkStepCount, PROGRESS_INTERVAL)) {
+      int stepCount = executor.getStepCount();
+      if (stepCount >= checkStepCount) {
+        if (stepCount < DOUBLING_STEP_COUNT
+            || generator.summarizeCounts().operationCount()
+                < LAST_PREFIX_SHARE * plannedOperationCount) {
+          checkPrefix(executor.getSteps());
+        }
+        checkStepCount = stepCount + (stepCount < DOUBLING_STEP_COUNT ? stepCount / 2 : stepCount);
+      }
+      if (!listener.acceptProgress(generator.summarizeCounts())
+          || Duration.ofNanos(System.nanoTime() - startNanos).compareTo(timeLimit) >= 0) {
+        return;
+      }
+    }
+  }
+
+  private List<Anomaly> checkPrefix(List<Step> steps) {
+    List<Anomaly> anomalies = Checker.checkSteps(steps, model).anomalies();
+    List<Anomaly> newAnomalies = new ArrayList<>();
+    for (Anomaly anomaly : anomalies) {
+      List<Long> transactions = listCulprits(anomaly);
+      if (reportedSightings.add(new SightingKey(anomaly.anomaly(), transactions))) {
+        newAnomalies.add(anomaly);
+        // The last transaction is often a final read, which runs during a later round.
+        generator.recordSighting(transactions.get(Math.max(0, transactions.size() - 2)).intValue());
+      }
+    }
+    if (!newAnomalies.isEmpty()) {
+      listener.acceptAnomalies(steps, newAnomalies);
+    }
+    return anomalies;
+  }
+
+  /** Returns the cycle's transactions, or all cited ones if there is no cycle, ascending. */
+  private static List<Long> listCulprits(Anomaly anomaly) {
+    return anomaly.proof().cycle().isEmpty()
+        ? anomaly.proof().listTransactions()
+        : anomaly.proof().cycle().stream().map(edge -> edge.from()).sorted().toList();
+  }
+}

@@ -1,0 +1,301 @@
+package isofarm.search.dispatch;
+
+import isofarm.execution.Release;
+import isofarm.execution.StatementSource;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Verb;
+import isofarm.search.swarm.SeededRandom;
+import isofarm.search.workload.Program;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes a plan. Each step releases the runnable task with the highest priority; suspended tasks
+ * run only when no other can, the earliest to wake first. A parked stage continues between two
+ * later stages once its steps have passed, or earlier if those lack sessions or are blocked.
+ */
+public final class Dispatcher implements StatementSource {
+  private static final int BACKGROUND_LIMIT = 3;
+  private static final int RACE_PERCENT = 40;
+
+  /** With fewer idle sessions, a parked stage continues instead of a new one starting. */
+  private static final int MINIMUM_IDLE_SESSIONS = 4;
+
+  /** Some stages ignore the lifetime limit, so that a wrong inference is corrected. */
+  private static final int LIMIT_PROBE_PERCENT = 10;
+
+  /** Ends a run whose transactions fail before their first operation. */
+  private static final long STEPS_PER_OPERATION_LIMIT = 20;
+
+  private final Plan plan;
+  private final DispatchLimits limits;
+  private final SeededRandom random;
+  private final SessionPool sessions;
+  private final LifetimeLimit lifetimeLimit;
+  private final PausePolicy pausePolicy;
+  private final List<RunningProgram> tasks = new ArrayList<>();
+  private final Queue<RunningStage> parkedStages =
+      new PriorityQueue<>(Comparator.comparingInt(parked -> parked.wakeStep));
+  private final Map<Integer, RunningProgram> tasksBySession = new HashMap<>();
+  private @Nullable RunningStage current;
+  private int backgroundCount;
+  private boolean isProbingLimit;
+  private int stepCount;
+  private int operationCount;
+  private int racedCount;
+  private int blockedCount;
+  private @Nullable RunningProgram lastReleased;
+
+  public Dispatcher(Plan plan, DispatchLimits limits, SeededRandom random) {
+    this.plan = plan;
+    this.limits = limits;
+    this.random = random;
+    sessions = new SessionPool(limits.sessionCount(), random);
+    lifetimeLimit = new LifetimeLimit(limits.spanLimit());
+    pausePolicy = new PausePolicy(random);
+  }
+
+  /** Returns the lifetime limit inferred so far, in steps; 0 for none. */
+  public int getSpanLimit() {
+    return lifetimeLimit.getLimit();
+  }
+
+  @Override
+  public @Nullable Release chooseRelease() {
+    if (racedCount == 0 && lastReleased != null && lastReleased.isOutstanding()) {
+      blockedCount++;
+    }
+    admitPrograms();
+    RunningProgram task = selectTask();
+    lastReleased = task;
+    if (task == null) {
+      return null;
+    }
+    Session session = task.session;
+    if (session == null) {
+      session =
+          sessions.acquireSession(
+              task.program.yielding(), current != null && current.stage.reusesSessions());
+    }
+    Request request = task.releaseRequest(session);
+    tasksBySession.put(session.number, task);
+    stepCount++;
+    operationCount += request.verb().isOperation() ? 1 : 0;
+    return new Release(session.number, request, drawRace());
+  }
+
+  @Override
+  public void acceptReply(int sessionNumber, Reply reply) {
+    RunningProgram task = Objects.requireNonNull(tasksBySession.get(sessionNumber));
+    Request request = task.getNextStatement().request();
+    if (task.isInTransaction()) {
+      recordOutcome(task, request.verb(), reply);
+    }
+    boolean isCompleted = task.acceptReply(reply);
+    if (reply instanceof Reply.Status point && Reply.isYield(reply)) {
+      task.suspendTask(task.program.yielding() ? startPause(task, point.text()) : 0);
+    }
+    updateSession(task, reply);
+    RunningStage owner = task.stage;
+    if (owner == null) {
+      return;
+    }
+    if (isCompleted) {
+      owner.stage.strategy().updatePriorities(task, request, owner.tasks);
+    }
+    if (owner == current && !isEnding()) {
+      consultInjector(owner, isCompleted ? request.verb() : Verb.RESUME);
+    }
+  }
+
+  /** Returns the number of steps that {@code task} stays at {@code point}, and may probe it. */
+  private int startPause(RunningProgram task, String point) {
+    int pauseSteps = pausePolicy.drawPauseSteps(point);
+    Program probe =
+        pauseSteps > 0 && current != null && backgroundCount < BACKGROUND_LIMIT && !isEnding()
+            ? current.stage.injector().injectPauseProbe(task.program)
+            : null;
+    if (probe == null) {
+      return pauseSteps;
+    }
+    addTask(probe, null);
+    return random.drawInteger(2, probe.statements().size());
+  }
+
+  private void admitPrograms() {
+    if (current == null) {
+      current = takeNextStage();
+    }
+    while (current != null) {
+      Stage stage = current.stage;
+      // The final reads form a stage with a concurrency of 1, which is never cut short.
+      while (current.tasks.size() < stage.concurrency()
+          && (!isEnding() || stage.concurrency() == 1)
+          && stage.programs().hasNext()) {
+        RunningProgram task = addTask(stage.programs().next(), current);
+        current.tasks.add(task);
+        stage.strategy().admitTask(task);
+      }
+      if (!current.tasks.isEmpty()) {
+        return;
+      }
+      stage.observer().acceptCompletion();
+      current = takeNextStage();
+    }
+  }
+
+  private @Nullable RunningStage takeNextStage() {
+    pausePolicy.redrawFavoredPoints();
+    RunningStage parked = parkedStages.peek();
+    if (parked != null
+        && (parked.wakeStep <= stepCount
+            || sessions.countIdleSessions() < MINIMUM_IDLE_SESSIONS
+            || isEnding())) {
+      parked.stage.observer().acceptResumption(stepCount);
+      return parkedStages.remove();
+    }
+    isProbingLimit = random.drawChance(LIMIT_PROBE_PERCENT);
+    Stage stage =
+        plan.createStage(stepCount, blockedCount, sessions.countIdleSessions(), isEnding());
+    return stage == null ? null : new RunningStage(stage);
+  }
+
+  private boolean isEnding() {
+    return operationCount >= limits.operationCount()
+        || stepCount >= STEPS_PER_OPERATION_LIMIT * limits.operationCount();
+  }
+
+  private RunningProgram addTask(Program program, @Nullable RunningStage owner) {
+    RunningProgram task = new RunningProgram(program, owner, () -> stepCount);
+    tasks.add(task);
+    backgroundCount += owner == null ? 1 : 0;
+    return task;
+  }
+
+  private @Nullable RunningProgram selectTask() {
+    RunningProgram task = selectTask(current);
+    for (Iterator<RunningStage> parked = parkedStages.iterator();
+        task == null && parked.hasNext(); ) {
+      task = selectTask(parked.next());
+    }
+    return task;
+  }
+
+  /** Selects among the background programs and those of {@code owner}. */
+  private @Nullable RunningProgram selectTask(@Nullable RunningStage owner) {
+    int stepBudget = computeStepBudget();
+    RunningProgram awake = null;
+    RunningProgram suspended = null;
+    for (RunningProgram task : tasks) {
+      if ((task.stage != null && task.stage != owner) || !isRunnable(task, stepBudget)) {
+        continue;
+      }
+      if (task.getWakeStep() > stepCount) {
+        if (suspended == null || task.getWakeStep() < suspended.getWakeStep()) {
+          suspended = task;
+        }
+      } else if (task.hasContinuation()) {
+        return task;
+      } else if (awake == null || task.getPriority() > awake.getPriority()) {
+        awake = task;
+      }
+    }
+    return awake != null ? awake : suspended;
+  }
+
+  private boolean isRunnable(RunningProgram task, int stepBudget) {
+    if (task.isOutstanding() || (task.session == null && sessions.countIdleSessions() == 0)) {
+      return false;
+    }
+    return stepBudget == Integer.MAX_VALUE
+        || task.isInTransaction()
+        || task.hasContinuation()
+        || task.countTransactionStatements() <= stepBudget;
+  }
+
+  /** Returns how many steps can be added before an open transaction exceeds the lifetime limit. */
+  private int computeStepBudget() {
+    if (lifetimeLimit.getLimit() == 0 || isProbingLimit) {
+      return Integer.MAX_VALUE;
+    }
+    int oldestAge = 0;
+    int pendingCount = 0;
+    for (RunningProgram task : tasks) {
+      if (task.isInTransaction()) {
+        oldestAge = Math.max(oldestAge, task.computeAge());
+        pendingCount += task.countTransactionStatements();
+      }
+    }
+    return pendingCount == 0
+        ? Integer.MAX_VALUE
+        : lifetimeLimit.getLimit() - oldestAge - pendingCount;
+  }
+
+  /** Returns whether the next statement is released together with the one just chosen. */
+  private boolean drawRace() {
+    if (limits.raceWidth() == DispatchLimits.UNSCHEDULED) {
+      return true;
+    }
+    boolean isRaced =
+        racedCount + 1 < limits.raceWidth()
+            && (racedCount > 0 || random.drawChance(RACE_PERCENT))
+            && selectTask() != null;
+    racedCount = isRaced ? racedCount + 1 : 0;
+    return isRaced;
+  }
+
+  private void recordOutcome(RunningProgram task, Verb verb, Reply reply) {
+    if (reply instanceof Reply.Failure) {
+      lifetimeLimit.recordOutcome(task.computeAge(), false);
+    } else if (verb == Verb.COMMIT && reply.equals(Reply.OK) && !task.isRecovering()) {
+      lifetimeLimit.recordOutcome(task.computeAge(), true);
+    }
+  }
+
+  private void updateSession(RunningProgram task, Reply reply) {
+    Session session = Objects.requireNonNull(task.session);
+    boolean isFinished = task.countRemainingStatements() == 0;
+    if (reply.equals(Reply.CLOSED)) {
+      tasksBySession.remove(session.number);
+      sessions.replaceSession(session);
+      task.session = null;
+    } else if (isFinished) {
+      sessions.releaseSession(session);
+    }
+    if (isFinished) {
+      tasks.remove(task);
+      if (task.stage == null) {
+        backgroundCount--;
+      } else {
+        task.stage.tasks.remove(task);
+      }
+    }
+  }
+
+  private void consultInjector(RunningStage owner, Verb verb) {
+    Injector injector = owner.stage.injector();
+    Program program =
+        backgroundCount < BACKGROUND_LIMIT
+            ? injector.injectProgram(verb, owner.hasOpenTransaction())
+            : null;
+    if (program != null) {
+      addTask(program, null);
+    }
+    int parkSteps = owner.canPark() ? injector.drawParkSteps(verb) : 0;
+    int spanLimit = isProbingLimit ? 0 : lifetimeLimit.getLimit();
+    if (parkSteps > 0 && (spanLimit == 0 || 2 * parkSteps < spanLimit)) {
+      owner.wakeStep = stepCount + parkSteps;
+      parkedStages.add(owner);
+      current = null;
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package isofarm.search.dispatch;
+
+import isofarm.history.step.Verb;
+import isofarm.search.workload.Program;
+import org.jspecify.annotations.Nullable;
+
+/** Starts background programs between the statements of a stage. They take precedence. */
+@FunctionalInterface
+public interface Injector {
+  Injector NONE = (verb, isTransactionOpen) -> null;
+
+  /**
+   * Returns the program to start after a reply to a statement of the stage, or null.
+   *
+   * @param isTransactionOpen whether a transaction of the stage is open
+   */
+  @Nullable Program injectProgram(Verb verb, boolean isTransactionOpen);
+
+  /** Returns the program to start while {@code paused} is at a pause point, or null. */
+  default @Nullable Program injectPauseProbe(Program paused) {
+    return null;
+  }
+
+  /**
+   * Returns the number of steps to park the stage after a reply to {@code verb}, while later stages
+   * run; 0 to continue. It is called only while a transaction of the stage is open.
+   */
+  default int drawParkSteps(Verb verb) {
+    return 0;
+  }
+}

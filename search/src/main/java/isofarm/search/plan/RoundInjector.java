@@ -1,0 +1,84 @@
+package isofarm.search.plan;
+
+import isofarm.history.step.Verb;
+import isofarm.search.dispatch.Injector;
+import isofarm.search.swarm.Parameter;
+import isofarm.search.swarm.SeededRandom;
+import isofarm.search.swarm.Settings;
+import isofarm.search.workload.AuxiliaryPrograms;
+import isofarm.search.workload.Program;
+import isofarm.search.workload.RoundContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Injects a round's maintenance tasks, burst and long-lived transaction. They mostly follow the end
+ * of a transaction while another is open, because the target then holds state that it must not
+ * discard yet.
+ */
+final class RoundInjector implements Injector {
+  private final RoundContext round;
+  private final SeededRandom random;
+  private final int maintenancePercent;
+  private final int pauseProbePercent;
+  private boolean isBurstPending;
+  private boolean isLongLivedPending;
+  private int pendingParkSteps;
+
+  /** Each injection makes the next less likely, because it would find little left to do. */
+  private int maintenanceCount;
+
+  RoundInjector(RoundContext round, Settings settings, SeededRandom random, int parkSteps) {
+    pendingParkSteps = parkSteps;
+    this.round = round;
+    this.random = random;
+    maintenancePercent = settings.getValue(Parameter.MAINTENANCE);
+    pauseProbePercent = settings.getValue(Parameter.PAUSE_PROBES);
+    isBurstPending = settings.isEnabled(Parameter.BURST);
+    isLongLivedPending = settings.isEnabled(Parameter.LONG_LIVED);
+  }
+
+  /** Returns an injector of maintenance alone, which moves preloaded rows to colder storage. */
+  static RoundInjector forPreload(RoundContext round, Settings settings, SeededRandom random) {
+    RoundInjector injector = new RoundInjector(round, settings, random, 0);
+    injector.isBurstPending = false;
+    injector.isLongLivedPending = false;
+    return injector;
+  }
+
+  @Override
+  public @Nullable Program injectProgram(Verb verb, boolean isTransactionOpen) {
+    boolean isEnd = verb == Verb.COMMIT || verb == Verb.ROLLBACK;
+    if (isLongLivedPending && random.drawChance(isEnd ? 50 : 20)) {
+      isLongLivedPending = false;
+      return AuxiliaryPrograms.createLongLived(round);
+    }
+    if (isBurstPending && isTransactionOpen && random.drawChance(isEnd ? 70 : 6)) {
+      isBurstPending = false;
+      return AuxiliaryPrograms.createBurst(round);
+    }
+    int divisor = !isEnd ? 10 : isTransactionOpen ? 1 : 2;
+    if (!random.drawChance(maintenancePercent / divisor / (1 + 2 * maintenanceCount))) {
+      return null;
+    }
+    maintenanceCount++;
+    return AuxiliaryPrograms.createMaintenance(round);
+  }
+
+  @Override
+  public @Nullable Program injectPauseProbe(Program paused) {
+    return random.drawChance(pauseProbePercent)
+        ? AuxiliaryPrograms.createPauseProbe(round, paused)
+        : null;
+  }
+
+  @Override
+  public int drawParkSteps(Verb verb) {
+    int parkSteps = pendingParkSteps;
+    if (parkSteps == 0
+        || !random.drawChance(verb == Verb.COMMIT ? 85 : verb == Verb.BEGIN ? 2 : 7)) {
+      return 0;
+    }
+    pendingParkSteps = 0;
+    return parkSteps;
+  }
+}

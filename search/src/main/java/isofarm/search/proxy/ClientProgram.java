@@ -1,0 +1,85 @@
+package isofarm.search.proxy;
+
+import isofarm.base.InconclusiveException;
+import isofarm.config.Campaign;
+import isofarm.target.process.DirectoryInitializer;
+import isofarm.target.process.ProcessLauncher;
+import isofarm.target.process.TargetProcess;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A campaign's client command, running against a proxy. The run ends when the command exits. */
+public final class ClientProgram implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClientProgram.class);
+  private static final String SESSIONS_PLACEHOLDER = "{sessions}";
+
+  private final ProcessLauncher launcher;
+  private final TargetProcess process;
+  private final ProxySource proxy;
+
+  /**
+   * Starts {@code command} with {@code {port}}, {@code {seed}}, {@code {sessions}} and {@code
+   * {isolation}} substituted.
+   */
+  public ClientProgram(
+      List<String> command, Campaign campaign, long seed, int sessionCount, ProxySource proxy)
+      throws InterruptedException {
+    this.proxy = proxy;
+    launcher =
+        new ProcessLauncher(
+            campaign.target(), Path.of(System.getProperty("java.io.tmpdir")), false);
+    Map<String, String> values =
+        Map.of(
+            "port",
+            Integer.toString(proxy.getPort()),
+            "seed",
+            Long.toString(seed),
+            "sessions",
+            Integer.toString(sessionCount),
+            "isolation",
+            campaign.isolation().toString());
+    try {
+      process = launcher.startProcess(command, values, DirectoryInitializer.EMPTY);
+    } catch (InterruptedException | RuntimeException e) {
+      launcher.close();
+      throw e;
+    }
+    proxy.setClientExpectation(process::isRunning);
+  }
+
+  /** Returns whether {@code command} is told how many sessions to open. */
+  public static boolean takesSessionCount(List<String> command) {
+    return command.stream().anyMatch(argument -> argument.contains(SESSIONS_PLACEHOLDER));
+  }
+
+  /**
+   * Reports a command that failed. Its history is checked all the same, because an anomaly may be
+   * what made it fail.
+   *
+   * @throws InconclusiveException if the command exited without running a statement
+   */
+  public void checkExit() throws InterruptedException {
+    OptionalInt exitCode = process.awaitExit(Duration.ZERO);
+    if (exitCode.isEmpty()) {
+      return;
+    }
+    String description = "the client command exited with code " + exitCode.getAsInt();
+    if (!proxy.hasReleasedStatement()) {
+      throw new InconclusiveException(
+          description + " without running a statement" + process.describeCommandAndLog());
+    } else if (exitCode.getAsInt() != 0) {
+      LOGGER.warn("{}{}", description, process.describeCommandAndLog());
+    }
+  }
+
+  @Override
+  public void close() {
+    process.close();
+    launcher.close();
+  }
+}

@@ -1,0 +1,183 @@
+package isofarm.search.proxy;
+
+import static java.util.Objects.requireNonNull;
+
+import isofarm.config.Campaign;
+import isofarm.execution.Release;
+import isofarm.execution.StatementSource;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.search.strategy.StrategyName;
+import isofarm.target.Instance;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The statements of external clients, which connect to a loopback port. */
+public final class ProxySource implements StatementSource, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ProxySource.class);
+
+  /** The executor regains control this often, to see interrupts, time limits and lock timeouts. */
+  private static final long POLL_MILLIS = 5;
+
+  private final Instance instance;
+  private final ProxySettings settings;
+  private final ClientListener listener;
+  private final RequestRouter router;
+  private final ArrivalBarrier barrier;
+  private final ClientScheduler scheduler;
+  private final List<Client> clients = new ArrayList<>();
+  private final Map<Integer, Release> outstandingReleases = new HashMap<>();
+  private BooleanSupplier expectsMoreClients = this::isWithinIdleTimeout;
+  private int arrivalCount;
+  private int sessionCount;
+  private int operationCount;
+  private long lastDepartureNanos;
+  private boolean hasReportedIdleClient;
+
+  public ProxySource(Instance instance, Campaign campaign, long seed, ProxySettings settings)
+      throws IOException {
+    this.instance = instance;
+    this.settings = settings;
+    router = new RequestRouter(instance.getInfo(), campaign.isolation());
+    barrier = new ArrivalBarrier(settings);
+    scheduler = new ClientScheduler(StrategyName.parseName(campaign.search().strategy()), seed);
+    listener = new ClientListener(settings.port());
+  }
+
+  public int getPort() {
+    return listener.getPort();
+  }
+
+  /**
+   * Sets what decides whether the run goes on while no client is connected. By default it ends once
+   * a statement has run and no client has connected for the idle timeout.
+   */
+  public void setClientExpectation(BooleanSupplier expectation) {
+    expectsMoreClients = expectation;
+  }
+
+  boolean hasReleasedStatement() {
+    return sessionCount > 0;
+  }
+
+  private boolean isWithinIdleTimeout() {
+    return !hasReleasedStatement()
+        || System.nanoTime() - lastDepartureNanos < settings.idleTimeout().toNanos();
+  }
+
+  @Override
+  public @Nullable Release chooseRelease() {
+    pollClients(0);
+    List<Client> runnableClients = listRunnableClients();
+    if (runnableClients.isEmpty()) {
+      pollClients(POLL_MILLIS);
+      return null;
+    }
+    Client client = scheduler.chooseClient(runnableClients);
+    Release release = new Release(client.session, client.heldRequests.removeFirst());
+    client.isOutstanding = true;
+    outstandingReleases.put(client.session, release);
+    operationCount += release.request().verb().isOperation() ? 1 : 0;
+    barrier.recordRelease();
+    return release;
+  }
+
+  private void pollClients(long timeoutMillis) {
+    listener.pollInput(timeoutMillis, this::addClient);
+    for (Iterator<Client> iterator = clients.iterator(); iterator.hasNext(); ) {
+      Client client = iterator.next();
+      router.routeRequests(client);
+      if (!client.isWaiting() && client.socket.isDisconnected()) {
+        iterator.remove();
+        removeClient(client);
+      }
+    }
+  }
+
+  private void addClient(ClientSocket socket) {
+    clients.add(new Client(socket, arrivalCount++, settings.idleTimeout()));
+    barrier.recordArrival();
+  }
+
+  private void removeClient(Client client) {
+    client.socket.closeChannel();
+    barrier.recordDeparture();
+    lastDepartureNanos = System.nanoTime();
+    if (client.session != Client.UNNUMBERED) {
+      scheduler.removeClient(client);
+      try {
+        instance.closeSession(client.session);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  /** Returns the clients with a held statement, or none while another may still send one. */
+  private List<Client> listRunnableClients() {
+    if (hasReachedOperationLimit()
+        || clients.stream().noneMatch(Client::isRunnable)
+        || !barrier.isOpen()
+        || !clients.stream()
+            .allMatch(client -> client.isWaiting() || client.hasIdleTimeoutExpired())) {
+      return List.of();
+    }
+    if (!hasReportedIdleClient
+        && clients.stream()
+            .anyMatch(client -> !client.isWaiting() && client.session != Client.UNNUMBERED)) {
+      hasReportedIdleClient = true;
+      LOGGER.warn(
+          "a client sent no statement within the idle timeout; the seed may no longer fix the interleaving, but the recording still replays");
+    }
+    clients.stream()
+        .filter(client -> client.isRunnable() && client.session == Client.UNNUMBERED)
+        .sorted(
+            Comparator.comparing(Client::describeIdentity)
+                .thenComparingInt(client -> client.arrivalNumber))
+        .forEachOrdered(client -> client.session = ++sessionCount);
+    return clients.stream()
+        .filter(Client::isRunnable)
+        .sorted(Comparator.comparingInt(client -> client.session))
+        .toList();
+  }
+
+  private boolean hasReachedOperationLimit() {
+    return operationCount >= settings.operationLimit() && outstandingReleases.isEmpty();
+  }
+
+  @Override
+  public void acceptReply(int session, Reply reply) {
+    Request request = requireNonNull(outstandingReleases.remove(session)).request();
+    router.forwardReply(
+        clients.stream().filter(client -> client.session == session).findAny().orElseThrow(),
+        request,
+        reply);
+  }
+
+  @Override
+  public boolean isAwaitingInput() {
+    if (hasReachedOperationLimit()) {
+      return false;
+    } else if (!clients.isEmpty()) {
+      return !clients.stream().allMatch(client -> client.isOutstanding);
+    }
+    // A client that has just exited may have left a connection in the accept queue.
+    boolean isExpectingClient = expectsMoreClients.getAsBoolean();
+    pollClients(0);
+    return isExpectingClient || !clients.isEmpty();
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+  }
+}

@@ -1,0 +1,53 @@
+package isofarm.search.swarm;
+
+import isofarm.base.InvalidInputException;
+import isofarm.target.Feature;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Draws the settings of each round. */
+public final class SettingsSampler {
+  private final int[][] weights = new int[Parameter.ALL.size()][];
+  private final SeededRandom random;
+
+  /**
+   * Creates a sampler that never enables a feature outside {@code features}.
+   *
+   * @param overrides by parameter name, the weights that replace the default ones
+   */
+  public SettingsSampler(
+      Map<String, List<Integer>> overrides, Set<Feature> features, SeededRandom random) {
+    this.random = random;
+    for (Parameter parameter : Parameter.ALL) {
+      Feature feature = parameter.getFeature();
+      weights[parameter.ordinal()] =
+          feature == null || features.contains(feature)
+              ? resolveWeights(parameter, overrides)
+              : new int[] {1};
+    }
+  }
+
+  public Settings drawSettings() {
+    byte[] levels = new byte[weights.length];
+    for (int index = 0; index < levels.length; index++) {
+      levels[index] = (byte) random.drawWeightedIndex(weights[index]);
+    }
+    return new Settings(levels);
+  }
+
+  private static int[] resolveWeights(Parameter parameter, Map<String, List<Integer>> overrides) {
+    List<Integer> override = overrides.get(parameter.toString());
+    if (override == null) {
+      return parameter.copyDefaultWeights();
+    }
+    if (override.size() != parameter.countLevels()
+        || override.stream().anyMatch(weight -> weight < 0)
+        || override.stream().noneMatch(weight -> weight > 0)) {
+      throw new InvalidInputException(
+          "parameter %s needs %d non-negative weights with a positive sum, got %s"
+              .formatted(parameter, parameter.countLevels(), override));
+    }
+    return override.stream().mapToInt(Integer::intValue).toArray();
+  }
+}

@@ -1,0 +1,27 @@
+package isofarm.search.workload;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/**
+ * The statements that one session executes in order: transactions or maintenance tasks.
+ *
+ * @param yielding whether the session should stop at the target's pause points
+ */
+public record Program(List<Statement> statements, boolean yielding) {
+  /** Returns a new list of the distinct keys that the statements write. */
+  List<Key> listWrittenKeys() {
+    return statements.stream()
+        .filter(statement -> statement.request().verb().isWrite())
+        .map(Statement::key)
+        .filter(Objects::nonNull)
+        .distinct()
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  double getEndRank() {
+    return statements.get(statements.size() - 1).rank();
+  }
+}

@@ -1,0 +1,122 @@
+package isofarm.search.workload;
+
+import isofarm.history.step.Request;
+import isofarm.history.step.Verb;
+import isofarm.search.swarm.Parameter;
+import isofarm.search.swarm.SeededRandom;
+import isofarm.search.swarm.Settings;
+import java.util.List;
+
+/** The settings and keys of one round, and the requests that they imply. */
+public final class RoundContext {
+  /** Leaves room for unpadded elements below the protocol's limit of 64 KiB a value. */
+  private static final int PADDED_BYTE_LIMIT = 36_000;
+
+  /** Reply bytes grow with the value size times the square of the transaction count. */
+  private static final int REPLY_BYTE_BUDGET = 300_000;
+
+  /** The extra share of the first form, the native upsert, which applications use most. */
+  private static final int FIRST_FORM_PERCENT = 30;
+
+  final Workload workload;
+  final Settings settings;
+  final SeededRandom random;
+  final KeyGroup group;
+  final List<Key> keys;
+  private final int valueSize;
+  private final int sharedForm;
+
+  public RoundContext(
+      Workload workload, Settings settings, KeyGroup group, int keyCount, int transactionCount) {
+    this.workload = workload;
+    this.settings = settings;
+    this.group = group;
+    random = workload.getRandom();
+    keys = group.selectKeys(keyCount, settings);
+    valueSize =
+        Math.min(
+            settings.getValue(Parameter.VALUE_SIZE),
+            REPLY_BYTE_BUDGET / transactionCount / transactionCount);
+    sharedForm = random.drawChance(FIRST_FORM_PERCENT) ? 0 : drawForm();
+  }
+
+  public KeyGroup getGroup() {
+    return group;
+  }
+
+  /** Returns true with the percentage that {@code parameter} has in this round. */
+  boolean drawChance(Parameter parameter) {
+    return random.drawChance(settings.getValue(parameter));
+  }
+
+  Key drawKey() {
+    double position = random.drawFraction();
+    if (settings.isEnabled(Parameter.SKEW)) {
+      position *= position;
+    }
+    return keys.get((int) (position * keys.size()));
+  }
+
+  /** Returns a point read, a locking read or a scan that covers {@code key}. */
+  Request createRead(Key key) {
+    if (drawChance(Parameter.SCANS)) {
+      return createScan(key);
+    }
+    return new Request(
+        drawChance(Parameter.LOCKING_READS) ? Verb.GETFORUPDATE : Verb.GET, key.name, "");
+  }
+
+  /** Returns an append, a put or a delete. */
+  Request createWrite(Key key) {
+    // Deleting an absent key is a distinct code path, but it rarely creates a dependency.
+    if (!key.isList && drawChance(Parameter.DELETES) && (key.isPresent || random.drawChance(10))) {
+      recordWrite(key, false, 0);
+      return new Request(Verb.DELETE, key.name, "");
+    }
+    return createValueWrite(key, true);
+  }
+
+  /** Returns an append or a put of a unique value. */
+  Request createValueWrite(Key key, boolean mayPad) {
+    boolean isPadded =
+        mayPad
+            && valueSize > 0
+            && key.writtenByteCount + valueSize <= PADDED_BYTE_LIMIT
+            && random.drawChance(70);
+    String value = workload.createValue(isPadded ? valueSize : 0);
+    recordWrite(key, true, value.length() + 1);
+    int form = settings.isEnabled(Parameter.MIXED_FORMS) ? drawForm() : sharedForm;
+    return key.isList
+        ? new Request(Verb.APPEND, key.name, value + Request.ELEMENT_TERMINATOR, form)
+        : new Request(Verb.PUT, key.name, value, form);
+  }
+
+  /** Puts each bound at the end of the range, next to {@code key}, or on another key. */
+  private Request createScan(Key key) {
+    if (drawChance(Parameter.WIDE_SCANS)) {
+      return workload.createWideScan(key);
+    }
+    String start = random.drawChance(40) ? key.name : key.rangePrefix;
+    String end = random.drawChance(35) ? key.name + "!" : key.computeRangeEnd();
+    Key neighbor = random.drawElement(keys);
+    if (neighbor.rangePrefix.equals(key.rangePrefix) && random.drawChance(30)) {
+      if (neighbor.name.compareTo(key.name) > 0) {
+        end = neighbor.name;
+      } else {
+        start = neighbor.name;
+      }
+    }
+    return new Request(Verb.SCAN, start, end);
+  }
+
+  private int drawForm() {
+    return random.drawIndex(workload.getTarget().writeFormCount());
+  }
+
+  private static void recordWrite(Key key, boolean isPresent, int byteCount) {
+    key.isWritten = true;
+    key.isPresent = isPresent;
+    key.needsFinalRead = true;
+    key.writtenByteCount += byteCount;
+  }
+}

@@ -1,0 +1,132 @@
+package isofarm.search;
+
+import static isofarm.search.SearchFixtures.FULL_TARGET;
+import static isofarm.search.SearchFixtures.createCampaign;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.execution.Release;
+import isofarm.history.run.RunParameters;
+import isofarm.history.step.Verb;
+import isofarm.search.swarm.Parameter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+/** Tests the effect of single swarm parameters on the released statements. */
+class RoundShapeTest {
+  private static final int OPERATION_COUNT = 30_000;
+
+  /** A transaction's first step, its statement count and the number of steps that it spans. */
+  private record Span(int beginStep, int statementCount, int stepCount) {}
+
+  private static List<Release> generateRun(Map<String, List<Integer>> weights) {
+    return generateRun(weights, new ScriptedTarget(0, Integer.MAX_VALUE));
+  }
+
+  private static int countPeakOpenTransactions(Map<String, List<Integer>> weights) {
+    ScriptedTarget target = new ScriptedTarget(0, Integer.MAX_VALUE);
+    generateRun(weights, target);
+    return target.peakOpenCount;
+  }
+
+  private static List<Release> generateRun(
+      Map<String, List<Integer>> weights, ScriptedTarget target) {
+    RunParameters parameters =
+        new RunParameters(
+            RunParameters.FORMAT,
+            "portfolio",
+            24,
+            OPERATION_COUNT,
+            Duration.ofHours(1),
+            1,
+            0,
+            weights);
+    RunGenerator generator =
+        new RunGenerator(createCampaign("portfolio", 0, null), FULL_TARGET, 1, parameters);
+    return target.executeRun(generator.getSource());
+  }
+
+  private static List<Span> listSpans(List<Release> releases) {
+    Map<Integer, Integer> beginSteps = new HashMap<>();
+    Map<Integer, Integer> statementCounts = new HashMap<>();
+    List<Span> spans = new ArrayList<>();
+    for (int step = 0; step < releases.size(); step++) {
+      int session = releases.get(step).session();
+      Verb verb = releases.get(step).request().verb();
+      int statementCount = statementCounts.merge(session, 1, Integer::sum);
+      if (verb == Verb.BEGIN) {
+        beginSteps.put(session, step);
+        statementCounts.put(session, 1);
+      } else if (verb == Verb.COMMIT) {
+        int beginStep = beginSteps.get(session);
+        spans.add(new Span(beginStep, statementCount, step - beginStep));
+      }
+    }
+    return spans;
+  }
+
+  private static long countSpans(Map<String, List<Integer>> weights, Predicate<Span> filter) {
+    return listSpans(generateRun(weights)).stream().filter(filter).count();
+  }
+
+  private static int countHotKeys(Map<String, List<Integer>> weights) {
+    Map<String, Integer> counts = new HashMap<>();
+    generateRun(weights).stream()
+        .map(Release::request)
+        .filter(request -> request.verb().isWrite())
+        .forEach(request -> counts.merge(request.first(), 1, Integer::sum));
+    return (int) counts.values().stream().filter(count -> count > 64).count();
+  }
+
+  @Test
+  void parkedRoundsSpanLaterOnes() {
+    Predicate<Span> isOld = span -> span.stepCount() > 1_000;
+
+    assertThat(countSpans(Map.of("overlap", List.of(0, 0, 0, 1)), isOld))
+        .isGreaterThan(4 * countSpans(Map.of("overlap", List.of(1, 0, 0, 0)), isOld) + 20);
+  }
+
+  @Test
+  void hotKeysGetLongVersionChains() {
+    assertThat(countHotKeys(Map.of("hot-keys", List.of(0, 1))))
+        .isGreaterThan(2 * countHotKeys(Map.of("hot-keys", List.of(1, 0))));
+  }
+
+  @Test
+  void longTransactionsComeOnlyLaterInARun() {
+    assertThat(listSpans(generateRun(Map.of())))
+        .filteredOn(span -> span.statementCount() > 125)
+        .isNotEmpty()
+        .allSatisfy(span -> assertThat(span.beginStep()).isGreaterThan(1_000));
+  }
+
+  @Test
+  void starRunsSeveralCyclesAtOnce() {
+    Map<String, List<Integer>> weights = new HashMap<>();
+    for (Parameter parameter :
+        List.of(
+            Parameter.STRATEGY,
+            Parameter.CYCLE_LENGTH,
+            Parameter.DENSE,
+            Parameter.FAN_OUT,
+            Parameter.OVERLAP,
+            Parameter.BYSTANDERS,
+            Parameter.BURST,
+            Parameter.LONG_LIVED,
+            Parameter.IDLE_TRANSACTIONS,
+            Parameter.YIELDS)) {
+      List<Integer> levelWeights = new ArrayList<>(Collections.nCopies(parameter.countLevels(), 0));
+      levelWeights.set(0, 1);
+      weights.put(parameter.toString(), levelWeights);
+    }
+    weights.put("star", List.of(1, 0));
+    assertThat(countPeakOpenTransactions(weights)).isEqualTo(2);
+    weights.put("star", List.of(0, 1));
+    assertThat(countPeakOpenTransactions(weights)).isGreaterThanOrEqualTo(5);
+  }
+}

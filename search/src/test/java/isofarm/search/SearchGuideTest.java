@@ -1,0 +1,164 @@
+package isofarm.search;
+
+import static isofarm.search.SearchFixtures.FULL_TARGET;
+import static isofarm.search.SearchFixtures.createCampaign;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import isofarm.base.InvalidInputException;
+import isofarm.base.Json;
+import isofarm.config.Campaign;
+import isofarm.execution.Release;
+import isofarm.history.run.LevelShares;
+import isofarm.history.run.RunFeedback;
+import isofarm.history.run.RunParameters;
+import isofarm.history.step.Verb;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SearchGuideTest {
+  private static final Campaign CAMPAIGN =
+      createCampaign("portfolio", 0, null).withDuration(Duration.ofHours(8));
+
+  /** Feeds the guide 100 runs of a simulated speed and returns the parameters of 1,000 more. */
+  private static List<RunParameters> simulateCampaign(Duration startTime, Duration operationTime) {
+    SearchGuide guide = new SearchGuide(CAMPAIGN);
+    for (long seed = 0; seed < 100; seed++) {
+      RunParameters parameters = guide.chooseParameters(seed);
+      int count =
+          (int)
+              Math.min(
+                  parameters.operationCount(), parameters.timeLimit().dividedBy(operationTime));
+      guide.acceptFeedback(
+          parameters,
+          new RunFeedback(
+              startTime,
+              operationTime.multipliedBy(count),
+              count,
+              0,
+              new byte[0],
+              LevelShares.NONE));
+    }
+    return LongStream.range(100, 1_100).mapToObj(guide::chooseParameters).toList();
+  }
+
+  /** Executes a run in which every SCAN is a sighting if {@code hasScanBug}. */
+  private static RunFeedback executeRun(SearchGuide guide, long seed, boolean hasScanBug) {
+    RunParameters parameters = guide.chooseParameters(seed).withLength(4_000, Duration.ofHours(1));
+    RunGenerator generator = new RunGenerator(CAMPAIGN, FULL_TARGET, seed, parameters);
+    List<Release> releases =
+        new ScriptedTarget(2, Integer.MAX_VALUE).executeRun(generator.getSource());
+    for (int index = 0; hasScanBug && index < releases.size(); index++) {
+      if (releases.get(index).request().verb() == Verb.SCAN) {
+        generator.recordSighting(index);
+      }
+    }
+    RunFeedback feedback = generator.createFeedback(Duration.ofMillis(100), Duration.ofSeconds(1));
+    guide.acceptFeedback(parameters, feedback);
+    return feedback;
+  }
+
+  private static RunParameters chooseSteeredParameters(SearchGuide guide) {
+    return LongStream.range(0, 100)
+        .mapToObj(guide::chooseParameters)
+        .filter(parameters -> !parameters.weights().isEmpty())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static double computeScanShare(boolean hasScanBug) {
+    SearchGuide guide = new SearchGuide(CAMPAIGN);
+    LongStream.range(0, 10).forEach(seed -> executeRun(guide, seed, hasScanBug));
+    List<Integer> weights = chooseSteeredParameters(guide).weights().get("scans");
+    return 1 - (double) weights.get(0) / weights.stream().mapToInt(Integer::intValue).sum();
+  }
+
+  @Test
+  void fastTargetGetsRunsOfSecondsAndAFewLongOnes() {
+    List<RunParameters> runs = simulateCampaign(Duration.ofMillis(150), Duration.ofNanos(50_000));
+
+    assertThat(runs.stream().filter(run -> run.operationCount() == 500_000)).hasSizeBetween(5, 50);
+    assertThat(runs.stream().filter(run -> run.operationCount() < 500_000))
+        .allSatisfy(run -> assertThat(run.operationCount()).isBetween(99_000, 301_000));
+  }
+
+  @Test
+  void slowTargetGetsRunsThatAmortizeItsStart() {
+    List<RunParameters> runs = simulateCampaign(Duration.ofSeconds(30), Duration.ofMillis(200));
+
+    assertThat(runs).allSatisfy(run -> assertThat(run.operationCount()).isBetween(890, 18_000));
+  }
+
+  @Test
+  void campaignCanForceTheLength() {
+    SearchGuide guide = new SearchGuide(createCampaign("portfolio", 0, 123_456));
+
+    assertThat(guide.chooseParameters(1).operationCount()).isEqualTo(123_456);
+  }
+
+  @Test
+  void sessionCountsCoverTheRange() {
+    SearchGuide guide = new SearchGuide(CAMPAIGN);
+
+    assertThat(
+            LongStream.range(0, 500)
+                .map(seed -> guide.chooseParameters(seed).sessionCount())
+                .distinct())
+        .containsExactlyInAnyOrderElementsOf(LongStream.rangeClosed(8, 32).boxed().toList());
+  }
+
+  @Test
+  void effortMovesAwayFromAFeatureThatKeepsFailing() {
+    assertThat(computeScanShare(true))
+        .isLessThan(0.85 * computeScanShare(false))
+        .isGreaterThan(0.1);
+  }
+
+  @Test
+  void coverageGrowsWithRuns() {
+    SearchGuide guide = new SearchGuide(CAMPAIGN);
+    executeRun(guide, 1, false);
+    int firstCount = guide.summarizeCoverage().patternCount();
+    executeRun(guide, 2, false);
+
+    assertThat(firstCount).isPositive().isLessThan(guide.summarizeCoverage().patternCount());
+  }
+
+  @Test
+  void lifetimeLimitReachesLaterRuns() {
+    SearchGuide guide = new SearchGuide(CAMPAIGN);
+    RunFeedback limited =
+        new RunFeedback(
+            Duration.ZERO, Duration.ofSeconds(1), 10, 20, new byte[0], LevelShares.NONE);
+
+    guide.acceptFeedback(guide.chooseParameters(1), limited);
+
+    assertThat(guide.chooseParameters(2).spanLimit()).isEqualTo(20);
+  }
+
+  @Test
+  void parametersAndFeedbackAreSmallJsonRecords() throws IOException {
+    SearchGuide guide = new SearchGuide(CAMPAIGN);
+    RunFeedback feedback = executeRun(guide, 1, true);
+    RunParameters parameters = chooseSteeredParameters(guide);
+    String parametersJson = Json.MAPPER.writeValueAsString(parameters);
+    String feedbackJson = Json.MAPPER.writeValueAsString(feedback);
+
+    assertThat(parametersJson).hasSizeLessThan(1_000);
+    assertThat(feedbackJson).hasSizeLessThan(2_000);
+    assertThat(Json.MAPPER.readValue(parametersJson, RunParameters.class)).isEqualTo(parameters);
+    assertThat(Json.MAPPER.readValue(feedbackJson, RunFeedback.class))
+        .usingRecursiveComparison()
+        .isEqualTo(feedback);
+  }
+
+  @Test
+  void unknownStrategyListsTheValidNames() {
+    assertThatThrownBy(() -> SearchGuide.validateStrategy("fastest"))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContainingAll("fastest", "portfolio", "free");
+  }
+}
