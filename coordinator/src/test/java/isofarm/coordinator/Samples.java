@@ -18,6 +18,7 @@ import isofarm.history.finding.Minimality;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.format.FindingFormat;
+import isofarm.history.run.RunEvidence;
 import isofarm.history.run.RunFeedback;
 import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Reply;
@@ -35,7 +36,7 @@ public final class Samples {
   public static final ConsistencyModel MODEL = ConsistencyModel.SERIALIZABLE;
   public static final TargetSpec TARGET = TargetSpec.forCommand(List.of("server", "{port}"));
   public static final RunStatistics STATISTICS =
-      new RunStatistics(60, 40, 10, 9, 1, 0, 0, 0, Map.of(Verb.GET, 40L));
+      new RunStatistics(60, 40, 10, 9, 1, 0, 0, 0, Map.of(Verb.GET, 40L), RunEvidence.NONE);
 
   private Samples() {}
 

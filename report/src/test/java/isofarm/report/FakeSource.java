@@ -27,6 +27,7 @@ import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.format.FindingFormat;
 import isofarm.history.format.StepCodec;
+import isofarm.history.run.RunEvidence;
 import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Verb;
 import java.net.URI;
@@ -144,8 +145,8 @@ public final class FakeSource implements ReportSource {
             0,
             0,
             500,
-            Map.of(
-                Verb.BEGIN, 10_000L, Verb.GET, 20_000L, Verb.PUT, 20_000L, Verb.COMMIT, 10_000L));
+            Map.of(Verb.BEGIN, 10_000L, Verb.GET, 20_000L, Verb.PUT, 20_000L, Verb.COMMIT, 10_000L),
+            new RunEvidence(Map.of(Verb.GET, 5_000L, Verb.PUT, 15_000L), List.of()));
     CampaignTotals totals =
         new CampaignTotals(
             seeds.completed(), 0, statistics, sightingCount, 0, targetFailureCount, 0, 60);

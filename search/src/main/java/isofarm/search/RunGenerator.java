@@ -2,6 +2,7 @@ package isofarm.search;
 
 import isofarm.base.EnumNames;
 import isofarm.config.Campaign;
+import isofarm.config.ConsistencyModel;
 import isofarm.execution.ContentionGuard;
 import isofarm.execution.StatementSource;
 import isofarm.history.run.RunFeedback;
@@ -11,7 +12,7 @@ import isofarm.search.dispatch.DispatchLimits;
 import isofarm.search.dispatch.Dispatcher;
 import isofarm.search.dispatch.Plan;
 import isofarm.search.feedback.PatternCoverage;
-import isofarm.search.feedback.RoundCredits;
+import isofarm.search.feedback.RoundLog;
 import isofarm.search.plan.ContinuousPlan;
 import isofarm.search.plan.RoundPlan;
 import isofarm.search.proxy.ProxySource;
@@ -23,13 +24,14 @@ import isofarm.target.Feature;
 import isofarm.target.TargetInfo;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The statements of one run, and the statistics and feedback of their replies. Does no I/O. */
 final class RunGenerator {
   private final PatternCoverage coverage = new PatternCoverage();
-  private final RoundCredits credits = new RoundCredits();
+  private final RoundLog rounds = new RoundLog();
   private final @Nullable Dispatcher dispatcher;
   private final RunTally tally;
 
@@ -47,7 +49,7 @@ final class RunGenerator {
             parameters.spanLimit());
     Plan plan =
         strategy.usesRounds()
-            ? new RoundPlan(workload, sampler, strategy, limits.operationCount(), credits::addRound)
+            ? new RoundPlan(workload, sampler, strategy, limits.operationCount(), rounds::addRound)
             : new ContinuousPlan(workload, sampler, strategy, limits);
     dispatcher = new Dispatcher(plan, limits, random);
     tally = new RunTally(new ContentionGuard(dispatcher), coverage);
@@ -64,25 +66,26 @@ final class RunGenerator {
   }
 
   RunStatistics summarizeCounts() {
-    return tally.summarizeCounts();
+    return summarizeCounts(List.of());
   }
 
-  /** Credits a sighting to the round that contains the step at {@code stepIndex}. */
-  void recordSighting(int stepIndex) {
-    credits.addSighting(stepIndex);
+  RunStatistics summarizeCounts(List<ConsistencyModel> violatedModels) {
+    return tally.summarizeCounts(violatedModels);
   }
 
-  /** Returns the feedback of the finished run. Call it once. */
+  RoundLog getRounds() {
+    return rounds;
+  }
+
   RunFeedback createFeedback(Duration startTime, Duration runTime) {
     RunStatistics statistics = summarizeCounts();
-    coverage.creditNovelty(credits);
+
     return new RunFeedback(
         startTime,
         runTime,
         (int) statistics.operationCount(),
         dispatcher == null ? 0 : dispatcher.getSpanLimit(),
-        coverage.collectPatterns().toByteArray(),
-        credits.computeShares((int) statistics.statementCount()));
+        coverage.encodePatterns());
   }
 
   private static TargetInfo selectUsableFeatures(

@@ -1,6 +1,5 @@
 package isofarm.search;
 
-import isofarm.history.proof.Anomaly;
 import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Step;
 import java.util.List;
@@ -11,11 +10,11 @@ public interface RunListener {
   RunListener NONE = new RunListener() {};
 
   /**
-   * Receives the anomalies that no earlier call of this run reported.
+   * Receives the failures that no earlier call of this run reported.
    *
    * @param steps an immutable copy of the run so far
    */
-  default void acceptAnomalies(List<Step> steps, List<Anomaly> anomalies) {}
+  default void acceptSightings(List<Step> steps, List<Sighting> sightings) {}
 
   /**
    * Receives the run's counts so far, several times a second.

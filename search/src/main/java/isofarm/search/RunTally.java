@@ -1,14 +1,18 @@
 package isofarm.search;
 
+import isofarm.config.ConsistencyModel;
 import isofarm.execution.Release;
 import isofarm.execution.StatementSource;
+import isofarm.history.run.RunEvidence;
 import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Verb;
 import isofarm.search.feedback.PatternCoverage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -17,11 +21,30 @@ final class RunTally implements StatementSource {
   private final StatementSource source;
   private final PatternCoverage coverage;
 
-  /** By session with an open transaction, the verb of its last statement other than RESUME. */
-  private final Int2ObjectMap<Verb> lastVerbs = new Int2ObjectOpenHashMap<>();
+  private static final class OpenTransaction {
+    /** The verb of the last statement other than RESUME. */
+    Verb lastVerb = Verb.BEGIN;
+
+    boolean hasWritten;
+    final List<Verb> effectiveVerbs = new ArrayList<>();
+
+    void recordReply(Reply reply) {
+      boolean hasData =
+          reply instanceof Reply.Value
+              || (reply instanceof Reply.Rows rows && !rows.keysAndValues().isEmpty());
+      if (lastVerb.isWrite() || (hasData && !hasWritten)) {
+        effectiveVerbs.add(lastVerb);
+      }
+      hasWritten |= lastVerb.isWrite();
+    }
+  }
+
+  private final Int2ObjectMap<OpenTransaction> openTransactions = new Int2ObjectOpenHashMap<>();
+  private final long[] effectiveCounts = new long[Verb.values().length];
 
   private final long[] verbCounts = new long[Verb.values().length];
   private int statementCount;
+  private long operationCount;
   private long committedCount;
   private long abortedCount;
   private long rolledBackCount;
@@ -49,9 +72,13 @@ final class RunTally implements StatementSource {
     awaitedSession = release.raced() ? 0 : release.session();
     Verb verb = release.request().verb();
     statementCount++;
+    operationCount += verb.isOperation() ? 1 : 0;
     verbCounts[verb.ordinal()]++;
-    if (verb == Verb.BEGIN || (verb != Verb.RESUME && lastVerbs.containsKey(release.session()))) {
-      lastVerbs.put(release.session(), verb);
+    OpenTransaction transaction = openTransactions.get(release.session());
+    if (verb == Verb.BEGIN) {
+      openTransactions.put(release.session(), new OpenTransaction());
+    } else if (transaction != null && verb != Verb.RESUME) {
+      transaction.lastVerb = verb;
     }
     coverage.recordRequest(release.session(), release.request());
     return release;
@@ -62,14 +89,16 @@ final class RunTally implements StatementSource {
     if (session == awaitedSession) {
       awaitedSession = 0;
     }
-    Verb verb = lastVerbs.get(session);
-    boolean hasFailed = reply instanceof Reply.Failure;
-    if (verb != null
-        && !Reply.isYield(reply)
-        && (hasFailed || verb == Verb.COMMIT || verb == Verb.ROLLBACK)) {
-      countOutcome(verb, reply);
-      lastVerbs.remove(session);
-      coverage.recordEnd(session, verb == Verb.COMMIT && !hasFailed, statementCount - 1);
+    OpenTransaction transaction = openTransactions.get(session);
+    if (transaction != null && !Reply.isYield(reply)) {
+      transaction.recordReply(reply);
+      Verb verb = transaction.lastVerb;
+      boolean hasFailed = reply instanceof Reply.Failure;
+      if (hasFailed || verb == Verb.COMMIT || verb == Verb.ROLLBACK) {
+        countOutcome(transaction, reply);
+        openTransactions.remove(session);
+        coverage.recordEnd(session, verb == Verb.COMMIT && !hasFailed);
+      }
     }
     source.acceptReply(session, reply);
   }
@@ -84,15 +113,7 @@ final class RunTally implements StatementSource {
     source.acceptSlowDeadlock();
   }
 
-  RunStatistics summarizeCounts() {
-    Map<Verb, Long> counts = new EnumMap<>(Verb.class);
-    long operationCount = 0;
-    for (Verb verb : Verb.values()) {
-      if (verbCounts[verb.ordinal()] > 0) {
-        counts.put(verb, verbCounts[verb.ordinal()]);
-        operationCount += verb.isOperation() ? verbCounts[verb.ordinal()] : 0;
-      }
-    }
+  RunStatistics summarizeCounts(List<ConsistencyModel> violatedModels) {
     return new RunStatistics(
         statementCount,
         operationCount,
@@ -102,16 +123,29 @@ final class RunTally implements StatementSource {
         rolledBackCount,
         unknownCount,
         blockedCount,
-        counts);
+        collectCounts(verbCounts),
+        new RunEvidence(collectCounts(effectiveCounts), violatedModels));
   }
 
-  private void countOutcome(Verb verb, Reply reply) {
+  private static Map<Verb, Long> collectCounts(long[] countsByOrdinal) {
+    Map<Verb, Long> counts = new EnumMap<>(Verb.class);
+    for (Verb verb : Verb.values()) {
+      if (countsByOrdinal[verb.ordinal()] > 0) {
+        counts.put(verb, countsByOrdinal[verb.ordinal()]);
+      }
+    }
+    return counts;
+  }
+
+  private void countOutcome(OpenTransaction transaction, Reply reply) {
+    Verb verb = transaction.lastVerb;
     if (verb == Verb.ROLLBACK) {
       rolledBackCount++;
     } else if (verb != Verb.COMMIT || Reply.isAborted(reply)) {
       abortedCount++;
     } else if (reply.equals(Reply.OK)) {
       committedCount++;
+      transaction.effectiveVerbs.forEach(effective -> effectiveCounts[effective.ordinal()]++);
     } else {
       unknownCount++;
     }

@@ -3,13 +3,16 @@ package isofarm.search;
 import isofarm.base.InvalidInputException;
 import isofarm.config.Campaign;
 import isofarm.config.SearchSettings;
+import isofarm.history.run.KnownGroup;
 import isofarm.history.run.RunFeedback;
 import isofarm.history.run.RunParameters;
 import isofarm.search.RunLengthPolicy.RunLength;
-import isofarm.search.feedback.WeightSteering;
+import isofarm.search.feedback.BugAvoidance;
 import isofarm.search.strategy.StrategyName;
 import isofarm.search.swarm.SeededRandom;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -17,14 +20,14 @@ import java.util.Map;
  * costs only a few short runs. Not thread-safe.
  */
 public final class SearchGuide {
-  /** The other runs keep the default weights, which bounds the harm of a misleading signal. */
-  private static final int STEERED_PERCENT = 50;
+  /** The other runs keep the default weights, so that no setting is ever excluded. */
+  private static final int AVOIDING_PERCENT = 80;
 
   private static final int MAXIMUM_RACE_WIDTH = 4;
 
   private final SearchSettings settings;
   private final RunLengthPolicy lengthPolicy;
-  private final WeightSteering steering = new WeightSteering();
+
   private final BitSet patterns = new BitSet();
   private int spanLimit;
 
@@ -39,6 +42,10 @@ public final class SearchGuide {
   }
 
   public RunParameters chooseParameters(long seed) {
+    return chooseParameters(seed, List.of());
+  }
+
+  public RunParameters chooseParameters(long seed, Collection<KnownGroup> knownGroups) {
     // The complement keeps these draws independent of the run's own.
     SeededRandom random = new SeededRandom(~seed);
     StrategyName strategy = StrategyName.parseName(settings.strategy());
@@ -48,8 +55,7 @@ public final class SearchGuide {
         random.drawFraction() < settings.raceShare()
             ? random.drawInteger(2, MAXIMUM_RACE_WIDTH)
             : 1;
-    boolean isSteered =
-        random.drawChance(STEERED_PERCENT) && strategy.usesRounds() && !patterns.isEmpty();
+    boolean avoidsKnownBugs = random.drawChance(AVOIDING_PERCENT);
     RunLength length = lengthPolicy.chooseLength(random);
     return new RunParameters(
         RunParameters.FORMAT,
@@ -59,12 +65,12 @@ public final class SearchGuide {
         length.timeLimit(),
         raceWidth,
         spanLimit,
-        isSteered ? steering.computeWeights() : Map.of());
+        avoidsKnownBugs ? BugAvoidance.chooseWeights(knownGroups, random) : Map.of());
   }
 
   public void acceptFeedback(RunParameters parameters, RunFeedback feedback) {
     lengthPolicy.acceptFeedback(feedback);
-    steering.acceptShares(feedback.shares());
+
     patterns.or(BitSet.valueOf(feedback.patterns()));
     // A run that only repeats the limit that it was given is no newer evidence.
     if (feedback.spanLimit() != parameters.spanLimit()) {

@@ -5,8 +5,11 @@ import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
 import isofarm.execution.Executor;
 import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.Failure;
 import isofarm.history.run.RunParameters;
 import isofarm.history.step.Step;
+import isofarm.history.step.Transactions;
+import isofarm.search.feedback.Fingerprinter;
 import isofarm.search.proxy.ProxySource;
 import isofarm.target.Instance;
 import java.time.Duration;
@@ -126,25 +129,38 @@ public final class SeedRunner {
 
   private List<Anomaly> checkPrefix(List<Step> steps) {
     List<Anomaly> anomalies = Checker.checkSteps(steps, model).anomalies();
-    List<Anomaly> newAnomalies = new ArrayList<>();
+    List<Failure> newFailures = new ArrayList<>();
     for (Anomaly anomaly : anomalies) {
-      List<Long> transactions = listCulprits(anomaly);
-      if (reportedSightings.add(new SightingKey(anomaly.anomaly(), transactions))) {
-        newAnomalies.add(anomaly);
-        // The last transaction is often a final read, which runs during a later round.
-        generator.recordSighting(transactions.get(Math.max(0, transactions.size() - 2)).intValue());
-      }
+      addIfUnreported(anomaly, newFailures);
     }
-    if (!newAnomalies.isEmpty()) {
-      listener.acceptAnomalies(steps, newAnomalies);
-    }
+    reportFailures(steps, newFailures);
     return anomalies;
   }
 
-  /** Returns the cycle's transactions, or all cited ones if there is no cycle, ascending. */
-  private static List<Long> listCulprits(Anomaly anomaly) {
-    return anomaly.proof().cycle().isEmpty()
-        ? anomaly.proof().listTransactions()
-        : anomaly.proof().cycle().stream().map(edge -> edge.from()).sorted().toList();
+  private void addIfUnreported(Failure failure, List<Failure> newFailures) {
+    if (reportedSightings.add(
+        new SightingKey(failure.anomaly(), failure.proof().listCoreTransactions()))) {
+      newFailures.add(failure);
+    }
+  }
+
+  private void reportFailures(List<Step> steps, List<Failure> failures) {
+    if (failures.isEmpty()) {
+      return;
+    }
+    Transactions transactions = Transactions.splitSteps(steps);
+    Fingerprinter fingerprinter = new Fingerprinter(steps, transactions, generator.getRounds());
+    listener.acceptSightings(
+        steps,
+        failures.stream()
+            .map(
+                failure ->
+                    new Sighting(
+                        failure,
+                        fingerprinter.createFingerprint(failure),
+                        failure instanceof Anomaly
+                            ? transactions.findLastProofStep(failure.proof()) + 1
+                            : steps.size()))
+            .toList());
   }
 }

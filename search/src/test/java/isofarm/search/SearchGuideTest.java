@@ -8,14 +8,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
 import isofarm.config.Campaign;
-import isofarm.execution.Release;
-import isofarm.history.run.LevelShares;
+import isofarm.history.run.KnownGroup;
 import isofarm.history.run.RunFeedback;
 import isofarm.history.run.RunParameters;
-import isofarm.history.step.Verb;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -34,46 +33,33 @@ class SearchGuideTest {
                   parameters.operationCount(), parameters.timeLimit().dividedBy(operationTime));
       guide.acceptFeedback(
           parameters,
-          new RunFeedback(
-              startTime,
-              operationTime.multipliedBy(count),
-              count,
-              0,
-              new byte[0],
-              LevelShares.NONE));
+          new RunFeedback(startTime, operationTime.multipliedBy(count), count, 0, new byte[0]));
     }
     return LongStream.range(100, 1_100).mapToObj(guide::chooseParameters).toList();
   }
 
-  /** Executes a run in which every SCAN is a sighting if {@code hasScanBug}. */
-  private static RunFeedback executeRun(SearchGuide guide, long seed, boolean hasScanBug) {
+  private static RunFeedback executeRun(SearchGuide guide, long seed) {
     RunParameters parameters = guide.chooseParameters(seed).withLength(4_000, Duration.ofHours(1));
     RunGenerator generator = new RunGenerator(CAMPAIGN, FULL_TARGET, seed, parameters);
-    List<Release> releases =
-        new ScriptedTarget(2, Integer.MAX_VALUE).executeRun(generator.getSource());
-    for (int index = 0; hasScanBug && index < releases.size(); index++) {
-      if (releases.get(index).request().verb() == Verb.SCAN) {
-        generator.recordSighting(index);
-      }
-    }
+
+    new ScriptedTarget(2, Integer.MAX_VALUE).executeRun(generator.getSource());
     RunFeedback feedback = generator.createFeedback(Duration.ofMillis(100), Duration.ofSeconds(1));
     guide.acceptFeedback(parameters, feedback);
     return feedback;
   }
 
-  private static RunParameters chooseSteeredParameters(SearchGuide guide) {
-    return LongStream.range(0, 100)
-        .mapToObj(guide::chooseParameters)
-        .filter(parameters -> !parameters.weights().isEmpty())
-        .findFirst()
-        .orElseThrow();
+  /** Returns a group whose samples all came from rounds with scans, and half with deletes. */
+  private static KnownGroup createScanGroup(int sampleCount) {
+    return new KnownGroup(
+        "cause", sampleCount, Map.of("scans>=40", sampleCount, "deletes>=30", sampleCount / 2));
   }
 
-  private static double computeScanShare(boolean hasScanBug) {
+  private static List<Map<String, List<Integer>>> chooseWeights(KnownGroup group) {
     SearchGuide guide = new SearchGuide(CAMPAIGN);
-    LongStream.range(0, 10).forEach(seed -> executeRun(guide, seed, hasScanBug));
-    List<Integer> weights = chooseSteeredParameters(guide).weights().get("scans");
-    return 1 - (double) weights.get(0) / weights.stream().mapToInt(Integer::intValue).sum();
+    return LongStream.range(0, 1_000)
+        .mapToObj(seed -> guide.chooseParameters(seed, List.of(group)).weights())
+        .filter(weights -> !weights.isEmpty())
+        .toList();
   }
 
   @Test
@@ -111,18 +97,23 @@ class SearchGuideTest {
   }
 
   @Test
-  void effortMovesAwayFromAFeatureThatKeepsFailing() {
-    assertThat(computeScanShare(true))
-        .isLessThan(0.85 * computeScanShare(false))
-        .isGreaterThan(0.1);
+  void mostRunsOmitOnlyTheSettingThatAKnownBugNeeds() {
+    assertThat(chooseWeights(createScanGroup(30)))
+        .hasSizeBetween(550, 750)
+        .containsOnly(Map.of("scans", List.of(35, 0, 0)));
+  }
+
+  @Test
+  void fewSamplesOmitNoSetting() {
+    assertThat(chooseWeights(createScanGroup(5))).isEmpty();
   }
 
   @Test
   void coverageGrowsWithRuns() {
     SearchGuide guide = new SearchGuide(CAMPAIGN);
-    executeRun(guide, 1, false);
+    executeRun(guide, 1);
     int firstCount = guide.summarizeCoverage().patternCount();
-    executeRun(guide, 2, false);
+    executeRun(guide, 2);
 
     assertThat(firstCount).isPositive().isLessThan(guide.summarizeCoverage().patternCount());
   }
@@ -131,8 +122,7 @@ class SearchGuideTest {
   void lifetimeLimitReachesLaterRuns() {
     SearchGuide guide = new SearchGuide(CAMPAIGN);
     RunFeedback limited =
-        new RunFeedback(
-            Duration.ZERO, Duration.ofSeconds(1), 10, 20, new byte[0], LevelShares.NONE);
+        new RunFeedback(Duration.ZERO, Duration.ofSeconds(1), 10, 20, new byte[0]);
 
     guide.acceptFeedback(guide.chooseParameters(1), limited);
 
@@ -142,8 +132,8 @@ class SearchGuideTest {
   @Test
   void parametersAndFeedbackAreSmallJsonRecords() throws IOException {
     SearchGuide guide = new SearchGuide(CAMPAIGN);
-    RunFeedback feedback = executeRun(guide, 1, true);
-    RunParameters parameters = chooseSteeredParameters(guide);
+    RunFeedback feedback = executeRun(guide, 1);
+    RunParameters parameters = guide.chooseParameters(1, List.of(createScanGroup(30)));
     String parametersJson = Json.MAPPER.writeValueAsString(parameters);
     String feedbackJson = Json.MAPPER.writeValueAsString(feedback);
 

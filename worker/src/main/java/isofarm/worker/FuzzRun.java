@@ -125,12 +125,12 @@ final class FuzzRun implements RunListener {
   }
 
   @Override
-  public void acceptAnomalies(List<Step> stepsSoFar, List<Anomaly> anomalies) {
+  public void acceptSightings(List<Step> stepsSoFar, List<isofarm.search.Sighting> sightings) {
     steps = stepsSoFar;
     if (untriaged.isEmpty()) {
       sightedAt = Instant.now();
     }
-    untriaged.addAll(anomalies);
+    sightings.forEach(sighting -> untriaged.add((Anomaly) sighting.failure()));
   }
 
   @Override

@@ -13,7 +13,7 @@ import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.format.FindingFormat;
-import isofarm.history.run.LevelShares;
+import isofarm.history.run.RunEvidence;
 import isofarm.history.run.RunFeedback;
 import isofarm.history.run.RunParameters;
 import isofarm.history.run.RunStatistics;
@@ -51,7 +51,16 @@ final class SyntheticData {
       new TaskResult.Fuzzed(
           "build",
           new RunStatistics(
-              3000, 2000, 500, 450, 40, 10, 0, 0, Map.of(Verb.GET, 1000L, Verb.APPEND, 1000L)),
+              3000,
+              2000,
+              500,
+              450,
+              40,
+              10,
+              0,
+              0,
+              Map.of(Verb.GET, 1000L, Verb.APPEND, 1000L),
+              RunEvidence.NONE),
           createFeedback(),
           0,
           0,
@@ -67,8 +76,7 @@ final class SyntheticData {
   private static RunFeedback createFeedback() {
     byte[] patterns = new byte[1024];
     new Random(1).nextBytes(patterns);
-    return new RunFeedback(
-        Duration.ofMillis(200), Duration.ofSeconds(3), 2000, 0, patterns, LevelShares.NONE);
+    return new RunFeedback(Duration.ofMillis(200), Duration.ofSeconds(3), 2000, 0, patterns);
   }
 
   /** Returns a serial list-append history over rotating keys that ends in a lost update. */

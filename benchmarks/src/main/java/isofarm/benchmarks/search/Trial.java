@@ -6,15 +6,14 @@ import isofarm.config.Campaign;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.RunOrigin;
-import isofarm.history.proof.Anomaly;
 import isofarm.history.run.RunParameters;
 import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Step;
-import isofarm.history.step.Transactions;
 import isofarm.search.RunListener;
 import isofarm.search.RunResult;
 import isofarm.search.SearchGuide;
 import isofarm.search.SeedRunner;
+import isofarm.search.Sighting;
 import isofarm.shrinker.ShrinkListener;
 import isofarm.shrinker.ShrinkResult;
 import isofarm.shrinker.Shrinker;
@@ -127,17 +126,16 @@ final class Trial implements RunListener {
   }
 
   @Override
-  public void acceptAnomalies(List<Step> steps, List<Anomaly> anomalies) {
-    Transactions transactions = Transactions.splitSteps(steps);
-    for (Anomaly anomaly : anomalies) {
-      int stepCount = transactions.findLastProofStep(anomaly.proof()) + 1;
+  public void acceptSightings(List<Step> steps, List<Sighting> newSightings) {
+    for (Sighting sighting : newSightings) {
+      int stepCount = sighting.stepCount();
       long position = finishedRuns.statementCount() + stepCount;
       var nearby = sightings.subSet(position - SIGHTING_SEPARATION, position + SIGHTING_SEPARATION);
       if (position <= goal.statementLimit() && nearby.headSet(position).isEmpty()) {
         nearby.clear();
         sightings.add(position);
         if (sightings.first() == position) {
-          firstCounterexample = new Counterexample(steps.subList(0, stepCount), anomaly);
+          firstCounterexample = sighting.cutCounterexample(steps);
         }
       }
     }

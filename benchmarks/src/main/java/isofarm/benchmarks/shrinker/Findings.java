@@ -3,12 +3,11 @@ package isofarm.benchmarks.shrinker;
 import isofarm.cli.replay.LocalTarget;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
-import isofarm.history.proof.Anomaly;
 import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Step;
-import isofarm.history.step.Transactions;
 import isofarm.search.RunListener;
 import isofarm.search.SearchGuide;
+import isofarm.search.Sighting;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,10 +24,8 @@ final class Findings {
     RunListener listener =
         new RunListener() {
           @Override
-          public void acceptAnomalies(List<Step> steps, List<Anomaly> anomalies) {
-            Anomaly anomaly = anomalies.get(0);
-            int lastIndex = Transactions.splitSteps(steps).findLastProofStep(anomaly.proof());
-            sightings.add(new Counterexample(steps.subList(0, lastIndex + 1), anomaly));
+          public void acceptSightings(List<Step> steps, List<Sighting> newSightings) {
+            sightings.add(newSightings.get(0).cutCounterexample(steps));
           }
 
           @Override

@@ -9,8 +9,8 @@ import isofarm.history.finding.RunOrigin;
 import isofarm.history.format.FindingFormat;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.step.Step;
-import isofarm.history.step.Transactions;
 import isofarm.search.RunListener;
+import isofarm.search.Sighting;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -31,11 +31,10 @@ final class FindingWriter implements RunListener {
   }
 
   @Override
-  public void acceptAnomalies(List<Step> steps, List<Anomaly> anomalies) {
-    for (Anomaly anomaly : anomalies) {
-      if (signatures.add(anomaly.signature())) {
-        int lastIndex = Transactions.splitSteps(steps).findLastProofStep(anomaly.proof());
-        writeFinding(new Counterexample(steps.subList(0, lastIndex + 1), anomaly));
+  public void acceptSightings(List<Step> steps, List<Sighting> sightings) {
+    for (Sighting sighting : sightings) {
+      if (signatures.add(sighting.failure().signature())) {
+        writeFinding(sighting.cutCounterexample(steps));
       }
     }
   }

@@ -4,7 +4,6 @@ import isofarm.base.InvalidInputException;
 import isofarm.cli.ExitCodes;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
-import isofarm.history.proof.Anomaly;
 import isofarm.history.run.RunParameters;
 import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Step;
@@ -13,6 +12,7 @@ import isofarm.search.RunListener;
 import isofarm.search.RunResult;
 import isofarm.search.SearchGuide;
 import isofarm.search.SeedRunner;
+import isofarm.search.Sighting;
 import isofarm.search.proxy.ClientProgram;
 import isofarm.search.proxy.ProxySettings;
 import isofarm.search.proxy.ProxySource;
@@ -156,8 +156,8 @@ public final class ProxyCommand implements Callable<Integer> {
     FindingWriter findings = output.createFindingWriter();
     return new RunListener() {
       @Override
-      public void acceptAnomalies(List<Step> steps, List<Anomaly> anomalies) {
-        findings.acceptAnomalies(steps, anomalies);
+      public void acceptSightings(List<Step> steps, List<Sighting> sightings) {
+        findings.acceptSightings(steps, sightings);
       }
 
       @Override

@@ -18,6 +18,7 @@ import isofarm.config.TargetSpec;
 import isofarm.coordinator.Samples;
 import isofarm.coordinator.command.Outcome;
 import isofarm.history.finding.Label;
+import isofarm.history.run.RunEvidence;
 import isofarm.history.run.RunStatistics;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -251,7 +252,7 @@ class CampaignRulesTest {
       long commitCount, CampaignState expected) {
     String id = farm.submitCampaign(Duration.ofHours(8));
     RunStatistics statistics =
-        new RunStatistics(0, 0, commitCount, commitCount, 0, 0, 0, 0, Map.of());
+        new RunStatistics(0, 0, commitCount, commitCount, 0, 0, 0, 0, Map.of(), RunEvidence.NONE);
     for (int run = 0; run < 20; run++) {
       farm.advanceSeconds(1, "a");
       assertThat(getState(id).hasEnded()).isFalse();

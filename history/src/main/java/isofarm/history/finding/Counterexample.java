@@ -1,12 +1,19 @@
 package isofarm.history.finding;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.Failure;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import java.util.List;
 
-/** A recorded schedule and the anomaly that its replies prove. */
-public record Counterexample(List<Step> steps, Anomaly anomaly) {
+/** A recorded schedule and the failure that it showed. */
+public record Counterexample(List<Step> steps, @JsonProperty("anomaly") Failure failure) {
+  /** Returns {@code failure}, which must be an anomaly. */
+  public Anomaly anomaly() {
+    return (Anomaly) failure;
+  }
+
   public int countOperations() {
     return (int) steps.stream().filter(Step::isOperation).count();
   }

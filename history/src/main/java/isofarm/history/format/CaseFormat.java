@@ -24,7 +24,11 @@ import isofarm.history.finding.Minimality;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.Failure;
 import isofarm.history.proof.Proof;
+import isofarm.history.proof.TargetFailure.Crash;
+import isofarm.history.proof.TargetFailure.ErrorReply;
+import isofarm.history.proof.TargetFailure.Hang;
 import isofarm.history.step.Step;
 import isofarm.history.step.StepParser;
 import java.io.IOException;
@@ -32,6 +36,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** The self-contained JSON case file. */
 public final class CaseFormat {
@@ -63,14 +68,10 @@ public final class CaseFormat {
   public static byte[] encodeCase(Case source) {
     Counterexample counterexample = source.counterexample();
     ObjectNode root = Json.MAPPER.createObjectNode();
-    root.put("format", FormatVersion.CURRENT)
-        .put("id", source.id())
-        .put("group", source.group())
-        .put("anomaly", counterexample.anomaly().anomaly())
-        .put("class", counterexample.anomaly().adyaClass())
-        .put("signature", counterexample.anomaly().signature())
-        .putPOJO("weakest_violated_model", counterexample.anomaly().weakestViolatedModel())
-        .putPOJO("label", source.label())
+    root.put("format", FormatVersion.CURRENT).put("id", source.id()).put("group", source.group());
+    ObjectNode failure = Json.MAPPER.valueToTree(counterexample.failure());
+    root.setAll(failure.<ObjectNode>without("proof"));
+    root.putPOJO("label", source.label())
         .put("minimal", source.minimality() != null)
         .putPOJO("minimality", source.minimality())
         .put("transaction_count", counterexample.countTransactions())
@@ -80,7 +81,7 @@ public final class CaseFormat {
         .putPOJO("replays", source.replays());
     root.setAll((ObjectNode) Json.MAPPER.valueToTree(source.origin()));
     ArrayNode steps = root.putArray("steps");
-    root.putPOJO("proof", counterexample.anomaly().proof()).put("target_log", source.targetLog());
+    root.putPOJO("proof", counterexample.failure().proof()).put("target_log", source.targetLog());
     try {
       for (Step step : counterexample.steps()) {
         steps.addRawValue(new RawValue(Json.MAPPER.writeValueAsString(step)));
@@ -132,14 +133,8 @@ public final class CaseFormat {
             parseField(root, "target", TargetSpec.class),
             parseField(root, "isolation", IsolationLevel.class),
             parseField(root, "model", ConsistencyModel.class));
-    Anomaly anomaly =
-        new Anomaly(
-            parseField(root, "anomaly", String.class),
-            parseField(root, "class", String.class),
-            parseField(root, "signature", String.class),
-            parseField(root, "weakest_violated_model", ConsistencyModel.class),
-            parseField(root, "proof", Proof.class));
-    for (long id : anomaly.proof().listTransactions()) {
+    Failure failure = parseFailure(root);
+    for (long id : failure.proof().listTransactions()) {
       if (id < 0 || id >= steps.size()) {
         throw new InvalidInputException(
             "the proof cites steps[" + id + "], but the step count is " + steps.size());
@@ -149,12 +144,29 @@ public final class CaseFormat {
         parseField(root, "id", String.class),
         parseField(root, "group", String.class),
         origin,
-        new Counterexample(steps, anomaly),
+        new Counterexample(steps, failure),
         parseField(root, "label", Label.class),
         parseField(root, "replays", ReplayCounts.class),
         root.hasNonNull("minimality") ? parseField(root, "minimality", Minimality.class) : null,
         root.path("published_after_seconds").doubleValue(),
         root.path("target_log").asText(""));
+  }
+
+  private static Failure parseFailure(JsonNode root) {
+    String name = parseField(root, "anomaly", String.class);
+    Supplier<String> cause = () -> parseField(root, "cause", String.class);
+    return switch (name) {
+      case Crash.NAME -> new Crash(cause.get());
+      case Hang.NAME -> new Hang(cause.get());
+      case ErrorReply.NAME -> new ErrorReply(cause.get());
+      default ->
+          new Anomaly(
+              name,
+              parseField(root, "class", String.class),
+              parseField(root, "signature", String.class),
+              parseField(root, "weakest_violated_model", ConsistencyModel.class),
+              parseField(root, "proof", Proof.class));
+    };
   }
 
   private static <T> T parseField(JsonNode root, String name, Class<T> type) {

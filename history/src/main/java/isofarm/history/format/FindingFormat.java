@@ -7,7 +7,7 @@ import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.RunOrigin;
-import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.Failure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,7 +25,7 @@ public final class FindingFormat {
         KIND,
         writer -> {
           writer.writeString(Json.MAPPER.writeValueAsString(finding.origin()));
-          writer.writeString(Json.MAPPER.writeValueAsString(finding.counterexample().anomaly()));
+          writer.writeString(Json.MAPPER.writeValueAsString(finding.counterexample().failure()));
           StepCodec.writeSteps(writer, finding.counterexample().steps());
         });
   }
@@ -37,8 +37,8 @@ public final class FindingFormat {
         bytes,
         reader -> {
           RunOrigin origin = Json.MAPPER.readValue(reader.readString(), RunOrigin.class);
-          Anomaly anomaly = Json.MAPPER.readValue(reader.readString(), Anomaly.class);
-          return new Finding(origin, new Counterexample(StepCodec.readSteps(reader), anomaly));
+          Failure failure = Json.MAPPER.readValue(reader.readString(), Failure.class);
+          return new Finding(origin, new Counterexample(StepCodec.readSteps(reader), failure));
         });
   }
 

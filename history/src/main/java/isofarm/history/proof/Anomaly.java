@@ -17,11 +17,13 @@ public record Anomaly(
     @JsonProperty("class") String adyaClass,
     String signature,
     ConsistencyModel weakestViolatedModel,
-    Proof proof) {
+    Proof proof)
+    implements Failure {
   /**
    * Returns whether the proof is a cycle of read and write edges only, which P2 requires of a
    * confirmed anomaly.
    */
+  @Override
   public boolean isConfirmable() {
     return !proof.cycle().isEmpty()
         && proof.cycle().stream()

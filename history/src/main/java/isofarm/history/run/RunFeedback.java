@@ -3,7 +3,7 @@ package isofarm.history.run;
 import java.time.Duration;
 
 /**
- * What one run tells the {@link SearchGuide}.
+ * What one run tells the leader about the target.
  *
  * @param startTime how long the instance took to start
  * @param runTime how long the run took, including its checks
@@ -11,13 +11,8 @@ import java.time.Duration;
  * @param patterns the bit set of the coverage patterns that the run observed
  */
 public record RunFeedback(
-    Duration startTime,
-    Duration runTime,
-    int operationCount,
-    int spanLimit,
-    byte[] patterns,
-    LevelShares shares) {
+    Duration startTime, Duration runTime, int operationCount, int spanLimit, byte[] patterns) {
   /** The feedback of a run that says nothing about the search, such as an external client's. */
   public static final RunFeedback EMPTY =
-      new RunFeedback(Duration.ZERO, Duration.ZERO, 0, 0, new byte[0], LevelShares.NONE);
+      new RunFeedback(Duration.ZERO, Duration.ZERO, 0, 0, new byte[0]);
 }

@@ -2,6 +2,7 @@ package isofarm.history.run;
 
 import isofarm.history.step.Verb;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -23,12 +24,24 @@ public record RunStatistics(
     long rolledBackCount,
     long unknownCount,
     long blockedCount,
-    Map<Verb, Long> verbCounts) {
-  public static final RunStatistics ZERO = new RunStatistics(0, 0, 0, 0, 0, 0, 0, 0, Map.of());
+    Map<Verb, Long> verbCounts,
+    RunEvidence evidence) {
+  public static final RunStatistics ZERO =
+      new RunStatistics(0, 0, 0, 0, 0, 0, 0, 0, Map.of(), RunEvidence.NONE);
+
+  public RunStatistics {
+    // Format 1 stored no evidence.
+    evidence = Objects.requireNonNullElse(evidence, RunEvidence.NONE);
+  }
+
+  static Map<Verb, Long> addVerbCounts(Map<Verb, Long> first, Map<Verb, Long> second) {
+    Map<Verb, Long> sums = new TreeMap<>(first);
+    second.forEach((verb, count) -> sums.merge(verb, count, Long::sum));
+    return sums;
+  }
 
   public RunStatistics addCounts(RunStatistics other) {
-    Map<Verb, Long> verbSums = new TreeMap<>(verbCounts);
-    other.verbCounts.forEach((verb, count) -> verbSums.merge(verb, count, Long::sum));
+
     return new RunStatistics(
         statementCount + other.statementCount,
         operationCount + other.operationCount,
@@ -38,7 +51,8 @@ public record RunStatistics(
         rolledBackCount + other.rolledBackCount,
         unknownCount + other.unknownCount,
         blockedCount + other.blockedCount,
-        verbSums);
+        addVerbCounts(verbCounts, other.verbCounts),
+        evidence.addEvidence(other.evidence));
   }
 
   /** Returns the committed share of the transactions that were meant to commit; 0 if none was. */

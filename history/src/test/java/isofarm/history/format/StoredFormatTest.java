@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.Zstd;
 import isofarm.base.InvalidInputException;
+import isofarm.base.Json;
 import isofarm.history.finding.Case;
+import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.Label;
+import isofarm.history.proof.Failure;
+import isofarm.history.proof.TargetFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +40,38 @@ class StoredFormatTest {
     assertThat(finding).isEqualTo(new Finding(stored.origin(), stored.counterexample()));
     assertThat(ScheduleFormat.readHistory(FIXTURES.resolve("history.jsonl")))
         .isEqualTo(stored.counterexample().steps());
+  }
+
+  @Test
+  void storesEveryKindOfFailure() throws IOException {
+    Case stored = CaseFormat.readCase(FIXTURES.resolve("case.json"));
+    for (Failure failure :
+        List.of(
+            stored.counterexample().failure(),
+            new TargetFailure.Crash("exit code 1"),
+            new TargetFailure.Hang("no reply"),
+            new TargetFailure.ErrorReply("index corrupted"))) {
+      Counterexample schedule = new Counterexample(stored.counterexample().steps(), failure);
+      Finding finding = new Finding(stored.origin(), schedule);
+      Case shrunk =
+          new Case(
+              "id",
+              "g1",
+              stored.origin(),
+              schedule,
+              Label.WITNESSED,
+              stored.replays(),
+              null,
+              0,
+              "");
+
+      assertThat(FindingFormat.decodeFinding(FindingFormat.encodeFinding(finding)))
+          .isEqualTo(finding);
+      assertThat(CaseFormat.decodeCase(CaseFormat.encodeCase(shrunk))).isEqualTo(shrunk);
+      assertThat(
+              Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(schedule), Counterexample.class))
+          .isEqualTo(schedule);
+    }
   }
 
   @Test

@@ -5,7 +5,6 @@ import isofarm.history.step.Verb;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 
 /**
@@ -42,9 +41,7 @@ public final class PatternCoverage {
   }
 
   private final Int2ObjectMap<OpenTransaction> openTransactions = new Int2ObjectArrayMap<>();
-  private final int[] patternCounts = new int[PATTERN_COUNT];
-  private final IntArrayList patterns = new IntArrayList();
-  private final IntArrayList endSteps = new IntArrayList();
+  private final BitSet patterns = new BitSet(PATTERN_COUNT);
 
   public void recordRequest(int session, Request request) {
     Verb verb = request.verb();
@@ -77,7 +74,7 @@ public final class PatternCoverage {
     }
   }
 
-  public void recordEnd(int session, boolean isCommitted, int stepIndex) {
+  public void recordEnd(int session, boolean isCommitted) {
     OpenTransaction ended = openTransactions.remove(session);
     if (ended == null) {
       return;
@@ -93,21 +90,10 @@ public final class PatternCoverage {
         open.committedWrites |= ended.writes;
       }
     }
-    patternCounts[pattern]++;
-    patterns.add(pattern);
-    endSteps.add(stepIndex);
+    patterns.set(pattern);
   }
 
-  public BitSet collectPatterns() {
-    BitSet observed = new BitSet(PATTERN_COUNT);
-    patterns.forEach((int pattern) -> observed.set(pattern));
-    return observed;
-  }
-
-  /** Credits each transaction's round with the inverse of its pattern's frequency in the run. */
-  public void creditNovelty(RoundCredits credits) {
-    for (int index = 0; index < patterns.size(); index++) {
-      credits.addNovelty(endSteps.getInt(index), 1.0 / patternCounts[patterns.getInt(index)]);
-    }
+  public byte[] encodePatterns() {
+    return patterns.toByteArray();
   }
 }

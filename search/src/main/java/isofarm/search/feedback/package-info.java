@@ -1,4 +1,4 @@
-/** Black-box coverage of a run, and the steering of later runs' swarm weights by it. */
+/** The coverage and the fingerprints of a run, and the avoidance of known bugs in later runs. */
 @NullMarked
 package isofarm.search.feedback;
 

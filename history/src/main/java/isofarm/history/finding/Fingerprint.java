@@ -1,0 +1,11 @@
+package isofarm.history.finding;
+
+import java.util.List;
+
+/**
+ * What is known about a sighting without a replay. It orders work and never excludes it.
+ *
+ * @param key a coarse class; each class gets a sample of stored findings
+ * @param features distinct properties of the proof and of its round, in ascending order
+ */
+public record Fingerprint(String key, List<String> features) {}
