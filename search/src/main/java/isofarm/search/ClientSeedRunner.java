@@ -48,7 +48,7 @@ public final class ClientSeedRunner {
             new ClientProgram(command, campaign, seed, parameters.sessionCount(), proxy)) {
       RunResult result =
           SeedRunner.runClients(instance, startTime, campaign.model(), proxy, timeLimit, listener);
-      program.checkExit();
+      program.checkExit(result.sightingCount() > 0);
       // Without this, a campaign that can check nothing would pass.
       String problem =
           result.sightingCount() > 0 ? null : describeUncheckedKeys(result, campaign.model());

@@ -144,10 +144,11 @@ public final class ProxyCommand implements Callable<Integer> {
                 proxy,
                 NO_TIME_LIMIT,
                 createListener(output));
+        int exitCode = reportRun(output, result, campaign.model());
         if (program != null && !isStopRequested.get()) {
-          program.checkExit();
+          program.checkExit(result.sightingCount() > 0);
         }
-        return reportRun(output, result, campaign.model());
+        return exitCode;
       }
     }
   }

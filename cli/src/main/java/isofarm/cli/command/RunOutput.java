@@ -6,16 +6,16 @@ import isofarm.cli.ExitCodes;
 import isofarm.config.Campaign;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.format.ScheduleFormat;
+import isofarm.history.run.EvidenceRules;
 import isofarm.history.run.RunParameters;
 import isofarm.history.run.RunStatistics;
 import isofarm.search.RunResult;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /** The files and the verdict of one run outside a cluster. */
 final class RunOutput {
-  /** Below this commit rate a run without an anomaly is inconclusive. */
-  private static final double MINIMUM_COMMIT_RATE = 0.05;
 
   /** The content of run.json. */
   private record RunFile(
@@ -65,18 +65,17 @@ final class RunOutput {
         statistics.transactionCount(),
         statistics.committedCount(),
         result.sightingCount());
-    boolean hasFewCommits = statistics.computeCommitRate() < MINIMUM_COMMIT_RATE;
+    Optional<String> deficit = EvidenceRules.findRunDeficit(statistics);
     if (result.failure() != null) {
       System.err.println("isofarm: " + result.failure().cause());
       System.err.print(result.failure().log().indent(2));
-    } else if (hasFewCommits) {
-      System.err.printf(
-          "isofarm: under %.0f%% of the transactions committed%n", 100 * MINIMUM_COMMIT_RATE);
+    } else if (deficit.isPresent()) {
+      System.err.println("isofarm: " + deficit.get());
     }
     if (result.sightingCount() > 0) {
       return ExitCodes.ANOMALY;
     }
-    return result.failure() != null || hasFewCommits
+    return result.failure() != null || deficit.isPresent()
         ? ExitCodes.INCONCLUSIVE
         : ExitCodes.NO_ANOMALY;
   }

@@ -17,6 +17,7 @@ import isofarm.api.report.RetestSummary;
 import isofarm.api.report.SeedCounts;
 import isofarm.api.work.CaseVerdict;
 import isofarm.api.work.FailureKind;
+import isofarm.history.run.EvidenceRules;
 import isofarm.report.table.GroupRow;
 import java.util.Collection;
 import java.util.List;
@@ -30,7 +31,7 @@ import java.util.TreeMap;
  *     hold the target's command and log
  */
 public record ReportVerdict(Outcome outcome, String reason) {
-  private static final double COMMIT_RATE_FLOOR = 0.1;
+
   private static final double COMPLETED_SEED_FLOOR = 0.8;
   private static final double TARGET_FAILURE_THRESHOLD = 0.5;
 
@@ -141,14 +142,12 @@ public record ReportVerdict(Outcome outcome, String reason) {
               + ", above the threshold of "
               + formatShare(TARGET_FAILURE_THRESHOLD));
     }
-    double commitRate = totals.statistics().computeCommitRate();
-    if (commitRate < COMMIT_RATE_FLOOR) {
+    if (seeds.failed() > 0) {
       return Optional.of(
-          formatShare(commitRate)
-              + " of the transactions committed, below the floor of "
-              + formatShare(COMMIT_RATE_FLOOR));
+          formatCount(seeds.failed(), "seed")
+              + " failed in every attempt; `status --seeds` has the causes");
     }
-    return Optional.empty();
+    return EvidenceRules.findCampaignDeficit(totals.statistics());
   }
 
   private static Optional<String> findUnclassifiedAnomaly(CampaignReport report) {

@@ -87,6 +87,13 @@ class ReportVerdictTest {
   }
 
   @Test
+  void failedSeedIsInconclusive() {
+    source.seeds = new SeedCounts(100, 0, 0, 99, 1, 0, 4);
+
+    assertVerdict(FailOn.ANY, 3, "1 seed failed");
+  }
+
+  @Test
   void sightingWithoutFindingIsInconclusive() {
     source.sightingCount = 2;
     assertVerdict(FailOn.ANY, 3, "2 sightings");

@@ -10,12 +10,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A campaign's client command, running against a proxy. The run ends when the command exits. */
 public final class ClientProgram implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ClientProgram.class);
+
   private static final String SESSIONS_PLACEHOLDER = "{sessions}";
 
   private final ProcessLauncher launcher;
@@ -58,12 +56,12 @@ public final class ClientProgram implements AutoCloseable {
   }
 
   /**
-   * Reports a command that failed. Its history is checked all the same, because an anomaly may be
-   * what made it fail.
+   * Checks the command's exit code.
    *
-   * @throws InconclusiveException if the command exited without running a statement
+   * @param hasSighting whether the run showed a failure, which may be what made the command fail
+   * @throws InconclusiveException if the command ran no statement, or failed without a sighting
    */
-  public void checkExit() throws InterruptedException {
+  public void checkExit(boolean hasSighting) throws InterruptedException {
     OptionalInt exitCode = process.awaitExit(Duration.ZERO);
     if (exitCode.isEmpty()) {
       return;
@@ -72,8 +70,8 @@ public final class ClientProgram implements AutoCloseable {
     if (!proxy.hasReleasedStatement()) {
       throw new InconclusiveException(
           description + " without running a statement" + process.describeCommandAndLog());
-    } else if (exitCode.getAsInt() != 0) {
-      LOGGER.warn("{}{}", description, process.describeCommandAndLog());
+    } else if (exitCode.getAsInt() != 0 && !hasSighting) {
+      throw new InconclusiveException(description + process.describeCommandAndLog());
     }
   }
 

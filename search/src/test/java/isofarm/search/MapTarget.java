@@ -1,0 +1,56 @@
+package isofarm.search;
+
+import isofarm.execution.Release;
+import isofarm.execution.StatementSource;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Verb;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** A map without isolation, whose replies a test can replace. */
+final class MapTarget {
+  interface Defect {
+    Reply replaceReply(Verb verb, boolean hasWritten, Reply reply);
+  }
+
+  private final TreeMap<String, String> rows = new TreeMap<>();
+  private final Set<Integer> writingSessions = new HashSet<>();
+
+  void executeRun(StatementSource source, Defect defect) {
+    for (Release release = source.chooseRelease();
+        release != null;
+        release = source.chooseRelease()) {
+      Verb verb = release.request().verb();
+      if (verb == Verb.BEGIN) {
+        writingSessions.remove(release.session());
+      } else if (verb.isWrite()) {
+        writingSessions.add(release.session());
+      }
+      source.acceptReply(
+          release.session(),
+          defect.replaceReply(
+              verb,
+              writingSessions.contains(release.session()),
+              executeRequest(release.request())));
+    }
+  }
+
+  private Reply executeRequest(Request request) {
+    if (request.verb() == Verb.SCAN) {
+      return new Reply.Rows(
+          rows.subMap(request.first(), request.second()).entrySet().stream()
+              .flatMap(row -> Stream.of(row.getKey(), row.getValue()))
+              .toList());
+    } else if (request.verb().isRead()) {
+      return rows.containsKey(request.first())
+          ? new Reply.Value(rows.get(request.first()))
+          : Reply.NIL;
+    } else if (request.verb().isWrite()) {
+      rows.put(request.first(), request.second());
+    }
+    return Reply.OK;
+  }
+}

@@ -1,0 +1,63 @@
+package isofarm.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.checker.Checker;
+import isofarm.config.ConsistencyModel;
+import isofarm.history.finding.Fingerprint;
+import isofarm.history.run.KnownGroup;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Transactions;
+import isofarm.search.feedback.Fingerprinter;
+import isofarm.search.feedback.RoundLog;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class NoveltyTest {
+  private static final String LATE_WRITE = "1 GET x;2 GET x;2 PUT x 1;2 COMMIT;1 PUT x 2;1 COMMIT";
+  private static final String EARLY_WRITE = "1 GET x;2 GET x;2 PUT x 1;1 PUT x 2;2 COMMIT;1 COMMIT";
+  private static final String WITH_TASK = LATE_WRITE.replace("2 COMMIT", "2 COMMIT;3 MAINTAIN gc");
+
+  private static Fingerprint createFingerprint(String script) {
+    List<Step> steps = new ArrayList<>();
+    for (String line : ("1 BEGIN serializable;2 BEGIN serializable;" + script).split(";", -1)) {
+      Request request = Request.parseWords(List.of(line.substring(2).split(" ", -1)), 0);
+      steps.add(
+          new Step(
+              line.charAt(0) - '0', request, request.verb().isRead() ? Reply.NIL : Reply.OK, 0));
+    }
+    return new Fingerprinter(steps, Transactions.splitSteps(steps), new RoundLog())
+        .createFingerprint(
+            Checker.checkSteps(steps, ConsistencyModel.SERIALIZABLE).anomalies().get(0));
+  }
+
+  private static double scoreScript(String script, String knownScript) {
+    KnownGroup group = new KnownGroup("cause");
+    for (int index = 0; index < 20; index++) {
+      group = group.addSample(createFingerprint(knownScript));
+    }
+    return Novelty.scoreFingerprint(createFingerprint(script), List.of(group));
+  }
+
+  @Test
+  void keyNamesDoNotChangeAFingerprint() {
+    assertThat(createFingerprint(LATE_WRITE.replace('x', 'y')))
+        .isEqualTo(createFingerprint(LATE_WRITE));
+  }
+
+  @Test
+  void missingTriggerOutranksAdditionalFeatureWhichOutranksRepetition() {
+    assertThat(scoreScript(WITH_TASK, LATE_WRITE))
+        .isLessThan(scoreScript(LATE_WRITE, WITH_TASK))
+        .isGreaterThan(scoreScript(LATE_WRITE, LATE_WRITE));
+    assertThat(scoreScript(LATE_WRITE, LATE_WRITE)).isPositive();
+  }
+
+  @Test
+  void anotherOrderAroundTheCommitIsNovel() {
+    assertThat(scoreScript(EARLY_WRITE, LATE_WRITE)).isEqualTo(1);
+  }
+}
