@@ -1,0 +1,49 @@
+package isofarm.shrinker.cause;
+
+import isofarm.history.step.Transaction;
+import isofarm.history.step.Verb;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One successful operation on one key. A scan has an access for each key in its range.
+ *
+ * @param value the value read or written; null for an absent key or a delete
+ * @param replyIndex the index of the last step that was released before the reply arrived
+ * @param snapshotIndex the {@code replyIndex} of the transaction's first operation
+ * @param commitIndex the index of the step that sent the transaction's COMMIT or ROLLBACK, or that
+ *     the target aborted; the step count if the transaction stayed open
+ */
+record Access(
+    Transaction transaction,
+    Verb verb,
+    String key,
+    @Nullable String value,
+    int stepIndex,
+    int replyIndex,
+    int snapshotIndex,
+    int commitIndex) {
+
+  boolean isCommitted() {
+    return transaction.isCommitted();
+  }
+
+  boolean isReadOnly() {
+    return transaction.operations().stream().allMatch(each -> each.request().verb().isRead());
+  }
+
+  boolean sharesTransaction(Access other) {
+    return transaction.id() == other.transaction.id();
+  }
+
+  /** Returns whether the commit was acknowledged before the step at {@code index} was released. */
+  boolean isCommittedBefore(int index) {
+    return isCommitted() && transaction.endIndex() < index;
+  }
+
+  /** Concurrent writes may take effect in either order, as under timestamp ordering. */
+  boolean mayFollow(Access other) {
+    return sharesTransaction(other)
+        ? stepIndex > other.stepIndex
+        : !isCommittedBefore(other.transaction.id());
+  }
+}

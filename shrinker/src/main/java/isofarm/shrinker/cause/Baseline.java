@@ -1,0 +1,117 @@
+package isofarm.shrinker.cause;
+
+import isofarm.execution.replay.Replayer;
+import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Finds which phenomena one build shows on plain schedules. These are part of its design, whereas a
+ * phenomenon that it usually prevents marks a bug. Thread-safe.
+ */
+final class Baseline {
+  private static final String WRITE_SKEW = "r1x r2y w1y c1 w2x c2";
+
+  /** Schedules in the notation of Berenson et al. (1995): {@code r1x} is "session 1 reads x". */
+  private static final Map<Phenomenon, String> PLAIN_SCHEDULES =
+      Map.of(
+          Phenomenon.UNBLOCKED_OVERWRITE,
+          "w1x w2x c1 c2",
+          Phenomenon.UNBLOCKED_READ,
+          "r1y w2x r1x c2 c1",
+          Phenomenon.UNBLOCKED_WRITE,
+          "r1x w2x c1 c2",
+          Phenomenon.CONCURRENT_WRITES,
+          "r1y r2z w1x c1 w2x c2",
+          Phenomenon.STALE_READ,
+          "w1x c1 r2x c2",
+          Phenomenon.READ_AFTER_SNAPSHOT,
+          "r1y r2z w1x c1 r2x c2",
+          Phenomenon.SNAPSHOT_READ,
+          "r1y w2x c2 r1x c1",
+          Phenomenon.UNVALIDATED_READ,
+          "r1x w2x c2 w1y c1",
+          Phenomenon.UNVALIDATED_READ_ONLY,
+          "r1x w2x c2 c1",
+          Phenomenon.CYCLE,
+          WRITE_SKEW);
+
+  private static final List<String> PLAIN_CYCLES =
+      List.of(WRITE_SKEW, "r1x r2y r3z w1y c1 w2z c2 w3x c3");
+
+  /** Every other run starts with this transaction, since absent keys often take another path. */
+  private static final String PRELOAD = "w9x w9y w9z c9 ";
+
+  private static final Map<Character, Verb> VERBS =
+      Map.of('r', Verb.GET, 'w', Verb.PUT, 'c', Verb.COMMIT);
+
+  /**
+   * Wald's test of the rates 0.9 and 0.4, in units of one hit's log-likelihood ratio. Both errors
+   * are below 1%.
+   */
+  private static final int MISS_WEIGHT = 2;
+
+  private static final int DECISION_THRESHOLD = 6;
+
+  private record Probe(Phenomenon phenomenon, String notation, Request begin) {}
+
+  private final Map<Probe, Boolean> results = new ConcurrentHashMap<>();
+
+  /** Returns whether plain transactions that start with {@code begin} show {@code phenomenon}. */
+  boolean isUsual(Phenomenon phenomenon, Request begin, Replayer replayer)
+      throws InterruptedException {
+    String notation = PLAIN_SCHEDULES.get(phenomenon);
+    return notation != null && runProbe(new Probe(phenomenon, notation, begin), replayer);
+  }
+
+  /** Returns whether write skews of two and of three transactions commit. */
+  boolean ignoresAntiDependencies(Request begin, Replayer replayer) throws InterruptedException {
+    for (String notation : PLAIN_CYCLES) {
+      if (!runProbe(new Probe(Phenomenon.CYCLE, notation, begin), replayer)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean runProbe(Probe probe, Replayer replayer) throws InterruptedException {
+    Boolean cached = results.get(probe);
+    if (cached != null) {
+      return cached;
+    }
+    Experiments experiments =
+        new Experiments(replayer, ReplayMode.ACCELERATED, Oracle.forPhenomenon(probe.phenomenon()));
+    int score = 0;
+    for (int runIndex = 0; Math.abs(score) < DECISION_THRESHOLD; runIndex++) {
+      boolean isHit = experiments.findHit(buildSchedule(probe, runIndex), 1).isPresent();
+      score += isHit ? 1 : -MISS_WEIGHT;
+    }
+    results.put(probe, score > 0);
+    return score > 0;
+  }
+
+  /** Each run has other keys, so that a bug which depends on keys does not look usual. */
+  private static List<Step> buildSchedule(Probe probe, int runIndex) {
+    List<Step> steps = new ArrayList<>();
+    Set<Integer> sessions = new HashSet<>();
+    for (String word : ((runIndex % 2 == 0 ? "" : PRELOAD) + probe.notation()).split(" ", -1)) {
+      int session = word.charAt(1) - '0';
+      if (sessions.add(session)) {
+        steps.add(new Step(session, probe.begin(), Reply.OK, 0));
+      }
+      Verb verb = VERBS.getOrDefault(word.charAt(0), Verb.COMMIT);
+      String key = verb.isOperation() ? word.substring(2) + runIndex : "";
+      String value = verb.isWrite() ? Integer.toString(steps.size()) : "";
+      steps.add(new Step(session, new Request(verb, key, value), Reply.OK, 0));
+    }
+    return steps;
+  }
+}

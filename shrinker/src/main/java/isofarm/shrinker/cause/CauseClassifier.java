@@ -1,0 +1,93 @@
+package isofarm.shrinker.cause;
+
+import isofarm.config.ConsistencyModel;
+import isofarm.execution.replay.Replayer;
+import isofarm.history.finding.Cause;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.Failure;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import isofarm.shrinker.cause.Analysis.Effort;
+import isofarm.shrinker.cause.Analysis.Result;
+import java.util.List;
+import java.util.Optional;
+
+/** Finds the {@link Cause} of counterexamples of one build. Thread-safe. */
+public final class CauseClassifier {
+  private final ConsistencyModel model;
+  private final List<String> tasks;
+  private final Baseline baseline = new Baseline();
+
+  /** Creates a classifier for a build whose maintenance tasks are named {@code tasks}. */
+  public CauseClassifier(ConsistencyModel model, List<String> tasks) {
+    this.model = model;
+    this.tasks = List.copyOf(tasks);
+  }
+
+  /** Returns a provisional cause, without a replay, for a finding that does not reproduce. */
+  public static Cause guessCause(Counterexample counterexample) {
+    Failure failure = counterexample.failure();
+    return CauseFormatter.formatProvisionalCause(failure, failure.anomaly().replace('-', ' '));
+  }
+
+  /** Returns what {@code reduced} needs, or its provisional cause if it does not reproduce. */
+  public Cause classifyCounterexample(Counterexample reduced, Replayer replayer)
+      throws InterruptedException {
+    Failure failure = reduced.failure();
+    Trace trace = new Trace(reduced.steps());
+    Optional<Cause> cause = classifyPhenomenon(failure, trace, replayer);
+    if (cause.isPresent()) {
+      return cause.get();
+    }
+    Optional<Result> result =
+        analyzeOccurrence(
+            new Occurrence(trace, List.of()), Oracle.forFailure(failure, model), replayer);
+    if (result.isEmpty()) {
+      return guessCause(reduced);
+    }
+    // With less concurrency, the minimal schedule can show a phenomenon that was ambiguous.
+    return classifyPhenomenon(failure, result.get().occurrence().trace(), replayer)
+        .orElse(CauseFormatter.formatCause(failure, result.get().needs()));
+  }
+
+  /** Classifies the first phenomenon in {@code trace} that the build usually prevents. */
+  private Optional<Cause> classifyPhenomenon(Failure failure, Trace trace, Replayer replayer)
+      throws InterruptedException {
+    Optional<Request> begin =
+        trace.getSteps().stream()
+            .filter(step -> step.hasVerb(Verb.BEGIN))
+            .map(Step::request)
+            .findFirst();
+    if (!(failure instanceof Anomaly) || begin.isEmpty()) {
+      return Optional.empty();
+    }
+    for (Phenomenon phenomenon : Phenomenon.values()) {
+      Optional<Occurrence> occurrence = PhenomenonDetector.findOccurrence(phenomenon, trace);
+      if (occurrence.isEmpty()
+          || (!phenomenon.isForbidden(model)
+              && baseline.isUsual(phenomenon, begin.get(), replayer))) {
+        continue;
+      }
+      if (phenomenon == Phenomenon.CYCLE
+          && baseline.ignoresAntiDependencies(begin.get(), replayer)) {
+        return Optional.of(CauseFormatter.formatUnprotectedReads());
+      }
+      return analyzeOccurrence(occurrence.get(), Oracle.forPhenomenon(phenomenon), replayer)
+          .map(result -> CauseFormatter.formatCause(phenomenon, result));
+    }
+    return Optional.empty();
+  }
+
+  private Optional<Result> analyzeOccurrence(Occurrence recorded, Oracle oracle, Replayer replayer)
+      throws InterruptedException {
+    for (Effort effort : List.of(Effort.REUSED_PROCESS, Effort.FRESH_PROCESSES)) {
+      Optional<Result> result = new Analysis(recorded, oracle, replayer, effort, tasks).findNeeds();
+      if (result.isPresent()) {
+        return result;
+      }
+    }
+    return Optional.empty();
+  }
+}

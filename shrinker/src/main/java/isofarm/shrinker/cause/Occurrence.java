@@ -1,0 +1,20 @@
+package isofarm.shrinker.cause;
+
+import isofarm.history.step.Transaction;
+import java.util.List;
+
+/**
+ * A trace that shows a phenomenon or a failure.
+ *
+ * @param core the accesses that constitute the phenomenon; empty for a failure. For a cycle these
+ *     are the source and the destination of each edge in turn
+ */
+record Occurrence(Trace trace, List<Access> core) {
+  boolean isCoreStep(int stepIndex) {
+    return core.stream().anyMatch(access -> access.stepIndex() == stepIndex);
+  }
+
+  boolean isCoreTransaction(Transaction transaction) {
+    return core.stream().anyMatch(access -> access.transaction().id() == transaction.id());
+  }
+}

@@ -1,0 +1,80 @@
+package isofarm.shrinker.cause;
+
+import isofarm.config.ConsistencyModel;
+
+/**
+ * An event that some concurrency control protocols prevent. It needs no witness reads, so one
+ * phenomenon underlies anomalies of many names and cycles of many lengths. It is not a proof.
+ * Causes are declared before their consequences.
+ */
+enum Phenomenon {
+  UNBLOCKED_OVERWRITE(
+      Family.MISSED_CONFLICT,
+      "missed write lock",
+      "A write does not wait for an open transaction that wrote the key"),
+  UNBLOCKED_READ(
+      Family.MISSED_CONFLICT,
+      "missed write lock",
+      "A read does not wait for an open transaction that wrote the key"),
+  UNBLOCKED_WRITE(
+      Family.MISSED_CONFLICT,
+      "missed read lock",
+      "A write does not wait for an open transaction that read the key"),
+  DIRTY_READ(Family.DIRTY_READ, "dirty read", "A read returns an uncommitted write"),
+  CONCURRENT_WRITES(
+      Family.MISSED_CONFLICT,
+      "lost update",
+      "Two concurrent transactions write one key and both commit"),
+  CORRUPT_READ(Family.WRONG_VERSION, "corrupt read", "A read returns a value that was not written"),
+  MISSED_OWN_WRITE(
+      Family.OWN_WRITE, "missed own write", "A read misses a write of its own transaction"),
+  STALE_READ(
+      Family.WRONG_VERSION,
+      "stale read",
+      "A read misses a write that committed before its transaction began"),
+  READ_AFTER_SNAPSHOT(
+      Family.WRONG_VERSION,
+      "read skew",
+      "A read returns a write that committed after its transaction's snapshot"),
+  SNAPSHOT_READ(
+      Family.WRONG_VERSION, "stale read", "A read misses a write that committed before the read"),
+  UNVALIDATED_READ(
+      Family.READ_VALIDATION,
+      "missed read conflict",
+      "A writing transaction commits although a key that it read was overwritten"),
+  UNVALIDATED_READ_ONLY(
+      Family.READ_VALIDATION,
+      "missed read conflict",
+      "A transaction commits although a key that it read was overwritten"),
+  CYCLE(Family.CYCLE, "dependency cycle", "Transactions that have no serial order all commit");
+
+  /** The phenomena that one faulty mechanism can produce. A group key starts with one of these. */
+  enum Family {
+    MISSED_CONFLICT,
+    DIRTY_READ,
+    OWN_WRITE,
+    WRONG_VERSION,
+    READ_VALIDATION,
+    CYCLE
+  }
+
+  final Family family;
+  final String title;
+  final String sentence;
+
+  Phenomenon(Family family, String title, String sentence) {
+    this.family = family;
+    this.title = title;
+    this.sentence = sentence;
+  }
+
+  /** Returns whether no correct implementation of {@code model} shows this phenomenon. */
+  boolean isForbidden(ConsistencyModel model) {
+    return switch (this) {
+      case DIRTY_READ, CORRUPT_READ, MISSED_OWN_WRITE -> true;
+      case CONCURRENT_WRITES, READ_AFTER_SNAPSHOT -> model.name().endsWith("SNAPSHOT_ISOLATION");
+      case CYCLE -> model.name().endsWith("SERIALIZABLE");
+      default -> false;
+    };
+  }
+}

@@ -1,0 +1,117 @@
+package isofarm.shrinker.cause;
+
+import isofarm.history.step.Reply;
+import isofarm.history.step.Verb;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+
+/** Finds a {@link Phenomenon} in a trace. */
+final class PhenomenonDetector {
+  private PhenomenonDetector() {}
+
+  /** Returns the occurrence of {@code phenomenon} whose accesses complete first. */
+  static Optional<Occurrence> findOccurrence(Phenomenon phenomenon, Trace trace) {
+    Stream<List<Access>> cores =
+        phenomenon == Phenomenon.CYCLE
+            ? new ConflictGraph(trace).findShortestCycle().stream()
+            : trace.listKeyHistories().stream()
+                .flatMap(history -> streamPairs(phenomenon, trace, history));
+    return cores
+        .min(
+            Comparator.comparingInt(
+                core -> core.stream().mapToInt(Access::replyIndex).max().orElseThrow()))
+        .map(core -> new Occurrence(trace, core));
+  }
+
+  /** Returns pairs of a write and the access that conflicts with it. */
+  private static Stream<List<Access>> streamPairs(
+      Phenomenon phenomenon, Trace trace, KeyHistory history) {
+    List<Access> reads = history.getReads();
+    List<Access> writes = history.getWrites();
+    return switch (phenomenon) {
+      case UNBLOCKED_OVERWRITE ->
+          joinAccesses(writes, writes, (first, second) -> isUnblocked(trace, first, second));
+      case UNBLOCKED_READ ->
+          joinAccesses(writes, reads, (write, read) -> isUnblocked(trace, write, read));
+      case UNBLOCKED_WRITE ->
+          joinAccesses(writes, reads, (write, read) -> isUnblocked(trace, read, write));
+      case DIRTY_READ -> joinObserved(history, (write, read) -> !KeyHistory.isVisible(write, read));
+      case CONCURRENT_WRITES -> joinAccesses(writes, writes, PhenomenonDetector::commitsDuring);
+      case CORRUPT_READ -> reads.stream().filter(history::isCorrupt).map(List::of);
+      case MISSED_OWN_WRITE ->
+          joinAccesses(
+              writes,
+              reads,
+              (write, read) ->
+                  write.sharesTransaction(read)
+                      && write.stepIndex() < read.stepIndex()
+                      && history
+                          .streamExplanations(read, write)
+                          .noneMatch(read::sharesTransaction));
+      case STALE_READ ->
+          joinMissed(history, (write, read) -> write.isCommittedBefore(read.transaction().id()));
+      case READ_AFTER_SNAPSHOT -> joinObserved(history, PhenomenonDetector::commitsDuring);
+      case SNAPSHOT_READ ->
+          joinMissed(
+              history,
+              (write, read) -> read.isCommitted() && write.isCommittedBefore(read.stepIndex()));
+      case UNVALIDATED_READ ->
+          joinMissed(history, (write, read) -> commitsDuring(write, read) && !read.isReadOnly());
+      case UNVALIDATED_READ_ONLY -> joinMissed(history, PhenomenonDetector::commitsDuring);
+      case CYCLE -> Stream.empty();
+    };
+  }
+
+  /**
+   * Returns whether {@code write} committed between the snapshot and the commit of {@code peer}.
+   */
+  private static boolean commitsDuring(Access write, Access peer) {
+    return write.isCommitted()
+        && peer.isCommitted()
+        && !write.sharesTransaction(peer)
+        && peer.snapshotIndex() < write.transaction().endIndex()
+        && write.transaction().endIndex() <= peer.transaction().endIndex();
+  }
+
+  /** A holder that the target aborts may have lost its locks earlier, as under wound-wait. */
+  private static boolean isUnblocked(Trace trace, Access holder, Access requester) {
+    return !holder.sharesTransaction(requester)
+        && holder.replyIndex() <= requester.replyIndex()
+        && requester.replyIndex() < holder.commitIndex()
+        && holder
+            .transaction()
+            .stepIndexes()
+            .intStream()
+            .filter(index -> index > requester.replyIndex())
+            .mapToObj(trace::getStep)
+            .anyMatch(
+                step -> !step.hasVerb(Verb.ROLLBACK) && !(step.reply() instanceof Reply.Failure));
+  }
+
+  private static Stream<List<Access>> joinMissed(
+      KeyHistory history, BiPredicate<Access, Access> isMatch) {
+    return joinAccesses(
+        history.getWrites(),
+        history.getReads(),
+        isMatch.and((write, read) -> history.missesWrite(read, write)));
+  }
+
+  private static Stream<List<Access>> joinObserved(
+      KeyHistory history, BiPredicate<Access, Access> isMatch) {
+    return history.getReads().stream()
+        .flatMap(read -> joinAccesses(history.listObservedWrites(read), List.of(read), isMatch));
+  }
+
+  private static Stream<List<Access>> joinAccesses(
+      List<Access> writes, List<Access> peers, BiPredicate<Access, Access> isMatch) {
+    return peers.stream()
+        .flatMap(
+            peer ->
+                writes.stream()
+                    .filter(write -> isMatch.test(write, peer))
+                    .map(write -> List.of(write, peer)));
+  }
+}

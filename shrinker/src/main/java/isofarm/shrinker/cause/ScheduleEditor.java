@@ -1,0 +1,105 @@
+package isofarm.shrinker.cause;
+
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Transaction;
+import isofarm.history.step.Verb;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** Builds a schedule from a trace. Every index refers to the trace, whatever was edited before. */
+final class ScheduleEditor {
+  private final Trace trace;
+
+  /** The steps that replace each step of the trace. */
+  private final List<List<Step>> slots = new ArrayList<>();
+
+  private int highestSession;
+
+  ScheduleEditor(Trace trace) {
+    this.trace = trace;
+    for (Step step : trace.getSteps()) {
+      slots.add(new ArrayList<>(List.of(step)));
+      highestSession = Math.max(highestSession, step.session());
+    }
+  }
+
+  static Step createStep(int session, Request request) {
+    return new Step(session, request, Reply.OK, 0);
+  }
+
+  int allocateSession() {
+    return ++highestSession;
+  }
+
+  ScheduleEditor removeStep(int index) {
+    slots.get(index).clear();
+    return this;
+  }
+
+  /** Removes the step at {@code index} and its RESUME steps. */
+  ScheduleEditor removeStatement(int index) {
+    for (int later = index + 1; later < slots.size(); later++) {
+      if (trace.getStep(later).hasVerb(Verb.RESUME) && trace.getStatementStart(later) == index) {
+        removeStep(later);
+      }
+    }
+    return removeStep(index);
+  }
+
+  ScheduleEditor removeTransaction(Transaction transaction) {
+    transaction.stepIndexes().forEach(this::removeStep);
+    return this;
+  }
+
+  ScheduleEditor mapStep(int index, UnaryOperator<Step> mapping) {
+    slots.get(index).replaceAll(mapping);
+    return this;
+  }
+
+  ScheduleEditor replaceRequest(int index, Request request) {
+    return mapStep(
+        index,
+        step -> new Step(step.session(), request, step.reply(), step.delay(), step.raced(), null));
+  }
+
+  ScheduleEditor insertBefore(int index, Step step) {
+    slots.get(index).add(0, step);
+    return this;
+  }
+
+  ScheduleEditor insertAfter(int index, Step step) {
+    slots.get(Math.min(index, slots.size() - 1)).add(step);
+    return this;
+  }
+
+  /** Releases the step at {@code index} after the steps at {@code destinationIndex}. */
+  ScheduleEditor moveStep(int index, int destinationIndex) {
+    List<Step> moved = List.copyOf(slots.get(index));
+    removeStep(index);
+    for (Step step : moved) {
+      insertAfter(destinationIndex, new Step(step.session(), step.action(), step.reply(), 0));
+    }
+    return this;
+  }
+
+  /** Returns the schedule, in which each blocked step expects its reply after the same step. */
+  List<Step> buildSchedule() {
+    int[] endOffsets = new int[slots.size()];
+    for (int index = 0; index < slots.size(); index++) {
+      endOffsets[index] = (index == 0 ? 0 : endOffsets[index - 1]) + slots.get(index).size();
+    }
+    List<Step> schedule = new ArrayList<>();
+    for (int index = 0; index < slots.size(); index++) {
+      for (Step step : slots.get(index)) {
+        int replyOffset = endOffsets[Math.min(index + step.delay(), slots.size() - 1)];
+        int delay = step.isBlocked() ? replyOffset - schedule.size() - 1 : 0;
+        schedule.add(
+            new Step(step.session(), step.action(), step.reply(), delay, step.raced(), null));
+      }
+    }
+    return schedule;
+  }
+}

@@ -1,0 +1,145 @@
+package isofarm.shrinker.cause;
+
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Statement;
+import isofarm.history.step.Step;
+import isofarm.history.step.Transaction;
+import isofarm.history.step.Transactions;
+import isofarm.history.step.Verb;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Recorded steps, indexed by transaction and by key. */
+final class Trace {
+  private final List<Step> steps;
+  private final Transactions transactions;
+  private final NavigableMap<String, KeyHistory> histories = new TreeMap<>();
+
+  Trace(List<Step> steps) {
+    this.steps = steps;
+    transactions = Transactions.splitSteps(steps);
+    for (Step step : steps) {
+      if (step.isOperation() && !step.hasVerb(Verb.SCAN)) {
+        getKeyHistory(step.request().first());
+      }
+    }
+    for (Transaction transaction : listTransactions()) {
+      for (Statement operation : transaction.operations()) {
+        if (!(operation.reply() instanceof Reply.Failure)) {
+          addOperation(transaction, operation);
+        }
+      }
+    }
+  }
+
+  List<Step> getSteps() {
+    return steps;
+  }
+
+  Step getStep(int index) {
+    return steps.get(index);
+  }
+
+  int countSteps() {
+    return steps.size();
+  }
+
+  List<Transaction> listTransactions() {
+    return transactions.listTransactions();
+  }
+
+  @Nullable Transaction findTransaction(int stepIndex) {
+    return transactions.findTransactionOfStep(stepIndex);
+  }
+
+  /** Returns the index of the step that a RESUME continues, or else {@code stepIndex}. */
+  int getStatementStart(int stepIndex) {
+    return transactions.getStatementStart(stepIndex);
+  }
+
+  Collection<KeyHistory> listKeyHistories() {
+    return histories.values();
+  }
+
+  /** Returns whether no other operation accesses the key of the operation at {@code stepIndex}. */
+  boolean hasPrivateKey(int stepIndex) {
+    Request request = getStep(stepIndex).request();
+    return request.verb() != Verb.SCAN
+        && steps.stream()
+                .filter(step -> step.isOperation() && step.request().coversKey(request.first()))
+                .count()
+            == 1;
+  }
+
+  /** Returns whether an earlier transaction ran on the session of {@code transaction}. */
+  boolean reusesSession(Transaction transaction) {
+    return listTransactions().stream()
+        .anyMatch(each -> each.session() == transaction.session() && each.id() < transaction.id());
+  }
+
+  /** Returns whether no other step lies between the steps of {@code transaction}. */
+  static boolean isSerial(Transaction transaction) {
+    int count = transaction.stepIndexes().size();
+    return transaction.stepIndexes().getInt(count - 1) - transaction.id() < count;
+  }
+
+  /** Returns the value of {@link Access#commitIndex} for {@code transaction}. */
+  int findCommitIndex(Transaction transaction) {
+    for (int index : transaction.stepIndexes()) {
+      Step step = getStep(index);
+      if (step.hasVerb(Verb.COMMIT)
+          || step.hasVerb(Verb.ROLLBACK)
+          || step.reply() instanceof Reply.Failure) {
+        return index;
+      }
+    }
+    return countSteps();
+  }
+
+  private KeyHistory getKeyHistory(String key) {
+    return histories.computeIfAbsent(key, unusedKey -> new KeyHistory());
+  }
+
+  private void addOperation(Transaction transaction, Statement operation) {
+    Request request = operation.request();
+    Map<String, @Nullable String> values = new HashMap<>();
+    if (operation.reply() instanceof Reply.Rows rows) {
+      histories.tailMap(request.first()).keySet().stream()
+          .takeWhile(request::coversKey)
+          .forEach(key -> values.put(key, null));
+      for (int index = 0; index + 1 < rows.keysAndValues().size(); index += 2) {
+        values.put(rows.keysAndValues().get(index), rows.keysAndValues().get(index + 1));
+      }
+    } else if (request.verb() == Verb.PUT || request.verb() == Verb.APPEND) {
+      values.put(request.first(), request.second());
+    } else {
+      values.put(
+          request.first(), operation.reply() instanceof Reply.Value value ? value.text() : null);
+    }
+    int snapshotIndex = getReplyIndex(transaction.operations().get(0));
+    int commitIndex = findCommitIndex(transaction);
+    values.forEach(
+        (key, value) ->
+            getKeyHistory(key)
+                .addAccess(
+                    new Access(
+                        transaction,
+                        request.verb(),
+                        key,
+                        value,
+                        operation.stepIndex(),
+                        getReplyIndex(operation),
+                        snapshotIndex,
+                        commitIndex)));
+  }
+
+  private int getReplyIndex(Statement statement) {
+    return statement.replyStepIndex() + getStep(statement.replyStepIndex()).delay();
+  }
+}
