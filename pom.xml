@@ -32,6 +32,7 @@
     <module>examples/rocksdb-shim</module>
     <module>cli</module>
     <module>benchmarks</module>
+    <module>yardstick</module>
   </modules>
 
   <properties>

@@ -1,0 +1,48 @@
+package isofarm.yardstick;
+
+import java.util.List;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ScopeType;
+
+/** The command line. */
+@Command(name = "yardstick", mixinStandardHelpOptions = true, scope = ScopeType.INHERIT)
+public final class Yardstick {
+  private Yardstick() {}
+
+  public static void main(String[] arguments) {
+    System.exit(
+        new CommandLine(new Yardstick())
+            .registerConverter(Build.class, Catalog::findBuild)
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .execute(arguments));
+  }
+
+  @Command(
+      name = "list",
+      description = "Print the builds of a part, and the bugs of each combination.")
+  void printBuilds(
+      @Option(
+              names = "--part",
+              defaultValue = "development",
+              description = "development (default) or reserved.")
+          Part part) {
+    Catalog.listCleanBuilds().forEach(build -> System.out.println(build.name()));
+    for (Build build : Catalog.listBuilds(part)) {
+      List<String> bugNames = build.bugNames();
+      System.out.println(
+          build.name() + (bugNames.size() > 1 ? "\t" + String.join(" ", bugNames) : ""));
+    }
+  }
+
+  @Command(name = "campaign", description = "Print the campaign file of a build.")
+  void printCampaign(
+      @Parameters(paramLabel = "BUILD", description = "A listed build, or bugs joined by +.")
+          Build build,
+      @Mixin CampaignOptions options) {
+    System.out.print(options.formatCampaign(build));
+  }
+}

@@ -1,0 +1,5 @@
+/** Adapters for real embedded databases. */
+@NullMarked
+package isofarm.yardstick.embedded;
+
+import org.jspecify.annotations.NullMarked;

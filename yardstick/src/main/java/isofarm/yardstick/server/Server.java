@@ -1,0 +1,41 @@
+package isofarm.yardstick.server;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The target process. Arguments: ENGINE PORT DATA_DIRECTORY DRIFT COMMIT_THRESHOLD BUG... */
+public final class Server {
+  /** A campaign has at most this many sessions. */
+  private static final int BACKLOG = 1024;
+
+  private Server() {}
+
+  public static void main(String[] arguments) throws IOException, ReflectiveOperationException {
+    var options =
+        new ServerOptions(
+            EngineType.parsePrefix(arguments[0]),
+            Path.of(arguments[2]),
+            Double.parseDouble(arguments[3]),
+            Integer.parseInt(arguments[4]),
+            List.of(arguments).subList(5, arguments.length));
+    int port = Integer.parseInt(arguments[1]);
+    Engine engine = openEngine(options);
+    engine.startTimers();
+    try (var listener = new ServerSocket(port, BACKLOG, InetAddress.getLoopbackAddress())) {
+      for (long sessionId = 1; ; sessionId++) {
+        new Thread(new Connection(listener.accept(), new Session(engine, options, sessionId)))
+            .start();
+      }
+    }
+  }
+
+  static Engine openEngine(ServerOptions options) throws ReflectiveOperationException {
+    return Class.forName(options.engineType().getClassName())
+        .asSubclass(Engine.class)
+        .getConstructor(ServerOptions.class)
+        .newInstance(options);
+  }
+}
