@@ -1,5 +1,7 @@
 package isofarm.cli;
 
+import static org.awaitility.Awaitility.await;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import isofarm.base.Json;
 import java.io.IOException;
@@ -11,6 +13,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** A process of the packaged product, with its output captured in files. */
@@ -111,6 +115,13 @@ public final class IsofarmProcess implements AutoCloseable {
 
   public ProcessHandle getHandle() {
     return process.toHandle();
+  }
+
+  /** Returns the configuration directory of {@code run}, once it is printed. */
+  Path awaitConfigDirectory() {
+    Pattern line = Pattern.compile("cluster: --config (.+)\n");
+    return Path.of(
+        await().atMost(TIMEOUT).until(() -> line.matcher(readStderr()), Matcher::find).group(1));
   }
 
   public String readStdout() throws IOException {

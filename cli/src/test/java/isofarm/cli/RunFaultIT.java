@@ -18,7 +18,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -37,11 +36,7 @@ class RunFaultIT {
         writeStandinCampaign(
             directory, "--engine snapshot " + standinArguments, "snapshot-isolation");
     run = IsofarmProcess.startCampaign(directory, campaign, duration, 2, 1);
-    Pattern configLine = Pattern.compile("cluster: --config (.+)\n");
-    await().atMost(TIMEOUT).until(() -> configLine.matcher(run.readStderr()).find());
-    String config =
-        configLine.matcher(run.readStderr()).results().findFirst().orElseThrow().group(1);
-    client = new ClusterDirectory(Path.of(config)).openClient(Role.ADMIN);
+    client = new ClusterDirectory(run.awaitConfigDirectory()).openClient(Role.ADMIN);
     await()
         .atMost(TIMEOUT)
         .ignoreExceptions()

@@ -96,7 +96,7 @@ class RunIT {
   }
 
   @Test
-  void resumesUnfinishedShrinks() throws Exception {
+  void fuzzesAgainAndLeavesNoSecretsAfterKill() throws Exception {
     Path campaign =
         writeStandinCampaign(
             directory,
@@ -109,14 +109,15 @@ class RunIT {
           .ignoreExceptions()
           .until(() -> !readReport().get("pending").isEmpty());
       interruptedReport = readReport();
+      Path configDirectory = run.awaitConfigDirectory();
+      assertThat(configDirectory).isNotEmptyDirectory();
       stopAndAwaitDescendants(run, "KILL");
+      assertThat(configDirectory).doesNotExist();
     }
     IsofarmProcess.Result result = runCampaign(campaign, "10s");
     assertThat(result.exitCode()).as(result.stderr()).isEqualTo(1);
-    assertThat(result.stderr()).contains("resuming campaign");
-    assertThat(listCases())
-        .extracting(row -> row.get("id"))
-        .contains(interruptedReport.at("/pending/0/id"));
+    assertThat(readReport().at("/campaign/id")).isNotEqualTo(interruptedReport.at("/campaign/id"));
+    assertThat(readReport().at("/totals/transaction_count").asLong()).isPositive();
   }
 
   @Test
@@ -182,7 +183,7 @@ class RunIT {
   }
 
   @Test
-  void shipsBundleToWorkers() throws Exception {
+  void shipsBundleWithoutOutputDirectories() throws Exception {
     Path server =
         Files.writeString(
             Files.createDirectory(directory.resolve("dist")).resolve("server"),
@@ -196,7 +197,28 @@ class RunIT {
         Files.writeString(
             directory.resolve("c.yaml"),
             "target:\n  bundle: dist\n  command: [./server, --port, \"{port}\"]\nisolation: serializable\n");
-    assertThat(runCampaign(campaign, "2s").exitCode()).isZero();
+    for (String output : List.of("dist/first", "dist/second")) {
+      assertThat(
+              runIsofarm(
+                      directory,
+                      "run",
+                      campaign,
+                      "--duration=2s",
+                      "--workers=1",
+                      "--slots=1",
+                      "--out",
+                      output)
+                  .exitCode())
+          .isZero();
+    }
+    Path bundle =
+        Path.of(
+            Files.readAllLines(directory.resolve("directories")).stream()
+                .filter(line -> line.contains("/second/"))
+                .findFirst()
+                .orElseThrow());
+    assertThat(bundle.resolve("first/cluster")).doesNotExist();
+    assertThat(bundle.resolve("second")).doesNotExist();
     assertThat(Files.readAllLines(directory.resolve("directories")))
         .isNotEmpty()
         .allMatch(line -> line.matches(".*/w[12]/bundles/[0-9a-f]{64}"));

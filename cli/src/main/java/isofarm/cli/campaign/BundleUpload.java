@@ -16,9 +16,11 @@ public final class BundleUpload {
 
   /**
    * Uploads {@code target.bundle} unless the cluster has it, and returns its hash; null if there is
-   * no bundle.
+   * no bundle. The bundle omits {@code outputDirectory} and the state of earlier runs, which holds
+   * copies of their bundles.
    */
-  public static @Nullable String uploadBundle(CoordinatorClient client, TargetSpec target)
+  public static @Nullable String uploadBundle(
+      CoordinatorClient client, TargetSpec target, Path outputDirectory)
       throws IOException, InterruptedException {
     if (target.bundle() == null) {
       return null;
@@ -31,7 +33,9 @@ public final class BundleUpload {
         BundleUnpacker.unpackCampaignBundle(Path.of(target.bundle()), content);
       }
       Path archive = scratch.resolve("bundle.tar.zst");
-      BundlePacker.packDirectory(content, archive);
+      Path output = outputDirectory.toFile().getCanonicalFile().toPath();
+      BundlePacker.packDirectory(
+          content, archive, path -> path.equals(output) || LocalCluster.isStateDirectory(path));
       String hash = BundlePacker.hashArchive(archive);
       client.uploadBundle(hash, archive);
       return hash;

@@ -31,7 +31,8 @@ final class ChildProcess {
   private int failureCount;
   private @Nullable Instant exitTime;
 
-  ChildProcess(String name, Path logFile, List<Object> arguments) throws IOException {
+  ChildProcess(String name, Path logFile, List<Object> arguments, String javaOptions)
+      throws IOException {
     this.name = name;
     this.logFile = logFile;
     List<String> command = new ArrayList<>(List.of(Installation.getLauncher().toString()));
@@ -41,6 +42,9 @@ final class ChildProcess {
         new ProcessBuilder(command)
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+    builder
+        .environment()
+        .merge("ISOFARM_JAVA_OPTS", javaOptions, (inherited, own) -> own + " " + inherited);
     process = builder.start();
   }
 

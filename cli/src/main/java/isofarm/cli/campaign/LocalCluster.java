@@ -15,7 +15,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.apache.commons.io.FileUtils;
 
 /**
  * Three coordinator processes and some workers on loopback. Their state is in one directory; their
@@ -24,9 +23,15 @@ import org.apache.commons.io.FileUtils;
 public final class LocalCluster implements AutoCloseable {
   private static final int REPLICA_COUNT = 3;
 
+  /**
+   * These replicas serve few workers and share their cores, so CPU time matters more than peak
+   * speed.
+   */
+  private static final String REPLICA_JAVA_OPTIONS = "-XX:TieredStopAtLevel=1";
+
   private final Path directory;
   private final FileChannel directoryLock;
-  private final Path configDirectory;
+  private final SecretDirectory configDirectory;
   private final List<ChildProcess> replicas = new ArrayList<>();
   private final List<ChildProcess> workers = new ArrayList<>();
   private boolean isClosed;
@@ -36,8 +41,13 @@ public final class LocalCluster implements AutoCloseable {
     directoryLock =
         DirectoryLocks.lockDirectory(
             directory, "another run uses " + directory + "; choose another --out");
-    configDirectory = Files.createTempDirectory("isofarm-config");
+    configDirectory = new SecretDirectory();
     Runtime.getRuntime().addShutdownHook(new Thread(this::close, "cluster-shutdown"));
+  }
+
+  /** Returns whether {@code path} holds the state of this or of an earlier cluster. */
+  static boolean isStateDirectory(Path path) {
+    return Stream.of("lock", "r1.log", "w1.log").map(path::resolve).allMatch(Files::exists);
   }
 
   /** Starts the replicas and returns a client with the admin token. */
@@ -45,22 +55,24 @@ public final class LocalCluster implements AutoCloseable {
     List<Member> members = ClusterInitializer.allocateLoopbackMembers(REPLICA_COUNT);
     ClusterDirectory cluster =
         ClusterInitializer.initializeDirectory(
-            configDirectory, ClusterConfig.forMembers(members, false));
+            getConfigDirectory(), ClusterConfig.forMembers(members, false));
     for (Member member : members) {
-      replicas.add(startChild("coordinator", member.id(), List.of("--id", member.id())));
+      replicas.add(
+          startChild(
+              "coordinator", member.id(), List.of("--id", member.id()), REPLICA_JAVA_OPTIONS));
     }
     return cluster.openClient(Role.ADMIN);
   }
 
   public synchronized void startWorkers(WorkerLayout layout) throws IOException {
     for (int index = 0; index < layout.workerCount(); index++) {
-      workers.add(startChild("worker", "w" + (index + 1), layout.listWorkerOptions(index)));
+      workers.add(startChild("worker", "w" + (index + 1), layout.listWorkerOptions(index), ""));
     }
   }
 
   /** Returns the directory to pass as {@code --config} to other commands while the cluster runs. */
   public Path getConfigDirectory() {
-    return configDirectory;
+    return configDirectory.getPath();
   }
 
   /** Restarts the processes that died, or throws if one keeps failing. */
@@ -74,13 +86,14 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private ChildProcess startChild(String command, String name, List<Object> options)
-      throws IOException {
+  private ChildProcess startChild(
+      String command, String name, List<Object> options, String javaOptions) throws IOException {
     List<Object> arguments =
         new ArrayList<>(
-            List.of(command, "--config", configDirectory, "--data", directory.resolve(name)));
+            List.of(command, "--config", getConfigDirectory(), "--data", directory.resolve(name)));
     arguments.addAll(options);
-    return new ChildProcess(command + " " + name, directory.resolve(name + ".log"), arguments);
+    return new ChildProcess(
+        command + " " + name, directory.resolve(name + ".log"), arguments, javaOptions);
   }
 
   @Override
@@ -92,7 +105,7 @@ public final class LocalCluster implements AutoCloseable {
     ChildProcess.stopProcesses(workers);
     ChildProcess.stopProcesses(replicas);
     try (directoryLock) {
-      FileUtils.deleteDirectory(configDirectory.toFile());
+      configDirectory.close();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -9,6 +9,8 @@ import picocli.CommandLine;
 
 /** Converts an option's value to a directory that is writable or can be created. */
 final class OutputDirectory implements CommandLine.ITypeConverter<Path> {
+  static final Path DEFAULT_PARENT = Path.of("isofarm-out");
+
   @Override
   public Path convert(String text) {
     if (text.isEmpty()) {

@@ -1,8 +1,6 @@
 package isofarm.cli.command;
 
 import isofarm.api.CoordinatorClient;
-import isofarm.api.campaign.CampaignDefinition;
-import isofarm.api.campaign.CampaignState;
 import isofarm.api.campaign.Submission;
 import isofarm.api.report.CampaignSummary;
 import isofarm.cli.campaign.BundleUpload;
@@ -18,7 +16,7 @@ import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -31,7 +29,7 @@ import picocli.CommandLine.Parameters;
     name = "run",
     description = {
       "Run a campaign on a cluster that starts on this machine.",
-      "Without a campaign, run a demonstration on the stand-in database. Given an earlier --out, resume its unfinished work, or else retest its cases and start the next campaign."
+      "Without a campaign, run a demonstration on the stand-in database. Given an earlier --out, also retest its cases and its unfinished findings."
     })
 public final class RunCommand implements Callable<Integer> {
   @Parameters(arity = "0..1", paramLabel = "CAMPAIGN", description = "The campaign file.")
@@ -44,8 +42,7 @@ public final class RunCommand implements Callable<Integer> {
       description =
           "The directory of the report and of the cluster's state (default: isofarm-out/TIMESTAMP).")
   private Path outputDirectory =
-      Path.of(
-          "isofarm-out",
+      OutputDirectory.DEFAULT_PARENT.resolve(
           LocalDateTime.now(ZoneId.systemDefault())
               .format(DateTimeFormatter.ofPattern("yyyyMMdd-HHmmss", Locale.ROOT)));
 
@@ -53,7 +50,8 @@ public final class RunCommand implements Callable<Integer> {
       names = "--workers",
       paramLabel = "N",
       converter = PositiveCount.class,
-      description = "The number of worker processes (default: 2 to 4).")
+      description =
+          "The number of worker processes (default: one for 8 cores, at most 4; always 1 with max_instances).")
   private @Nullable Integer workerCount;
 
   @Option(
@@ -79,7 +77,9 @@ public final class RunCommand implements Callable<Integer> {
     try (LocalCluster cluster = new LocalCluster(outputDirectory.resolve("cluster"))) {
       CampaignFollower follower =
           new CampaignFollower(cluster.startReplicas(), cluster::superviseProcesses);
-      cluster.startWorkers(WorkerLayout.chooseLayout(workerCount, slotCount, coreCount));
+      cluster.startWorkers(
+          WorkerLayout.chooseLayout(
+              workerCount, slotCount, coreCount, campaign.target().maxInstances() != null));
       System.err.println("cluster: --config " + cluster.getConfigDirectory());
       Submission submission = follower.awaitReply(client -> prepareSubmission(client, campaign));
       String campaignId = follower.awaitReply(client -> client.submitCampaign(submission));
@@ -89,33 +89,22 @@ public final class RunCommand implements Callable<Integer> {
   }
 
   /**
-   * Resumes the directory's last campaign if it is unfinished and has the same target; otherwise
-   * starts the next.
+   * Cancels an interrupted campaign, whose findings the next one retests. Resuming it would leave
+   * the present build untested, since equal settings do not imply an equal build.
    */
   private Submission prepareSubmission(CoordinatorClient client, Campaign campaign)
       throws IOException, InterruptedException {
-    String bundleHash = BundleUpload.uploadBundle(client, campaign.target());
-    List<CampaignSummary> earlier = client.listCampaigns();
-    if (!earlier.isEmpty() && isUnfinished(earlier.get(0))) {
-      CampaignDefinition last = client.getDefinition(earlier.get(0).id());
-      if (Objects.equals(last.bundleHash(), bundleHash)
-          && last.campaign().hasSameSubject(campaign)) {
-        System.err.println("resuming campaign " + last.id());
-        return new Submission("run-" + earlier.size(), last.campaign(), 0, bundleHash, false, true);
+    for (CampaignSummary earlier : client.listCampaigns()) {
+      if (!earlier.state().hasEnded()) {
+        client.cancelCampaign(earlier.id());
       }
-      client.cancelCampaign(last.id());
     }
     return new Submission(
-        "run-" + (earlier.size() + 1),
+        UUID.randomUUID().toString(),
         campaign,
         campaignOptions.chooseBaseSeed(),
-        bundleHash,
+        BundleUpload.uploadBundle(client, campaign.target(), outputDirectory),
         false,
         false);
-  }
-
-  private static boolean isUnfinished(CampaignSummary summary) {
-    return !summary.state().hasEnded()
-        || (summary.state() == CampaignState.FINISHED && summary.unfinishedTaskCount() > 0);
   }
 }

@@ -1,6 +1,7 @@
 package isofarm.cli.command;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import isofarm.api.CoordinatorClient;
 import isofarm.api.campaign.Submission;
@@ -98,7 +99,11 @@ public final class SubmitCommand implements Callable<Integer> {
 
   private String submitCampaign(CoordinatorClient client, Campaign campaign)
       throws IOException, InterruptedException {
-    String bundleHash = BundleUpload.uploadBundle(client, campaign.target());
+    String bundleHash =
+        BundleUpload.uploadBundle(
+            client,
+            campaign.target(),
+            requireNonNullElse(outputDirectory, OutputDirectory.DEFAULT_PARENT));
     if (idempotencyKey == null && !campaignOptions.hasSeed()) {
       for (CampaignSummary running : client.listCampaigns()) {
         if (!running.state().hasEnded()
@@ -121,7 +126,10 @@ public final class SubmitCommand implements Callable<Integer> {
   private int followCampaign(
       CoordinatorClient client, String campaignId, List<String> replayOptions)
       throws IOException, InterruptedException {
-    Path directory = outputDirectory != null ? outputDirectory : Path.of("isofarm-out", campaignId);
+    Path directory =
+        outputDirectory != null
+            ? outputDirectory
+            : OutputDirectory.DEFAULT_PARENT.resolve(campaignId);
     return new CampaignFollower(client, () -> {})
         .followCampaign(campaignId, directory, replayOptions, failOn.getRules());
   }

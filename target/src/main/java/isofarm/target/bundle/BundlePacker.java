@@ -10,6 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
@@ -23,15 +26,15 @@ import org.apache.commons.compress.archivers.tar.TarConstants;
 public final class BundlePacker {
   private BundlePacker() {}
 
-  public static void packDirectory(Path directory, Path archive) throws IOException {
+  /** Packs {@code directory} without the subtrees whose real path {@code isExcluded} accepts. */
+  public static void packDirectory(Path directory, Path archive, Predicate<Path> isExcluded)
+      throws IOException {
     Path root = directory.toRealPath();
-    try (Stream<Path> paths = Files.walk(root);
-        TarArchiveOutputStream tar =
-            new TarArchiveOutputStream(
-                new ZstdOutputStream(Files.newOutputStream(archive)), "UTF-8")) {
+    try (TarArchiveOutputStream tar =
+        new TarArchiveOutputStream(new ZstdOutputStream(Files.newOutputStream(archive)), "UTF-8")) {
       tar.setLongFileMode(TarArchiveOutputStream.LONGFILE_POSIX);
       tar.setBigNumberMode(TarArchiveOutputStream.BIGNUMBER_POSIX);
-      for (Path path : paths.skip(1).sorted().toList()) {
+      for (Path path : listDescendants(root, isExcluded)) {
         Optional<TarArchiveEntry> entry = describeEntry(root, path);
         if (entry.isPresent()) {
           entry.get().setModTime(0);
@@ -43,6 +46,20 @@ public final class BundlePacker {
         }
       }
     }
+  }
+
+  private static SortedSet<Path> listDescendants(Path directory, Predicate<Path> isExcluded)
+      throws IOException {
+    SortedSet<Path> descendants = new TreeSet<>();
+    try (Stream<Path> children = Files.list(directory)) {
+      for (Path child : children.filter(isExcluded.negate()).toList()) {
+        descendants.add(child);
+        if (Files.isDirectory(child, LinkOption.NOFOLLOW_LINKS)) {
+          descendants.addAll(listDescendants(child, isExcluded));
+        }
+      }
+    }
+    return descendants;
   }
 
   /** Returns the SHA-256 of {@code archive}, which identifies the bundle in a cluster. */

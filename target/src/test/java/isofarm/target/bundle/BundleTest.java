@@ -27,7 +27,7 @@ class BundleTest {
   }
 
   private Path packBuild(Path build, String name) throws IOException {
-    BundlePacker.packDirectory(build, directory.resolve(name));
+    BundlePacker.packDirectory(build, directory.resolve(name), path -> false);
     return directory.resolve(name);
   }
 
