@@ -60,7 +60,7 @@ final class RatisProperties {
   private static void setCompaction(RaftProperties properties, long snapshotIntervalEntries) {
     Snapshot.setAutoTriggerEnabled(properties, true);
     Snapshot.setAutoTriggerThreshold(properties, snapshotIntervalEntries);
-    Snapshot.setTriggerWhenStopEnabled(properties, false);
+    Snapshot.setTriggerWhenStopEnabled(properties, true);
     // By default a dead follower prevents compaction.
     Log.setPurgeUptoSnapshotIndex(properties, true);
     Log.setPurgeGap(properties, 1);

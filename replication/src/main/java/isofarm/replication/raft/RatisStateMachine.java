@@ -88,6 +88,9 @@ final class RatisStateMachine extends BaseStateMachine {
     } catch (IOException e) {
       recordFailure(e);
       throw new UncheckedIOException(e);
+    } catch (Error e) {
+      recordFailure(e);
+      throw e;
     }
   }
 
@@ -111,12 +114,16 @@ final class RatisStateMachine extends BaseStateMachine {
     super.notifyTermIndexUpdated(term, index);
   }
 
-  /** Ratis repeats a failed attempt after every entry, so attempts pause after a failure. */
+  /**
+   * Ratis repeats a failed attempt after every entry, so attempts pause after one. A failed server
+   * writes no snapshot, because its state may include a part of the next entry.
+   */
   @Override
   public synchronized long takeSnapshot() {
     TermIndex lastEntry = getLastAppliedTermIndex();
     if (System.nanoTime() - nextSnapshotNanos < 0
         || !reload.isDone()
+        || failure.get() != null
         || lastEntry.getIndex() < RaftLog.LEAST_VALID_LOG_INDEX) {
       return RaftLog.INVALID_LOG_INDEX;
     }

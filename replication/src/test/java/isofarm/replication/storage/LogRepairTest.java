@@ -42,7 +42,7 @@ class LogRepairTest {
     long size = Files.size(file);
     for (int offset = 0; offset < size; offset++) {
       GroupFiles.corruptFile(file, offset);
-      SegmentScan scan = SegmentScan.scanSegment(file, 0);
+      SegmentScan scan = SegmentScan.scanSegment(file, 0, 4);
       assertThat(scan.validBytes()).isLessThanOrEqualTo(offset);
       assertThat(scan.corrupt()).as("offset %d", offset).isEqualTo(offset < lastEntryOffset);
       GroupFiles.corruptFile(file, offset);
@@ -72,6 +72,18 @@ class LogRepairTest {
     assertThat(listSegments()).containsExactly("log_inprogress_0");
     assertThat(directory.isDamaged()).isTrue();
     assertThat(directory.getQuarantineDirectory().resolve("log_inprogress_5")).exists();
+  }
+
+  @Test
+  void entriesPastTheEndIndexOfAClosedSegmentAreIgnored() throws IOException {
+    Path closed = writeSegment("log_0-4", 0, 7);
+    Path open = writeSegment("log_inprogress_5", 5, 9);
+
+    LogRepair.repairDirectory(directory);
+
+    assertThat(closed).hasSameBinaryContentAs(writeSegment("expected-closed", 0, 4));
+    assertThat(open).hasSameBinaryContentAs(writeSegment("expected-open", 5, 9));
+    assertThat(directory.isDamaged()).isFalse();
   }
 
   @Test
