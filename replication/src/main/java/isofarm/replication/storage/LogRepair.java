@@ -90,7 +90,8 @@ public final class LogRepair {
         Files.move(segment.path, reserveQuarantine(segment.path, "earlier entries are missing"));
         truncated = true;
       } else {
-        SegmentScan scan = SegmentScan.scanSegment(segment.path, segment.startIndex, segment.endIndex);
+        SegmentScan scan =
+            SegmentScan.scanSegment(segment.path, segment.startIndex, segment.endIndex);
         truncated = truncateSegment(segment, scan, nextIndex);
         if (scan.nextIndex() > nextIndex) {
           nextIndex = scan.nextIndex();

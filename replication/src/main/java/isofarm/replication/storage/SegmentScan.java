@@ -31,8 +31,9 @@ record SegmentScan(int validBytes, long nextIndex, long lastTerm, boolean corrup
   private record Entry(long term, long index, int endOffset) {}
 
   /**
-   * Scans the entries from {@code startIndex} to at most {@code endIndex}. Like the reader of Ratis,
-   * it ignores the stale entries that a closed segment can hold past the end index in its name.
+   * Scans the entries from {@code startIndex} to at most {@code endIndex}. Like the reader of
+   * Ratis, it ignores the stale entries that a closed segment can hold past the end index in its
+   * name.
    */
   static SegmentScan scanSegment(Path file, long startIndex, long endIndex) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
@@ -42,7 +43,9 @@ record SegmentScan(int validBytes, long nextIndex, long lastTerm, boolean corrup
       return new SegmentScan(0, startIndex, 0, hasEntryAfter(bytes, 0, startIndex));
     }
     Entry last = new Entry(0, startIndex - 1, headerBytes);
-    for (Entry next; last.index < endIndex && (next = readEntry(bytes, last.endOffset, last.index + 1, 0)) != null; ) {
+    for (Entry next;
+        last.index < endIndex
+            && (next = readEntry(bytes, last.endOffset, last.index + 1, 0)) != null; ) {
       last = next;
     }
     long nextIndex = last.index + 1;

@@ -1,0 +1,118 @@
+package isofarm.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import isofarm.api.CoordinatorClient;
+import isofarm.api.report.CampaignReport;
+import isofarm.api.report.FindingSummary;
+import isofarm.api.status.Member;
+import isofarm.base.DurableFiles;
+import isofarm.base.Json;
+import isofarm.coordinator.setup.ClusterDirectory;
+import isofarm.history.finding.Case;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.format.FindingFormat;
+import isofarm.replication.BlobHash;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Opens the clusters of testdata/format-1, and compares the replies with those of the release. */
+class ReleasedDataTest {
+  private static final Path FIXTURES = Path.of("../testdata/format-1");
+
+  /** The values that change because campaign c3 continues without its worker. */
+  private static final Pattern VOLATILE_PATH =
+      Pattern.compile(
+          "c3-.*/(elapsed_seconds|fuzz_seconds|progress|fuzzing_slot_count|\\d+/state"
+              + "|(seeds|counts)/(leased|pending))");
+
+  @TempDir Path root;
+
+  @ParameterizedTest
+  @CsvSource({"snapshot, 1", "log-only, 3"})
+  void dataDirectoryOpensWhole(String name, int replicaCount) throws Exception {
+    FileUtils.copyDirectory(FIXTURES.resolve(name).toFile(), root.toFile());
+
+    try (TestCluster cluster = new TestCluster(root, replicaCount, false)) {
+      assertReleasedReplies(cluster.admin, name);
+    }
+  }
+
+  @Test
+  void backupIsRestoredWhole() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 1, false)) {
+      cluster.admin.restoreBackup(FIXTURES.resolve("snapshot/backup.zip"));
+
+      assertReleasedReplies(cluster.admin, "snapshot");
+    }
+  }
+
+  @Test
+  void clusterConfigurationIsRead() throws IOException {
+    assertThat(new ClusterDirectory(FIXTURES).readConfig().members())
+        .extracting(Member::id)
+        .containsExactly("r1", "r2", "r3");
+  }
+
+  private void assertReleasedReplies(CoordinatorClient client, String name) throws Exception {
+    Path expected = FIXTURES.resolve(name).resolve("expected");
+    for (String campaignId : List.of("c1", "c2", "c3")) {
+      CampaignReport report = client.getReport(campaignId);
+      assertReply(expected, campaignId + "-report", report);
+      assertReply(expected, campaignId + "-seeds", client.getSeeds(campaignId));
+      assertReply(expected, campaignId + "-findings", client.listFindings(campaignId));
+      for (FindingSummary finding : client.listFindings(campaignId)) {
+        byte[] history = client.downloadFinding(finding.id());
+        assertThat(BlobHash.computeHash(history).hex()).isEqualTo(finding.historyHash());
+        assertThat(FindingFormat.decodeFinding(history).origin().seed()).isEqualTo(finding.seed());
+      }
+      Path bundle = root.resolve("bundle");
+      client.downloadBundle(report.summary().bundleHash(), bundle);
+      assertThat(BlobHash.computeHash(Files.readAllBytes(bundle)).hex())
+          .isEqualTo(report.summary().bundleHash());
+    }
+    for (Path file : DurableFiles.listDirectory(expected.resolve("cases"))) {
+      assertThat(client.getCase(PathUtils.getBaseName(file)))
+          .isEqualTo(Json.MAPPER.readValue(file.toFile(), Case.class));
+    }
+    for (Path file : DurableFiles.listDirectory(expected.resolve("best"))) {
+      assertThat(client.getBestSchedule(PathUtils.getBaseName(file)))
+          .isEqualTo(Json.MAPPER.readValue(file.toFile(), Counterexample.class));
+    }
+  }
+
+  private static void assertReply(Path directory, String name, Object reply) throws IOException {
+    assertContains(
+        name,
+        Json.MAPPER.readTree(Json.MAPPER.writeValueAsBytes(reply)),
+        Json.MAPPER.readTree(directory.resolve(name + ".json").toFile()));
+  }
+
+  /** Asserts equality, except that the objects in {@code actual} may have further fields. */
+  private static void assertContains(String path, JsonNode actual, JsonNode expected) {
+    if (VOLATILE_PATH.matcher(path).matches()) {
+      return;
+    }
+    if (expected.isObject()) {
+      expected.forEachEntry(
+          (field, value) -> assertContains(path + "/" + field, actual.path(field), value));
+    } else if (expected.isArray()) {
+      assertThat(actual.size()).as("size of " + path).isEqualTo(expected.size());
+      for (int index = 0; index < expected.size(); index++) {
+        assertContains(path + "/" + index, actual.get(index), expected.get(index));
+      }
+    } else {
+      assertThat(actual).as(path).isEqualTo(expected);
+    }
+  }
+}
