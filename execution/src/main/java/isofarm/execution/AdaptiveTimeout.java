@@ -1,6 +1,7 @@
 package isofarm.execution;
 
 import isofarm.history.step.Verb;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
@@ -10,7 +11,7 @@ import java.util.concurrent.TimeUnit;
  * that never blocks. It falls as statements prove to have been blocked, and rises when one was only
  * slow.
  */
-final class AdaptiveTimeout {
+public final class AdaptiveTimeout {
   /** The floor halves down to this value. Below it, where guesses can be wrong, it falls slowly. */
   private static final long SAFE_FLOOR_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
@@ -18,13 +19,29 @@ final class AdaptiveTimeout {
   private static final int CAUTIOUS_FLOOR_DECAY_DIVISOR = 1024;
   private static final long MIN_FLOOR_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
   private static final long MAX_FLOOR_NANOS = TimeUnit.MILLISECONDS.toNanos(128);
-  private static final long MIN_DUE_REPLY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private static final int LATENCY_FACTOR = 2;
   private static final int PEAK_DECAY_DIVISOR = 16;
 
   private final long[] peakNanosByVerb = new long[Verb.values().length];
   private long floorNanos = MAX_FLOOR_NANOS;
   private int floorDecayDivisor = INITIAL_FLOOR_DECAY_DIVISOR;
+
+  private final long minDueReplyTimeoutNanos;
+
+  private AdaptiveTimeout(Duration minDueReplyTimeout) {
+    minDueReplyTimeoutNanos = minDueReplyTimeout.toNanos();
+  }
+
+  /** Returns a timeout for a new process, whose first statements can be slow. */
+  public static AdaptiveTimeout forSingleRun() {
+    return new AdaptiveTimeout(Duration.ofMillis(500));
+  }
+
+  /** Returns a timeout for successive replays on warm processes, most of which diverge. */
+  public static AdaptiveTimeout forRepeatedReplays() {
+    return new AdaptiveTimeout(Duration.ofMillis(20));
+  }
 
   long getTimeoutNanos(Verb verb) {
     long peakNanos = peakNanosByVerb[verb.ordinal()];
@@ -36,7 +53,7 @@ final class AdaptiveTimeout {
 
   /** Returns the timeout for a reply that a recording announces. It expires only on divergence. */
   long getDueReplyTimeoutNanos(Verb verb) {
-    return Math.max(MIN_DUE_REPLY_TIMEOUT_NANOS, 4 * getTimeoutNanos(verb));
+    return Math.max(minDueReplyTimeoutNanos, 4 * getTimeoutNanos(verb));
   }
 
   void recordLatency(Verb verb, long latencyNanos) {

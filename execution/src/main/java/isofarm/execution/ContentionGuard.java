@@ -1,5 +1,6 @@
 package isofarm.execution;
 
+import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import java.util.ArrayList;
@@ -63,8 +64,22 @@ public final class ContentionGuard implements StatementSource {
     }
     completeWokenRequests();
     Release release = avoidsQueues ? chooseWithoutQueueing() : source.chooseRelease();
+    if (release != null && !release.isRequest()) {
+      awaitedSession = 0;
+      if (release.action() instanceof Action.Disconnect) {
+        closeSession(release.session());
+      }
+      return release;
+    }
     awaitedSession = release == null || release.raced() ? 0 : release.session();
     return release != null && isTracking ? admitRelease(release) : release;
+  }
+
+  private void closeSession(int session) {
+    locks.endTransaction(session);
+    if (heldReleases.removeIf(held -> held.session() == session)) {
+      source.acceptReply(session, Reply.CLOSED);
+    }
   }
 
   /**
@@ -101,7 +116,8 @@ public final class ContentionGuard implements StatementSource {
   }
 
   private boolean joinsQueue(Release release) {
-    return !release.raced()
+    return release.isRequest()
+        && !release.raced()
         && release.request().verb().isOperation()
         && locks.joinsQueue(release.session(), release.request());
   }

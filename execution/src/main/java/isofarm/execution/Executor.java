@@ -3,16 +3,19 @@ package isofarm.execution;
 import static java.util.Objects.requireNonNull;
 
 import isofarm.base.InvalidInputException;
+import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.target.Feature;
 import isofarm.target.Instance;
-import isofarm.target.TargetFailure;
 import isofarm.target.TargetFailureException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -34,23 +37,41 @@ public final class Executor {
   private final ReplyInterner interner = new ReplyInterner();
 
   private final StepLog steps = new StepLog();
+  private final ErrorReplyLog errorReplies = new ErrorReplyLog();
 
   /** The latest release, if it raced and quiescence is still to be awaited. */
   private @Nullable Session racing;
 
   private int consecutiveStallCount;
-  private boolean hasBegunTransaction;
+
   private boolean isFinished;
-  private @Nullable TargetFailure failure;
+  private @Nullable TargetFailure terminalFailure;
 
   public Executor(Instance instance, StatementSource source) {
+    this(instance, source, AdaptiveTimeout.forSingleRun());
+  }
+
+  /** Creates an executor that uses and trains {@code timeout} if the target has no wait probe. */
+  public Executor(Instance instance, StatementSource source, AdaptiveTimeout timeout) {
     this.instance = instance;
     this.source = source;
     sessions = new Sessions(instance);
     detector =
         instance.getInfo().features().contains(Feature.WAITS)
             ? new ProbingDetector(instance, sessions, source)
-            : new TimeoutDetector(instance, sessions, source);
+            : new TimeoutDetector(instance, sessions, source, timeout);
+  }
+
+  /** Connects {@code sessionNumbers} in order, without recording a step. A failure ends the run. */
+  public void openSessions(Collection<Integer> sessionNumbers) throws InterruptedException {
+    try {
+      for (int session : sessionNumbers) {
+        instance.openSession(session);
+      }
+    } catch (TargetFailureException e) {
+      terminalFailure = e.getFailure();
+      isFinished = true;
+    }
   }
 
   /** Runs until the source is exhausted or the target fails. */
@@ -79,7 +100,7 @@ public final class Executor {
         executeNextStep();
       }
     } catch (TargetFailureException e) {
-      failure = e.toFailure(instance.readLog());
+      terminalFailure = e.getFailure();
       isFinished = true;
     }
     return !isFinished;
@@ -106,14 +127,43 @@ public final class Executor {
     return steps.createSnapshot(unsetSteps);
   }
 
-  /** Returns the crash, hang or protocol violation that ended the run, or null. */
+  /**
+   * Returns each distinct error reply so far, and then the crash, hang or malformed reply that
+   * ended the run, if any. The run continues after a well-formed error reply, so that a frequent
+   * one hides no other bug.
+   */
+  public List<TargetFailure> listFailures() {
+    return List.copyOf(getStepCountsByFailure().keySet());
+  }
+
+  /**
+   * Returns {@link #listFailures}, each with the number of steps released when it first occurred.
+   */
+  public Map<TargetFailure, Integer> getStepCountsByFailure() {
+    Map<TargetFailure, Integer> stepCounts = errorReplies.copyStepCountsByFailure();
+    if (terminalFailure != null) {
+      stepCounts.put(terminalFailure, steps.getSize());
+    }
+    return stepCounts;
+  }
+
+  /** Returns the failure that ended the run, or else the first error reply, or else null. */
   public @Nullable TargetFailure getFailure() {
-    return failure;
+    return terminalFailure != null
+        ? terminalFailure
+        : listFailures().stream().findFirst().orElse(null);
+  }
+
+  /** Returns whether a failure ended the run, after which the instance cannot be used. */
+  public boolean hasTerminalFailure() {
+    return terminalFailure != null;
   }
 
   private void executeNextStep() throws InterruptedException {
     Release release = source.chooseRelease();
-    if (release != null) {
+    if (release != null && !release.isRequest()) {
+      executeAction(release.session(), release.action());
+    } else if (release != null) {
       sessions.sendRelease(release, steps.getSize());
       steps.reserveStep();
       interner.rememberRequest(release.request());
@@ -132,11 +182,33 @@ public final class Executor {
         settleTarget(null);
       }
     } else if (sessions.getOutstanding().isEmpty()) {
+      // The target may have crashed after its last reply.
+      instance.checkHealth();
       isFinished = true;
     } else {
       awaitBlockedStatements();
       settleTarget(null);
     }
+  }
+
+  private void executeAction(int session, Action action) throws InterruptedException {
+    int stepIndex = steps.getSize();
+    steps.reserveStep();
+    steps.setStep(stepIndex, new Step(session, action, Reply.OK, 0));
+    if (action instanceof Action.Sleep sleep) {
+      Thread.sleep(sleep.millis());
+    } else if (action instanceof Action.Disconnect) {
+      sessions.closeSession(sessions.getSession(session));
+    } else if (action instanceof Action.Connect connect && connect.node() == 1) {
+      instance.openSession(session);
+    } else {
+      throw new InvalidInputException("the target does not support the step " + action);
+    }
+    // The round trip lets the target notice a closed connection, and shows a crash that a timer
+    // caused.
+    instance.checkHealth();
+    detector.awaitWakeUps(stepIndex);
+    recordReplies();
   }
 
   /** With nothing to release, only the target can end a wait, as it does on a lock timeout. */
@@ -154,13 +226,17 @@ public final class Executor {
       throw TargetFailureException.forTimeout(
           latest.request.verb().name(), instance.getStatementTimeout());
     }
-    sessions.cancelStatement(latest);
+    sessions.closeSession(latest);
   }
 
-  /** Waits for quiescence, then records the replies and passes them on in session order. */
   private void settleTarget(@Nullable Session released) throws InterruptedException {
-    racing = null;
     detector.awaitQuiescence(released);
+    recordReplies();
+  }
+
+  /** Records the replies of a quiescence, and passes them on in session order. */
+  private void recordReplies() throws InterruptedException {
+    racing = null;
     List<Session> answered = sessions.getAnswered();
     boolean hasLostConnection = false;
     for (int index = 0; index < answered.size(); index++) {
@@ -179,11 +255,11 @@ public final class Executor {
     steps.setStep(session.stepIndex, createStep(session, reply));
     if (session.request.verb() == Verb.COMMIT && !session.state.isClosed()) {
       consecutiveStallCount = 0;
-    } else if (!hasBegunTransaction && session.request.verb() == Verb.BEGIN) {
+    } else if (!errorReplies.hasAcceptedLevel() && session.request.verb() == Verb.BEGIN) {
       // A separate test transaction would be missing from the schedule, so the first BEGIN decides.
       checkIsolationLevel(session.request, reply);
-      hasBegunTransaction = !(reply instanceof Reply.Failure);
     }
+    errorReplies.recordReply(session, reply, steps.getSize());
     source.acceptReply(session.number, reply);
   }
 

@@ -115,7 +115,7 @@ final class ProbingDetector implements QuiescenceDetector {
       }
       if (victim != null && elapsedNanos > deadlockTimeoutNanos) {
         deadlockTimeoutNanos = Math.min(deadlockTimeoutNanos, SHORT_DEADLOCK_TIMEOUT_NANOS);
-        sessions.cancelStatement(victim);
+        sessions.closeSession(victim);
         return false;
       }
     }

@@ -11,4 +11,9 @@ interface QuiescenceDetector {
    *     no release caused
    */
   void awaitQuiescence(@Nullable Session released) throws InterruptedException;
+
+  /** Collects the replies that step {@code stepIndex}, which is not a request, has caused. */
+  default void awaitWakeUps(int stepIndex) throws InterruptedException {
+    awaitQuiescence(null);
+  }
 }

@@ -1,14 +1,27 @@
 package isofarm.execution;
 
+import isofarm.history.step.Action;
 import isofarm.history.step.Request;
 
 /**
- * A statement to release on a session that has none outstanding.
+ * An action to release. Only a {@link Action.Disconnect} may name a session with an outstanding
+ * request.
  *
- * @param raced whether to release the next statement without waiting for quiescence
+ * @param session 0 if {@code action} belongs to no session
+ * @param raced whether to release the next action without waiting for quiescence; only a request
+ *     can race
  */
-public record Release(int session, Request request, boolean raced) {
-  public Release(int session, Request request) {
-    this(session, request, false);
+public record Release(int session, Action action, boolean raced) {
+  public Release(int session, Action action) {
+    this(session, action, false);
+  }
+
+  public boolean isRequest() {
+    return action instanceof Request;
+  }
+
+  /** Returns {@code action}. Requires {@link #isRequest}. */
+  public Request request() {
+    return (Request) action;
   }
 }

@@ -12,6 +12,11 @@ final class Session {
 
   int stepIndex;
   Request request = Request.ROLLBACK;
+  boolean isRequestValid;
+
+  /** Set by an error that leaves the transaction's state open, until the transaction ends. */
+  boolean needsRollback;
+
   boolean isRaced;
   long releaseNanos;
 

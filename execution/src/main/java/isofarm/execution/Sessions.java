@@ -1,6 +1,7 @@
 package isofarm.execution;
 
 import isofarm.history.step.Reply;
+import isofarm.history.step.Verb;
 import isofarm.target.Instance;
 import isofarm.target.ReplyConsumer;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.List;
 /** The sessions of a run: sends their requests and collects their replies. */
 final class Sessions implements ReplyConsumer {
   private final Instance instance;
+  private final StatementValidator validator;
 
   /** Indexed by session number. */
   private final List<Session> sessions = new ArrayList<>();
@@ -21,6 +23,7 @@ final class Sessions implements ReplyConsumer {
 
   Sessions(Instance instance) {
     this.instance = instance;
+    validator = new StatementValidator(instance.getInfo());
   }
 
   Session getSession(int number) {
@@ -55,6 +58,7 @@ final class Sessions implements ReplyConsumer {
           "session " + session.number + " is busy or closed and cannot take " + release.request());
     }
     session.stepIndex = stepIndex;
+    session.isRequestValid = validator.isValid(session, release.request());
     session.request = release.request();
     session.isRaced = release.raced();
     session.releaseNanos = System.nanoTime();
@@ -69,10 +73,14 @@ final class Sessions implements ReplyConsumer {
     return instance.pollReplies(timeoutNanos, this);
   }
 
-  /** Cancels the outstanding statement of {@code session} by closing its connection. */
-  void cancelStatement(Session session) throws InterruptedException {
+  /** Closes the connection of {@code session}, which cancels its outstanding statement, if any. */
+  void closeSession(Session session) throws InterruptedException {
     instance.closeSession(session.number);
-    acceptReply(session.number, Reply.CLOSED);
+    if (session.isOutstanding) {
+      acceptReply(session.number, Reply.CLOSED);
+    } else {
+      session.state.acceptReply(Reply.CLOSED);
+    }
   }
 
   @Override
@@ -81,6 +89,11 @@ final class Sessions implements ReplyConsumer {
     session.reply = reply;
     session.isOutstanding = false;
     session.state.acceptReply(reply);
+    Verb verb = session.state.getStatementVerb();
+    session.needsRollback =
+        reply instanceof Reply.Failure error
+            ? !ErrorReplyLog.isTransactionOutcome(verb, error)
+            : session.needsRollback && verb.isOperation();
     outstanding.remove(outstanding.lastIndexOf(session));
     int index = answered.size();
     while (index > 0 && answered.get(index - 1).number > number) {

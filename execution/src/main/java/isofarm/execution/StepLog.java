@@ -1,5 +1,6 @@
 package isofarm.execution;
 
+import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.RandomAccess;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The steps of a run in columns, which take a third of the memory of {@link Step} and {@link
@@ -33,6 +35,9 @@ final class StepLog {
     final Reply[] replies = new Reply[CHUNK_SIZE];
     final int[] delays = new int[CHUNK_SIZE];
     final boolean[] racedFlags = new boolean[CHUNK_SIZE];
+
+    /** Null for a request. */
+    final @Nullable Action[] actions = new Action[CHUNK_SIZE];
   }
 
   int getSize() {
@@ -49,12 +54,15 @@ final class StepLog {
   void setStep(int index, Step step) {
     Chunk chunk = chunks.get(index >> CHUNK_BITS);
     int offset = index % CHUNK_SIZE;
-    Request request = step.request();
     chunk.sessions[offset] = step.session();
-    chunk.verbs[offset] = (byte) request.verb().ordinal();
-    chunk.firstArguments[offset] = request.first();
-    chunk.secondArguments[offset] = request.second();
-    chunk.forms[offset] = request.form();
+    if (step.action() instanceof Request request) {
+      chunk.verbs[offset] = (byte) request.verb().ordinal();
+      chunk.firstArguments[offset] = request.first();
+      chunk.secondArguments[offset] = request.second();
+      chunk.forms[offset] = request.form();
+    } else {
+      chunk.actions[offset] = step.action();
+    }
     chunk.replies[offset] = step.reply();
     chunk.delays[offset] = step.delay();
     chunk.racedFlags[offset] = step.raced();
@@ -89,15 +97,18 @@ final class StepLog {
       }
       Chunk chunk = chunks[index >> CHUNK_BITS];
       int offset = index % CHUNK_SIZE;
-      Request request =
-          new Request(
-              VERBS[chunk.verbs[offset]],
-              chunk.firstArguments[offset],
-              chunk.secondArguments[offset],
-              chunk.forms[offset]);
+      Action action = chunk.actions[offset];
+      if (action == null) {
+        action =
+            new Request(
+                VERBS[chunk.verbs[offset]],
+                chunk.firstArguments[offset],
+                chunk.secondArguments[offset],
+                chunk.forms[offset]);
+      }
       return new Step(
           chunk.sessions[offset],
-          request,
+          action,
           chunk.replies[offset],
           chunk.delays[offset],
           chunk.racedFlags[offset],

@@ -18,14 +18,16 @@ final class TimeoutDetector implements QuiescenceDetector {
   private final Sessions sessions;
   private final StatementSource source;
   private final long resolutionNanos;
-  private final AdaptiveTimeout timeout = new AdaptiveTimeout();
+  private final AdaptiveTimeout timeout;
 
   /** The index of the latest step after which a blocked statement could have been woken. */
   private int lastWakingStepIndex = -1;
 
   private int currentStepIndex = -1;
 
-  TimeoutDetector(Instance instance, Sessions sessions, StatementSource source) {
+  TimeoutDetector(
+      Instance instance, Sessions sessions, StatementSource source, AdaptiveTimeout timeout) {
+    this.timeout = timeout;
     this.instance = instance;
     this.sessions = sessions;
     this.source = source;
@@ -46,6 +48,12 @@ final class TimeoutDetector implements QuiescenceDetector {
         recordLateReply(session);
       }
     }
+  }
+
+  @Override
+  public void awaitWakeUps(int stepIndex) throws InterruptedException {
+    currentStepIndex = stepIndex;
+    awaitWokenStatements();
   }
 
   private void awaitReleasedStatement(Session released) throws InterruptedException {

@@ -11,6 +11,7 @@ import isofarm.config.IsolationLevel;
 import isofarm.config.TargetSpec;
 import isofarm.execution.replay.LocalReplayer;
 import isofarm.execution.replay.Replay;
+import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
@@ -19,10 +20,10 @@ import isofarm.standin.StandinCommand;
 import isofarm.target.Instance;
 import isofarm.target.InstancePool;
 import isofarm.target.Target;
-import isofarm.target.TargetFailure;
 import isofarm.target.Targets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -124,7 +125,7 @@ class ExecutorTest {
   void crashEndsTheRunAndKeepsItsSteps() throws Exception {
     Executor executor = executeRun(createStandinSpec("--crashes 1"), createSource(100_000));
 
-    assertThat(executor.getFailure().kind()).isEqualTo(TargetFailure.Kind.CRASH);
+    assertThat(executor.getFailure()).isInstanceOf(TargetFailure.Crash.class);
     assertThat(executor.getFailure().cause()).contains("exited with code 134");
     assertThat(executor.getSteps()).last().extracting(Step::reply).isEqualTo(Reply.CLOSED);
   }
@@ -138,19 +139,55 @@ class ExecutorTest {
 
     Executor executor = executeRun(spec, createSource(100_000));
 
-    assertThat(executor.getFailure().kind()).isEqualTo(TargetFailure.Kind.HANG);
+    assertThat(executor.getFailure()).isInstanceOf(TargetFailure.Hang.class);
     assertThat(executor.getSteps()).isNotEmpty();
   }
 
   @Test
-  void replyOfTheWrongTypeIsAProtocolViolation() throws Exception {
+  void replyOfTheWrongTypeIsAnErrorReply() throws Exception {
     Executor executor =
         executeRun(
             TestTargets.createThreadedSpec(LONG_TIMEOUT, "waits=true", "defect=integer-put"),
             createSource(10));
 
-    assertThat(executor.getFailure().kind()).isEqualTo(TargetFailure.Kind.PROTOCOL_VIOLATION);
+    assertThat(executor.getFailure()).isInstanceOf(TargetFailure.ErrorReply.class);
     assertThat(executor.getFailure().cause()).contains("answered PUT", "expected +OK");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1 GET x",
+        "1 COMMIT",
+        "1 RESUME",
+        "1 YIELDS ON",
+        "1 MAINTAIN gc",
+        "1 BEGIN\n1 BEGIN",
+        "1 BEGIN\n2 BEGIN linearizable",
+        "1 BEGIN\n1 SCAN a b",
+        "1 BEGIN\n1 DELETE x\n1 GET corrupt"
+      })
+  void errorReplyToAnInvalidStatementIsNoFailure(String script) throws Exception {
+    Iterator<Step> steps = TestTargets.parseSteps(script).iterator();
+    Executor executor =
+        executeRun(
+            TestTargets.createThreadedSpec(LONG_TIMEOUT, "waits=true"),
+            new StatementSource() {
+              @Override
+              public Release chooseRelease() {
+                Step step = steps.hasNext() ? steps.next() : null;
+                return step == null ? null : new Release(step.session(), step.action());
+              }
+
+              @Override
+              public void acceptReply(int session, Reply reply) {}
+            });
+
+    assertThat(executor.getSteps())
+        .last()
+        .extracting(Step::reply)
+        .isInstanceOf(Reply.Failure.class);
+    assertThat(executor.listFailures()).isEmpty();
   }
 
   @Test

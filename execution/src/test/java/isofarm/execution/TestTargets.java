@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.config.Protocol;
 import isofarm.config.TargetSpec;
+import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
@@ -75,23 +76,31 @@ public final class TestTargets {
     for (String line : text.strip().lines().toList()) {
       Matcher matcher = syntax.matcher(line.strip());
       assertThat(matcher.matches()).as(line).isTrue();
-      Verb verb = Verb.valueOf(matcher.group(2));
-      Request request =
-          new Request(
-              verb,
-              Objects.requireNonNullElse(
-                  matcher.group(3), verb == Verb.BEGIN ? "serializable" : ""),
+      Action action =
+          parseAction(
+              matcher.group(2),
+              Objects.requireNonNullElse(matcher.group(3), ""),
               Objects.requireNonNullElse(matcher.group(4), ""));
       steps.add(
           new Step(
               Integer.parseInt(matcher.group(1)),
-              request,
+              action,
               parseReply(Objects.requireNonNullElse(matcher.group(5), "+OK")),
               Integer.parseInt(Objects.requireNonNullElse(matcher.group(6), "0")),
               matcher.group(7) != null,
               null));
     }
     return steps;
+  }
+
+  private static Action parseAction(String name, String first, String second) {
+    return switch (name) {
+      case "sleep" -> new Action.Sleep(Integer.parseInt(first));
+      case "connect" -> new Action.Connect(Integer.parseInt(first));
+      case "disconnect" -> new Action.Disconnect();
+      case "BEGIN" -> new Request(Verb.BEGIN, first.isEmpty() ? "serializable" : first, "");
+      default -> new Request(Verb.valueOf(name), first, second);
+    };
   }
 
   private static Reply parseReply(String text) {

@@ -110,6 +110,9 @@ public final class ThreadedServer {
 
   private String accessKey(List<String> words) throws InterruptedException {
     String key = words.get(1);
+    if (key.startsWith("corrupt")) {
+      return "-ERR checksum mismatch in page " + key.hashCode();
+    }
     List<Integer> queue = LOCK_QUEUES.computeIfAbsent(key, unused -> new ArrayList<>());
     if (!queue.contains(sessionId)) {
       queue.add(sessionId);

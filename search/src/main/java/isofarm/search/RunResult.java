@@ -1,10 +1,10 @@
 package isofarm.search;
 
 import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.RunFeedback;
 import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Step;
-import isofarm.target.TargetFailure;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param anomalies the anomalies that {@code steps} as a whole prove
  * @param sightingCount how many anomalies the listener received; a prefix can prove one that later
  *     steps make ambiguous
- * @param failure the crash or hang that ended the run, or null
+ * @param failure the failure that ended the run, or else its first error reply, or else null
+ * @param targetLog the end of the target's log
  */
 public record RunResult(
     List<Step> steps,
@@ -22,4 +23,5 @@ public record RunResult(
     int sightingCount,
     RunStatistics statistics,
     RunFeedback feedback,
-    @Nullable TargetFailure failure) {}
+    @Nullable TargetFailure failure,
+    String targetLog) {}

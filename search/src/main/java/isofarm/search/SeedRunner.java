@@ -37,6 +37,7 @@ public final class SeedRunner {
 
   private final ConsistencyModel model;
   private final RunGenerator generator;
+  private final Instance instance;
   private final Executor executor;
   private final RunListener listener;
   private final Set<SightingKey> reportedSightings = new HashSet<>();
@@ -46,6 +47,7 @@ public final class SeedRunner {
     this.model = model;
     this.generator = generator;
     this.listener = listener;
+    this.instance = instance;
     executor = new Executor(instance, generator.getSource());
   }
 
@@ -103,7 +105,8 @@ public final class SeedRunner {
         reportedSightings.size(),
         generator.summarizeCounts(),
         generator.createFeedback(startTime, Duration.ofNanos(System.nanoTime() - startNanos)),
-        executor.getFailure());
+        executor.getFailure(),
+        instance.readLog());
   }
 
   private void executeRun(Duration timeLimit, int plannedOperationCount)
@@ -134,6 +137,14 @@ public final class SeedRunner {
       addIfUnreported(anomaly, newFailures);
     }
     reportFailures(steps, newFailures);
+    executor
+        .getStepCountsByFailure()
+        .forEach(
+            (failure, stepCount) -> {
+              if (reportedSightings.add(new SightingKey(failure.signature(), List.of()))) {
+                reportFailures(steps.subList(0, stepCount), List.of(failure));
+              }
+            });
     return anomalies;
   }
 

@@ -96,7 +96,7 @@ final class AbsenceCheck {
     private void acceptReplay(Replay replay) {
       runCount++;
       completedCount++;
-      failureCount += replay.targetFailure() == null ? 0 : 1;
+      failureCount += replay.isComplete() ? 0 : 1;
       Optional<Recording> match = matcher.matchReplay(schedule, replay);
       if (match.isPresent()) {
         hitCount++;

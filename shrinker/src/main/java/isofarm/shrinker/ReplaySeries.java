@@ -1,5 +1,7 @@
 package isofarm.shrinker;
 
+import static java.util.Objects.requireNonNull;
+
 import isofarm.checker.Checker;
 import isofarm.config.ConsistencyModel;
 import isofarm.execution.replay.Replay;
@@ -97,7 +99,7 @@ public final class ReplaySeries {
     } else if (reproduction == null) {
       reproduction = match.get().toCounterexample();
     }
-    if (replay.targetFailure() != null && failureLog == null) {
+    if (!replay.isComplete() && failureLog == null) {
       failureLog = replay.targetLog();
     }
     observedRuns.add(
@@ -105,7 +107,7 @@ public final class ReplaySeries {
             match.isPresent(),
             tally.addReplay(replay),
             findDivergence(replay),
-            replay.targetFailure()));
+            replay.isComplete() ? null : requireNonNull(replay.failure()).cause()));
   }
 
   private @Nullable Divergence findDivergence(Replay replay) {

@@ -50,14 +50,14 @@ final class InMemoryInstance implements Instance {
 
   @Override
   public void sendRequest(int session, Request request) {
-    Session connection = sessions.computeIfAbsent(session, this::openSession);
+    Session connection = sessions.computeIfAbsent(session, this::createSession);
     if (isTimerAbortDue.getAsBoolean()) {
       connection.abortTransaction("timer");
     }
     connection.handleRequest(request.listWords());
   }
 
-  private Session openSession(int number) {
+  private Session createSession(int number) {
     Session session = database.openSession(reply -> replies.put(number, convertReply(reply)));
     // Identifiers are consecutive, and the control session has the first.
     sessionNumbers.put(sessionNumbers.size() + 2, number);

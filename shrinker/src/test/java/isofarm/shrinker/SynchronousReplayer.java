@@ -2,6 +2,7 @@ package isofarm.shrinker;
 
 import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
+import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
@@ -17,7 +18,7 @@ record SynchronousReplayer(BiFunction<List<Step>, ReplayMode, Replay> function)
   static Replay createDivergedReplay(List<Step> schedule, int variant) {
     Step first = schedule.get(0);
     Step step = new Step(first.session(), first.request(), new Reply.Failure("ERR" + variant), 0);
-    return new Replay(List.of(step), new int[] {0}, 0, null, "");
+    return new Replay(List.of(step), new int[] {0}, 0, List.of(), true, "");
   }
 
   /** Returns a replayer that never gives the same trace twice. */
@@ -30,7 +31,13 @@ record SynchronousReplayer(BiFunction<List<Step>, ReplayMode, Replay> function)
   static Replayer createCrashing() {
     return new SynchronousReplayer(
         (schedule, mode) ->
-            new Replay(List.of(), new int[0], 0, "exit code 134", "assertion failed"));
+            new Replay(
+                List.of(),
+                new int[0],
+                0,
+                List.of(new TargetFailure.Crash("exit code 134")),
+                false,
+                "assertion failed"));
   }
 
   @Override

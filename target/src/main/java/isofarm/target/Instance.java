@@ -19,6 +19,9 @@ public interface Instance extends AutoCloseable {
   /** Returns how long a statement may take while it is not waiting for a lock. */
   Duration getStatementTimeout();
 
+  /** Opens the connection of {@code session} unless it is open. */
+  default void openSession(int session) throws InterruptedException {}
+
   /** Sends {@code request} without waiting for its reply. */
   void sendRequest(int session, Request request) throws InterruptedException;
 

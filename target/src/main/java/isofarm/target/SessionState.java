@@ -28,7 +28,7 @@ public final class SessionState {
       if (isClosed
           || Reply.isAborted(reply)
           || statementVerb == Verb.ROLLBACK
-          || (statementVerb == Verb.COMMIT && isUnknownOutcome(reply))) {
+          || (statementVerb == Verb.COMMIT && Reply.isUnknown(reply))) {
         isInTransaction = false;
       }
     } else if (statementVerb == Verb.BEGIN) {
@@ -38,10 +38,6 @@ public final class SessionState {
     } else if (statementVerb == Verb.YIELDS) {
       hasYieldsOn = true;
     }
-  }
-
-  private static boolean isUnknownOutcome(Reply reply) {
-    return reply instanceof Reply.Failure failure && failure.text().startsWith("UNKNOWN");
   }
 
   /** Returns the verb of the latest statement; RESUME only continues one. */

@@ -2,33 +2,35 @@ package isofarm.target;
 
 import isofarm.base.Durations;
 import isofarm.base.InconclusiveException;
+import isofarm.history.proof.TargetFailure;
 import java.time.Duration;
 
 /** Thrown by an {@link Instance} that cannot be used any further. */
 public final class TargetFailureException extends InconclusiveException {
   private static final long serialVersionUID = 1;
 
-  private final TargetFailure.Kind kind;
-  private final String description;
+  private final transient TargetFailure failure;
 
-  public TargetFailureException(TargetFailure.Kind kind, String description) {
-    super(description);
-    this.kind = kind;
-    this.description = description;
+  public TargetFailureException(TargetFailure failure) {
+    super(failure.cause());
+    this.failure = failure;
   }
 
   /** Returns the failure of a target that did not answer {@code command} within {@code timeout}. */
   public static TargetFailureException forTimeout(String command, Duration timeout) {
     return new TargetFailureException(
-        TargetFailure.Kind.HANG,
-        "the target did not answer "
-            + command
-            + " within "
-            + Durations.formatDuration(timeout)
-            + " (statement_timeout)");
+        new TargetFailure.Hang(
+            "the target did not answer %s within %s (statement_timeout)"
+                .formatted(command, Durations.formatDuration(timeout))));
   }
 
-  public TargetFailure toFailure(String log) {
-    return new TargetFailure(kind, description, log);
+  /** Returns the failure of a target that refuses connections and has no known exit code. */
+  public static TargetFailureException forRefusedConnection() {
+    return new TargetFailureException(
+        new TargetFailure.Crash("the target stopped accepting connections"));
+  }
+
+  public TargetFailure getFailure() {
+    return failure;
   }
 }

@@ -11,6 +11,7 @@ import isofarm.history.finding.RunOrigin;
 import isofarm.history.format.FindingFormat;
 import isofarm.history.format.StepCodec;
 import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Step;
 import isofarm.search.RunListener;
@@ -18,7 +19,6 @@ import isofarm.search.RunResult;
 import isofarm.search.SeedRunner;
 import isofarm.shrinker.TriageResult;
 import isofarm.target.Instance;
-import isofarm.target.TargetFailure;
 import isofarm.worker.build.SlotInstances;
 import isofarm.worker.outbox.Outbox;
 import isofarm.worker.outbox.Sighting;
@@ -93,7 +93,7 @@ final class FuzzRun implements RunListener {
             failure == null
                 ? null
                 : new TargetCrash(
-                    failure.cause(), failure.log(), StepCodec.encodeSteps(run.steps())));
+                    failure.cause(), run.targetLog(), StepCodec.encodeSteps(run.steps())));
     return CompletableFuture.allOf(deliveries.toArray(CompletableFuture[]::new))
         .thenApply(unused -> result);
   }

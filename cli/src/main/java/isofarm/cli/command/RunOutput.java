@@ -68,7 +68,7 @@ final class RunOutput {
     Optional<String> deficit = EvidenceRules.findRunDeficit(statistics);
     if (result.failure() != null) {
       System.err.println("isofarm: " + result.failure().cause());
-      System.err.print(result.failure().log().indent(2));
+      System.err.print(result.targetLog().indent(2));
     } else if (deficit.isPresent()) {
       System.err.println("isofarm: " + deficit.get());
     }

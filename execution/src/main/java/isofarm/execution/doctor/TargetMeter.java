@@ -7,10 +7,10 @@ import isofarm.execution.RandomTransactionSource;
 import isofarm.execution.StatementSource;
 import isofarm.execution.replay.ReplayObserver;
 import isofarm.execution.replay.ScheduleReplay;
+import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Step;
 import isofarm.target.Instance;
 import isofarm.target.Target;
-import isofarm.target.TargetFailure;
 import isofarm.target.TargetFailureException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -111,7 +111,7 @@ final class TargetMeter {
     executor.executeSteps(Integer.MAX_VALUE, timeLimit);
     TargetFailure failure = executor.getFailure();
     if (failure != null) {
-      throw new TargetFailureException(failure.kind(), failure.cause());
+      throw new TargetFailureException(failure);
     }
     return executor.getSteps();
   }

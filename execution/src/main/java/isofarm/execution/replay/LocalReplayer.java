@@ -1,13 +1,17 @@
 package isofarm.execution.replay;
 
+import isofarm.execution.AdaptiveTimeout;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.target.DaemonThreadFactory;
 import isofarm.target.Instance;
 import isofarm.target.InstancePool;
+import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
@@ -22,6 +26,9 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
   private final InstancePool pool;
   private final int parallelism;
   private final ExecutorService threads;
+
+  /** The timeouts of accelerated replays that are not in use, most recently used first. */
+  private final Deque<AdaptiveTimeout> trainedTimeouts = new ConcurrentLinkedDeque<>();
 
   /**
    * Creates a replayer that runs up to {@code parallelism} replays at once. It does not own {@code
@@ -73,17 +80,15 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
         mode == ReplayMode.FRESH ? pool.acquireFreshInstance() : pool.acquireResetInstance();
     boolean isReusable = false;
     try {
-      Replay replay = ScheduleReplay.replaySchedule(instance, schedule, ReplayObserver.NONE);
-      isReusable = replay.targetFailure() == null;
+      Replay replay =
+          mode == ReplayMode.FRESH
+              ? ScheduleReplay.replaySchedule(instance, schedule, ReplayObserver.NONE)
+              : replayWithTrainedTimeout(instance, schedule);
+      isReusable = replay.isComplete();
       if (instance.formatSql(Request.COMMIT) == null || schedule.size() > MAX_STEPS_WITH_SQL) {
         return replay;
       }
-      return new Replay(
-          ScheduleReplay.attachSql(instance, replay.steps()),
-          replay.sourceIndexes(),
-          replay.firstDivergentStep(),
-          replay.targetFailure(),
-          replay.targetLog());
+      return replay.withSteps(ScheduleReplay.attachSql(instance, replay.steps()));
     } finally {
       if (isReusable) {
         pool.releaseInstance(instance);
@@ -91,6 +96,15 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
         pool.discardInstance(instance);
       }
     }
+  }
+
+  private Replay replayWithTrainedTimeout(Instance instance, List<Step> schedule)
+      throws InterruptedException {
+    AdaptiveTimeout timeout =
+        Objects.requireNonNullElseGet(trainedTimeouts.poll(), AdaptiveTimeout::forRepeatedReplays);
+    Replay replay = ScheduleReplay.replaySchedule(instance, schedule, ReplayObserver.NONE, timeout);
+    trainedTimeouts.push(timeout);
+    return replay;
   }
 
   @Override

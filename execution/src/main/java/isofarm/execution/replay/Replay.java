@@ -1,5 +1,6 @@
 package isofarm.execution.replay;
 
+import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Step;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,12 +13,24 @@ import org.jspecify.annotations.Nullable;
  *     added it
  * @param firstDivergentStep the index in the schedule of the first step whose reply or blocking
  *     differed, or -1
- * @param targetFailure the cause if the target crashed or hung
+ * @param failures each distinct error reply, and then the failure that ended the replay, if any
+ * @param isComplete false if the last of {@code failures} ended the replay
  * @param targetLog the end of the target's log
  */
 public record Replay(
     List<Step> steps,
     int[] sourceIndexes,
     int firstDivergentStep,
-    @Nullable String targetFailure,
-    String targetLog) {}
+    List<TargetFailure> failures,
+    boolean isComplete,
+    String targetLog) {
+  /** Returns the failure that ended the replay, or else the first error reply, or else null. */
+  public @Nullable TargetFailure failure() {
+    return failures.isEmpty() ? null : failures.get(isComplete ? 0 : failures.size() - 1);
+  }
+
+  /** Returns this result with {@code newSteps}, which correspond to {@code steps} one to one. */
+  public Replay withSteps(List<Step> newSteps) {
+    return new Replay(newSteps, sourceIndexes, firstDivergentStep, failures, isComplete, targetLog);
+  }
+}

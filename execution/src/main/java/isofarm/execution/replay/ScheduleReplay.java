@@ -1,13 +1,17 @@
 package isofarm.execution.replay;
 
+import isofarm.execution.AdaptiveTimeout;
 import isofarm.execution.Executor;
+import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.target.Instance;
-import isofarm.target.TargetFailure;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Replays one schedule on one instance. */
 public final class ScheduleReplay {
@@ -16,18 +20,50 @@ public final class ScheduleReplay {
   /** Runs {@code schedule} to its end, or until the target fails, tolerating any divergence. */
   public static Replay replaySchedule(
       Instance instance, List<Step> schedule, ReplayObserver observer) throws InterruptedException {
+    return replaySchedule(instance, schedule, observer, AdaptiveTimeout.forSingleRun());
+  }
+
+  /** Replays {@code schedule} with a {@code timeout} that earlier replays have trained. */
+  public static Replay replaySchedule(
+      Instance instance, List<Step> schedule, ReplayObserver observer, AdaptiveTimeout timeout)
+      throws InterruptedException {
     ScheduleSource source = new ScheduleSource(schedule, observer);
-    Executor executor = new Executor(instance, source);
+    Executor executor = new Executor(instance, source, timeout);
+    executor.openSessions(listInitialSessions(schedule));
     executor.executeAllSteps();
     List<Step> steps = executor.getSteps();
     int[] sourceIndexes = Arrays.copyOf(source.buildSourceIndexes(), steps.size());
-    TargetFailure failure = executor.getFailure();
+
     return new Replay(
         steps,
         sourceIndexes,
         findFirstDivergentStep(schedule, steps, sourceIndexes),
-        failure == null ? null : failure.cause(),
-        failure == null ? instance.readLog() : failure.log());
+        executor.listFailures(),
+        !executor.hasTerminalFailure(),
+        instance.readLog());
+  }
+
+  /**
+   * Returns the sessions to connect before the first step, so that connection latency does not
+   * shift the steps against the target's timers. A session that may replace a closed one connects
+   * on first use, so that a replay never needs more connections than its recording.
+   */
+  private static Set<Integer> listInitialSessions(List<Step> schedule) {
+    Set<Integer> sessions = new LinkedHashSet<>();
+    Set<Integer> explicitSessions = new HashSet<>();
+    int endIndex = schedule.size();
+    for (int index = 0; index < endIndex; index++) {
+      Step step = schedule.get(index);
+      if (step.action() instanceof Action.Connect) {
+        explicitSessions.add(step.session());
+      } else if (step.isRequest() && !explicitSessions.contains(step.session())) {
+        sessions.add(step.session());
+      }
+      if (step.action() instanceof Action.Disconnect || step.reply().equals(Reply.CLOSED)) {
+        endIndex = (int) Math.min(endIndex, index + 1L + step.delay());
+      }
+    }
+    return sessions;
   }
 
   /** Returns {@code steps} with the SQL text of each request, if {@code instance} speaks SQL. */
@@ -37,11 +73,11 @@ public final class ScheduleReplay {
             step ->
                 new Step(
                     step.session(),
-                    step.request(),
+                    step.action(),
                     step.reply(),
                     step.delay(),
                     step.raced(),
-                    instance.formatSql(step.request())))
+                    step.isRequest() ? instance.formatSql(step.request()) : null))
         .toList();
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import isofarm.execution.Release;
 import isofarm.execution.StatementSource;
+import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
@@ -31,7 +32,7 @@ final class ScheduleSource implements StatementSource {
   /** By current session number, so that iteration is in session order. */
   private final Map<Integer, SessionScript> scripts = new TreeMap<>();
 
-  /** The idle scripts that have steps left, by the schedule index of the next one. */
+  /** The scripts whose next step can be released, by its schedule index. */
   private final Queue<SessionScript> readyScripts =
       new PriorityQueue<>(Comparator.comparingInt(SessionScript::getNextIndex));
 
@@ -105,7 +106,7 @@ final class ScheduleSource implements StatementSource {
     int index = script.getNextIndex();
     highestReleasedIndex = Math.max(highestReleasedIndex, index);
     if (script.advanceStep()) {
-      return createRelease(script, schedule.get(index).request(), index);
+      return createRelease(script, schedule.get(index).action(), index);
     }
     changedScripts.add(script);
     return null;
@@ -129,10 +130,20 @@ final class ScheduleSource implements StatementSource {
         : null;
   }
 
-  private Release createRelease(SessionScript script, Request request, int scheduleIndex) {
-    isRacing = scheduleIndex != ADDED_STEP && schedule.get(scheduleIndex).raced();
-    Release release = new Release(script.getSession(), request, isRacing);
-    script.acceptRelease(request);
+  private Release createRelease(SessionScript script, Action action, int scheduleIndex) {
+    isRacing =
+        action instanceof Request
+            && scheduleIndex != ADDED_STEP
+            && schedule.get(scheduleIndex).raced();
+    Release release = new Release(script.getSession(), action, isRacing);
+    if (action instanceof Request request) {
+      script.acceptRelease(request);
+      if (script.isCancelledByNextStep()) {
+        readyScripts.add(script);
+      }
+    } else if (!script.isOutstanding()) {
+      continueScript(script, action instanceof Action.Disconnect);
+    }
     sourceIndexes.add(scheduleIndex);
     observer.observeRelease(scheduleIndex, release);
     return release;
@@ -141,14 +152,21 @@ final class ScheduleSource implements StatementSource {
   @Override
   public void acceptReply(int session, Reply reply) {
     SessionScript script = requireNonNull(scripts.get(session));
+    if (script.isCancelledByNextStep()) {
+      readyScripts.remove(script);
+    }
     script.acceptReply(reply);
-    if (script.getState().isClosed()) {
-      scripts.remove(session);
+    continueScript(script, script.getState().isClosed());
+    observer.observeReply(session, reply);
+  }
+
+  private void continueScript(SessionScript script, boolean isClosed) {
+    if (isClosed) {
+      scripts.remove(script.getSession());
       script.reconnectAs(++highestSession);
       scripts.put(highestSession, script);
     }
     changedScripts.add(script);
-    observer.observeReply(session, reply);
   }
 
   @Override

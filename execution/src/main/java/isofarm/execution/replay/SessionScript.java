@@ -1,5 +1,6 @@
 package isofarm.execution.replay;
 
+import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
@@ -61,14 +62,35 @@ final class SessionScript {
     return remainingIndexes.isEmpty() ? NO_STEP : remainingIndexes.getFirst();
   }
 
+  /**
+   * Returns whether the next step is a disconnect that cancelled the current statement in the
+   * recording.
+   */
+  boolean isCancelledByNextStep() {
+    return isDisconnectNext()
+        && currentIndex != NO_STEP
+        && schedule.get(currentIndex).reply().equals(Reply.CLOSED);
+  }
+
+  private boolean isDisconnectNext() {
+    return !remainingIndexes.isEmpty()
+        && schedule.get(getNextIndex()).action() instanceof Action.Disconnect;
+  }
+
+  /** Returns null for {@link #NO_STEP} and for a step that is not a request. */
+  private @Nullable Verb findVerb(int index) {
+    return index != NO_STEP && schedule.get(index).action() instanceof Request request
+        ? request.verb()
+        : null;
+  }
+
   /** Returns the request that brings the session to its recorded state right now, or null. */
   @Nullable Request findImmediateRepair() {
-    if (isOutstanding || currentIndex == NO_STEP) {
+    if (isOutstanding || currentIndex == NO_STEP || isDisconnectNext()) {
       return null;
     }
     Reply recordedReply = schedule.get(currentIndex).reply();
-    Verb nextVerb =
-        remainingIndexes.isEmpty() ? null : schedule.get(getNextIndex()).request().verb();
+    Verb nextVerb = findVerb(getNextIndex());
     if (state.isPaused()) {
       return nextVerb != Verb.RESUME && !Reply.isYield(recordedReply) ? Request.RESUME : null;
     }
@@ -85,8 +107,8 @@ final class SessionScript {
 
   /** Returns the request that must precede the next step, or null. */
   @Nullable Request findPrecedingRepair() {
-    Verb nextVerb = schedule.get(getNextIndex()).request().verb();
-    if (nextVerb == Verb.RESUME) {
+    Verb nextVerb = findVerb(getNextIndex());
+    if (nextVerb == null || nextVerb == Verb.RESUME) {
       return null;
     } else if (state.isPaused()) {
       return Request.RESUME;
@@ -101,8 +123,10 @@ final class SessionScript {
   /** Advances to the next step, and returns whether it can still run. */
   boolean advanceStep() {
     currentIndex = remainingIndexes.removeFirst();
-    Verb verb = schedule.get(currentIndex).request().verb();
-    if (verb == Verb.RESUME) {
+    Verb verb = findVerb(currentIndex);
+    if (verb == null) {
+      return true;
+    } else if (verb == Verb.RESUME) {
       return state.isPaused();
     } else if (verb == Verb.ROLLBACK) {
       return state.isInTransaction() || !hasUnexpectedFailure;

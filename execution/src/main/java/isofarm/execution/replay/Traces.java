@@ -24,7 +24,13 @@ public final class Traces {
       Object reply =
           step.reply() instanceof Reply.Failure failure ? getErrorCode(failure) : step.reply();
       for (int part :
-          new int[] {step.session(), step.request().hashCode(), step.delay(), reply.hashCode()}) {
+          new int[] {
+            step.session(),
+            step.action().hashCode(),
+            step.action().getClass().hashCode(),
+            step.delay(),
+            reply.hashCode()
+          }) {
         hash = HashCommon.murmurHash3(hash + part);
       }
     }
@@ -33,7 +39,7 @@ public final class Traces {
 
   private static boolean areEqualSteps(Step first, Step second) {
     return first.session() == second.session()
-        && first.request().equals(second.request())
+        && first.action().equals(second.action())
         && first.delay() == second.delay()
         && areEquivalentReplies(first.reply(), second.reply());
   }

@@ -10,6 +10,7 @@ import isofarm.config.TargetSpec;
 import isofarm.execution.Executor;
 import isofarm.execution.RandomTransactionSource;
 import isofarm.execution.TestTargets;
+import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
@@ -110,7 +111,7 @@ class ScheduleReplayTest {
 
     // This server's blocked threads do not notice a closed connection, so the other waiter hangs.
     assertThat(replay.steps().get(5).reply()).isEqualTo(Reply.CLOSED);
-    assertThat(replay.targetFailure()).contains("did not answer PUT");
+    assertThat(replay.failure().cause()).contains("did not answer PUT");
   }
 
   @Test
@@ -181,7 +182,67 @@ class ScheduleReplayTest {
             "--features none", "1 BEGIN\n1 DELETE x\n1 PUT x 1\n1 COMMIT\n1 BEGIN\n1 COMMIT");
 
     assertThat(replay.sourceIndexes()).containsExactly(0, 1, -1, 4, 5);
+    assertThat(replay.failures()).as("DELETE needs a feature that the target lacks").isEmpty();
     assertThat(replay.steps().get(2).request()).isEqualTo(Request.ROLLBACK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"waits", "none"})
+  void disconnectCancelsABlockedStatementAndReleasesLocks(String features) throws Exception {
+    String schedule =
+        """
+        1 connect 1
+        1 BEGIN
+        2 BEGIN
+        3 BEGIN
+        1 PUT x 1
+        2 PUT x 2 -> -CLOSED ~2
+        0 sleep 5
+        2 disconnect
+        3 GET x -> nil ~1
+        1 disconnect
+        3 COMMIT
+        """;
+
+    assertThat(replayOnStandin("--engine locking --features " + features, schedule).steps())
+        .isEqualTo(parseSteps(schedule));
+  }
+
+  @Test
+  void disconnectFollowsAStatementThatNoLongerBlocksAndItsSessionReconnects() throws Exception {
+    Replay replay =
+        replayOnStandin(
+            "--engine locking",
+            "1 BEGIN\n1 PUT x 1 -> -CLOSED ~1\n1 disconnect\n1 COMMIT\n1 BEGIN\n1 GET x");
+
+    assertThat(replay.steps())
+        .isEqualTo(parseSteps("1 BEGIN\n1 PUT x 1\n1 disconnect\n2 BEGIN\n2 GET x -> nil"));
+  }
+
+  @Test
+  void sleepLetsALockTimeoutExpire() throws Exception {
+    List<Step> schedule =
+        parseSteps(
+            "1 BEGIN\n2 BEGIN\n1 PUT x 1\n2 GET x -> -ABORTED lock timeout ~1\n0 sleep 3000\n1 COMMIT");
+    TargetSpec spec =
+        TestTargets.createThreadedSpec(LONG_TIMEOUT, "waits=true", "lockTimeoutMillis=1500");
+
+    assertThat(replaySteps(spec, schedule).steps()).isEqualTo(schedule);
+  }
+
+  @Test
+  void errorRepliesToValidStatementsAreOneFailureAndTheReplayContinues() throws Exception {
+    Replay replay =
+        replaySteps(
+            TestTargets.createThreadedSpec(LONG_TIMEOUT),
+            parseSteps("1 BEGIN\n1 GET corrupt1\n2 BEGIN\n2 PUT corrupt2 1\n3 BEGIN\n3 COMMIT"));
+
+    assertThat(replay.failures())
+        .containsExactly(
+            new TargetFailure.ErrorReply(
+                "the target answered a valid statement with -ERR checksum mismatch in page ?"));
+    assertThat(replay.isComplete()).isTrue();
+    assertThat(replay.steps()).endsWith(parseSteps("3 COMMIT").get(0));
   }
 
   @Test
@@ -226,7 +287,7 @@ class ScheduleReplayTest {
             createStandinSpec("--dropped-connections 20"),
             parseSteps("1 YIELDS ON\n" + "1 BEGIN\n1 GET x\n1 COMMIT\n".repeat(100)));
 
-    assertThat(replay.targetFailure()).isNull();
+    assertThat(replay.failure()).isNull();
     assertThat(replay.steps()).filteredOn(step -> step.request().verb() == Verb.BEGIN).hasSize(100);
     assertThat(replay.steps())
         .filteredOn(step -> step.session() == 2)

@@ -24,15 +24,15 @@ final class BinaryWriter {
     this.output = output;
   }
 
-  /** Returns a frame that holds {@code kind}, the format version and {@code content}. */
-  static byte[] writeFrame(String kind, Content content) {
+  /** Returns a frame that holds {@code kind}, {@code version} and {@code content}. */
+  static byte[] writeFrame(String kind, int version, Content content) {
     ByteArrayOutputStream frame = new ByteArrayOutputStream();
     try (OutputStream output =
         new FastBufferedOutputStream(
             new ZstdOutputStream(frame, COMPRESSION_LEVEL).setChecksum(true))) {
       BinaryWriter writer = new BinaryWriter(output);
       writer.writeString(kind);
-      writer.writeInteger(FormatVersion.CURRENT);
+      writer.writeInteger(version);
       content.writeTo(writer);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

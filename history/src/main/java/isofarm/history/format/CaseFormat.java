@@ -30,6 +30,7 @@ import isofarm.history.proof.TargetFailure.Crash;
 import isofarm.history.proof.TargetFailure.ErrorReply;
 import isofarm.history.proof.TargetFailure.Hang;
 import isofarm.history.step.Step;
+import isofarm.history.step.StepJson;
 import isofarm.history.step.StepParser;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -68,7 +69,9 @@ public final class CaseFormat {
   public static byte[] encodeCase(Case source) {
     Counterexample counterexample = source.counterexample();
     ObjectNode root = Json.MAPPER.createObjectNode();
-    root.put("format", FormatVersion.CURRENT).put("id", source.id()).put("group", source.group());
+    root.put("format", FormatVersion.chooseVersion(counterexample))
+        .put("id", source.id())
+        .put("group", source.group());
     ObjectNode failure = Json.MAPPER.valueToTree(counterexample.failure());
     root.setAll(failure.<ObjectNode>without("proof"));
     root.putPOJO("label", source.label())
@@ -83,8 +86,8 @@ public final class CaseFormat {
     ArrayNode steps = root.putArray("steps");
     root.putPOJO("proof", counterexample.failure().proof()).put("target_log", source.targetLog());
     try {
-      for (Step step : counterexample.steps()) {
-        steps.addRawValue(new RawValue(Json.MAPPER.writeValueAsString(step)));
+      for (String line : StepJson.formatSteps(counterexample.steps())) {
+        steps.addRawValue(new RawValue(line));
       }
       DefaultIndenter indenter = new DefaultIndenter("  ", "\n");
       DefaultPrettyPrinter printer =

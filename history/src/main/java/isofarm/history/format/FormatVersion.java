@@ -1,17 +1,30 @@
 package isofarm.history.format;
 
 import isofarm.base.InvalidInputException;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.step.Step;
+import java.util.List;
 
-/** The version that every stored form of this package carries. */
+/**
+ * The version that every stored form of this package carries. A file states the lowest version that
+ * can express it: format 2 adds steps that are not requests, and failures that are not anomalies.
+ */
 final class FormatVersion {
-  static final int CURRENT = 1;
-
   private FormatVersion() {}
 
+  static int chooseVersion(List<Step> steps) {
+    return steps.stream().allMatch(Step::isRequest) ? 1 : 2;
+  }
+
+  static int chooseVersion(Counterexample counterexample) {
+    return counterexample.failure() instanceof Anomaly ? chooseVersion(counterexample.steps()) : 2;
+  }
+
   static void checkVersion(String version) {
-    if (!version.equals(Integer.toString(CURRENT))) {
+    if (!version.equals("1") && !version.equals("2")) {
       throw new InvalidInputException(
-          "unsupported format " + version + "; this version of isofarm reads format " + CURRENT);
+          "unsupported format " + version + "; this version of isofarm reads formats 1 and 2");
     }
   }
 }

@@ -30,7 +30,7 @@ public final class ScheduleFormat {
     try (JsonGenerator generator = Json.MAPPER.createGenerator(Files.newOutputStream(file))) {
       generator.setRootValueSeparator(null);
       generator.writeStartObject();
-      generator.writeNumberField("format", FormatVersion.CURRENT);
+      generator.writeNumberField("format", FormatVersion.chooseVersion(steps));
       generator.writeStringField("content", includesReplies ? "history" : "schedule");
       generator.writeEndObject();
       for (Step step : steps) {

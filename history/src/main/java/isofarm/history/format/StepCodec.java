@@ -1,8 +1,10 @@
 package isofarm.history.format;
 
+import isofarm.base.Json;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
+import isofarm.history.step.StepParser;
 import isofarm.history.step.Verb;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -31,6 +33,9 @@ public final class StepCodec {
           Verb.YIELDS,
           Verb.RESUME);
 
+  /** Replaces the verb code of a step that is not a request. The step follows as JSON. */
+  private static final int ACTION_CODE = 127;
+
   private static final int RACED_FLAG = 1;
   private static final int SQL_FLAG = 2;
 
@@ -44,7 +49,8 @@ public final class StepCodec {
   private StepCodec() {}
 
   public static byte[] encodeSteps(List<Step> steps) {
-    return BinaryWriter.writeFrame(KIND, writer -> writeSteps(writer, steps));
+    return BinaryWriter.writeFrame(
+        KIND, FormatVersion.chooseVersion(steps), writer -> writeSteps(writer, steps));
   }
 
   /** Decodes {@code bytes}, or throws {@link isofarm.base.InvalidInputException}. */
@@ -55,6 +61,11 @@ public final class StepCodec {
   static void writeSteps(BinaryWriter writer, List<Step> steps) throws IOException {
     writer.writeInteger(steps.size());
     for (Step step : steps) {
+      if (!step.isRequest()) {
+        writer.writeInteger(ACTION_CODE);
+        writer.writeString(Json.MAPPER.writeValueAsString(step));
+        continue;
+      }
       Request request = step.request();
       String sql = step.sql();
       writer.writeInteger(VERBS.indexOf(request.verb()));
@@ -99,7 +110,14 @@ public final class StepCodec {
     List<Step> steps = new ArrayList<>();
     Map<Request, Request> sharedRequests = new HashMap<>();
     for (int index = 0; index < stepCount; index++) {
-      Verb verb = VERBS.get(reader.readCount("verb code", VERBS.size() - 1));
+      int code = reader.readCount("verb code", ACTION_CODE);
+      if (code == ACTION_CODE) {
+        steps.add(StepParser.parseStep(Json.MAPPER.readTree(reader.readString())));
+        continue;
+      } else if (code >= VERBS.size()) {
+        throw new IOException("unknown verb code " + code);
+      }
+      Verb verb = VERBS.get(code);
       Request request =
           new Request(verb, reader.readString(), reader.readString(), reader.readInteger());
       if (!verb.isWrite()) {

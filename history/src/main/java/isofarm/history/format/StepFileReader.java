@@ -8,6 +8,7 @@ import isofarm.base.InputFiles;
 import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
 import isofarm.history.step.Step;
+import isofarm.history.step.StepJson;
 import isofarm.history.step.StepParser;
 import isofarm.history.step.StringCache;
 import java.io.IOException;
@@ -127,6 +128,15 @@ final class StepFileReader {
         steps.add(StepParser.parseStep(element));
       } catch (InvalidInputException e) {
         throw new InvalidInputException("steps[" + steps.size() + "]: " + e.getMessage(), e);
+      }
+    }
+    int[] nodes = StepJson.findSessionNodes(steps);
+    for (int index = 0; index < nodes.length; index++) {
+      if (steps.get(index).isRequest()
+          && array.path(index).path("node").asInt(nodes[index]) != nodes[index]) {
+        throw new InvalidInputException(
+            "steps[%d]: the session is connected to node %d; another node needs a connect step"
+                .formatted(index, nodes[index]));
       }
     }
     return steps;

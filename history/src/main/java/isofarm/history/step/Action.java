@@ -1,5 +1,8 @@
 package isofarm.history.step;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.util.Locale;
+
 /** What one step of a schedule does. Nodes are numbered from 1. */
 public sealed interface Action
     permits Request,
@@ -9,6 +12,16 @@ public sealed interface Action
         Action.AwaitRecovery,
         Action.NodeAction,
         Action.LinkAction {
+  /** Returns the value of {@code action} in a case file, such as {@code await-recovery}. */
+  @JsonIgnore
+  default String getName() {
+    return getClass().getSimpleName().replaceAll("\\B(?=[A-Z])", "-").toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns whether a step with this action belongs to a session. */
+  default boolean hasSession() {
+    return this instanceof Request || this instanceof Connect || this instanceof Disconnect;
+  }
 
   /**
    * Opens the connection of the step's session to {@code node}. Without this step a session

@@ -15,6 +15,15 @@ public record KeyPrefix(String text) {
     return new KeyPrefix("_" + Integer.toString(index, Character.MAX_RADIX) + "_");
   }
 
+  /**
+   * Returns the prefix that replaces reset number {@code resetCount} on a target without RESET. It
+   * is disjoint from every {@link #forRange} prefix, which a schedule may use before the first
+   * reset.
+   */
+  public static KeyPrefix forReset(int resetCount) {
+    return new KeyPrefix("__" + Integer.toString(resetCount, Character.MAX_RADIX) + "_");
+  }
+
   public Request addToRequest(Request request) {
     if (text.isEmpty() || !request.verb().isOperation()) {
       return request;

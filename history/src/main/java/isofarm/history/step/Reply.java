@@ -34,4 +34,9 @@ public sealed interface Reply {
   static boolean isAborted(Reply reply) {
     return reply instanceof Failure failure && failure.text().startsWith("ABORTED");
   }
+
+  /** Returns whether the target cannot tell if a commit took effect. */
+  static boolean isUnknown(Reply reply) {
+    return reply instanceof Failure failure && failure.text().startsWith("UNKNOWN");
+  }
 }

@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 /** Parses the steps that {@link StepJson} writes from a token stream. */
 public final class StepParser {
   private static final Set<String> FIELDS =
-      Set.of("session", "request", "form", "blocked", "delay", "raced", "reply", "sql");
+      Set.of("session", "request", "form", "blocked", "delay", "raced", "reply", "sql", "action");
+  private static final Set<String> ACTION_FIELDS =
+      Set.of("node", "millis", "timeout_millis", "from", "to", "after_message_count");
   private static final int ABSENT = -1;
 
   /** Marks a step that is {@code blocked} and gives no {@code delay}. */
@@ -37,7 +39,7 @@ public final class StepParser {
   }
 
   public static boolean isStepField(String name) {
-    return FIELDS.contains(name);
+    return FIELDS.contains(name) || ACTION_FIELDS.contains(name);
   }
 
   /** Parses one step. Pass the complete list to {@link #resolveDelays} afterwards. */
@@ -63,6 +65,8 @@ public final class StepParser {
     List<String> words = null;
     Reply reply = null;
     String sql = null;
+    String actionName = null;
+    Map<String, Integer> actionFields = new HashMap<>();
     for (; parser.currentToken() == JsonToken.FIELD_NAME; parser.nextToken()) {
       String name = parser.currentName();
       parser.nextToken();
@@ -74,9 +78,28 @@ public final class StepParser {
         case "blocked" -> isBlocked = parseFlag(name);
         case "delay" -> delay = parseCount(name);
         case "raced" -> isRaced = parseFlag(name);
-        case "sql" -> sql = parseSql();
-        default -> throw new InvalidInputException("unknown step field '" + name + "'");
+        case "sql" -> sql = parseOptionalString(name);
+        case "action" -> actionName = parseOptionalString(name);
+        default -> {
+          if (!ACTION_FIELDS.contains(name)) {
+            throw new InvalidInputException("unknown step field '" + name + "'");
+          }
+          actionFields.put(name, parseCount(name));
+        }
       }
+    }
+    if (actionName != null) {
+      if (words != null || reply != null || isBlocked || isRaced) {
+        throw new InvalidInputException("action '" + actionName + "' has a field of a request");
+      } else if (session != ABSENT) {
+        actionFields.put("session", session);
+      }
+      return ActionJson.parseStep(actionName, actionFields);
+    }
+    // The node of a request repeats that of the session's connect step.
+    actionFields.remove("node");
+    if (!actionFields.isEmpty()) {
+      throw new InvalidInputException("only an action takes " + actionFields.keySet());
     }
     if (session == ABSENT || words == null || reply == null) {
       String name = session == ABSENT ? "session" : words == null ? "request" : "reply";
@@ -97,9 +120,14 @@ public final class StepParser {
     Map<Integer, Integer> nextIndexOfSession = new HashMap<>();
     for (int index = steps.size() - 1; index >= 0; index--) {
       Step step = steps.get(index);
-      Integer nextIndex = nextIndexOfSession.put(step.session(), index);
+      Integer nextIndex =
+          step.action().hasSession() ? nextIndexOfSession.put(step.session(), index) : null;
       if (step.delay() == UNKNOWN_DELAY) {
-        int delay = (nextIndex == null ? steps.size() : nextIndex) - index - 1;
+        boolean isCancelled =
+            nextIndex != null
+                && steps.get(nextIndex).action() instanceof Action.Disconnect
+                && step.reply().equals(Reply.CLOSED);
+        int delay = (nextIndex == null ? steps.size() : nextIndex) - index - (isCancelled ? 0 : 1);
         resolved.set(
             index,
             new Step(
@@ -144,11 +172,11 @@ public final class StepParser {
     return List.copyOf(strings);
   }
 
-  private @Nullable String parseSql() throws IOException {
+  private @Nullable String parseOptionalString(String name) throws IOException {
     if (parser.currentToken() == JsonToken.VALUE_NULL) {
       return null;
     } else if (parser.currentToken() != JsonToken.VALUE_STRING) {
-      throw describeMismatch("a string as sql");
+      throw describeMismatch("a string as " + name);
     }
     return parser.getText();
   }

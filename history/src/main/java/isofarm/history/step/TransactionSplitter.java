@@ -82,6 +82,10 @@ final class TransactionSplitter {
   }
 
   private void acceptStep(int index, Step step) {
+    if (!step.isRequest()) {
+      statementStartOfStep[index] = index;
+      return;
+    }
     Session session = sessions.get(step.session());
     if (session == null) {
       session = new Session();

@@ -51,7 +51,9 @@ public final class Transactions {
     return getTransaction(observation.transaction()).operations().get(observation.operation());
   }
 
-  /** Returns the owner of a step; null for YIELDS, MAINTAIN and their RESUME steps. */
+  /**
+   * Returns the owner of a step; null for YIELDS, MAINTAIN, their RESUME steps and non-requests.
+   */
   public @Nullable Transaction findTransactionOfStep(int stepIndex) {
     int index = transactionIndexOfStep[stepIndex];
     return index < 0 ? null : transactions.get(index);

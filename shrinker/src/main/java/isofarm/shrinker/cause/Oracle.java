@@ -21,7 +21,7 @@ interface Oracle {
     return replay -> {
       boolean isHit =
           failure instanceof TargetFailure targetFailure
-              ? targetFailure.cause().equals(replay.targetFailure())
+              ? replay.failures().contains(targetFailure)
               : !Checker.checkSteps(replay.steps(), model).anomalies().isEmpty();
       return isHit
           ? Optional.of(new Occurrence(new Trace(replay.steps()), List.of()))

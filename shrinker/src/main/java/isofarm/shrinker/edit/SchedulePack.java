@@ -59,7 +59,7 @@ public final class SchedulePack {
         IntStream.range(0, replayed.size())
             .filter(index -> (replayed.get(index).session() - 1) / sessionsPerPart == part)
             .toArray();
-    if (indexes.length == 0 || replay.targetFailure() != null) {
+    if (indexes.length == 0 || replay.failure() != null) {
       return Optional.empty();
     }
     int lastIndex = indexes[indexes.length - 1];
@@ -87,7 +87,7 @@ public final class SchedulePack {
               step.raced(),
               part == 0 ? step.sql() : null));
     }
-    return Optional.of(new Replay(steps, sourceIndexes, -1, null, replay.targetLog()));
+    return Optional.of(new Replay(steps, sourceIndexes, -1, List.of(), true, replay.targetLog()));
   }
 
   private static KeyPrefix getPrefix(int part) {

@@ -2,7 +2,7 @@ package isofarm.target.process;
 
 import static java.util.Objects.requireNonNull;
 
-import isofarm.target.TargetFailure;
+import isofarm.history.proof.TargetFailure;
 import isofarm.target.TargetFailureException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -131,12 +131,9 @@ public final class TargetProcess implements AutoCloseable {
 
   /** Returns the failure of a server that no longer accepts connections. */
   public TargetFailureException diagnoseCrash() throws InterruptedException {
-    return new TargetFailureException(
-        TargetFailure.Kind.CRASH,
-        "the target "
-            + (awaitExit(EXIT_DELAY).isPresent()
-                ? describeExit()
-                : "stopped accepting connections"));
+    return awaitExit(EXIT_DELAY).isPresent()
+        ? new TargetFailureException(new TargetFailure.Crash("the target " + describeExit()))
+        : TargetFailureException.forRefusedConnection();
   }
 
   String describeExit() {

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import isofarm.history.step.Reply;
 import isofarm.target.Feature;
-import isofarm.target.TargetFailure;
 import isofarm.target.TargetFailureException;
 import isofarm.target.TargetInfo;
 import isofarm.target.process.TargetProcess;
@@ -129,7 +128,6 @@ final class ControlConnection {
   TargetFailureException diagnoseCrash() throws InterruptedException {
     return process != null
         ? process.diagnoseCrash()
-        : new TargetFailureException(
-            TargetFailure.Kind.CRASH, "the target stopped accepting connections");
+        : TargetFailureException.forRefusedConnection();
   }
 }

@@ -1,8 +1,9 @@
 package isofarm.target.resp;
 
+import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Verb;
-import isofarm.target.TargetFailure;
+import isofarm.target.ErrorTexts;
 import isofarm.target.TargetFailureException;
 
 /** Rejects replies that the protocol does not allow, which would be misread as observations. */
@@ -32,13 +33,9 @@ final class ReplyShapes {
 
   static TargetFailureException createViolation(String command, String expected, Reply actual) {
     return new TargetFailureException(
-        TargetFailure.Kind.PROTOCOL_VIOLATION,
-        "the target answered "
-            + command
-            + " with "
-            + describeReply(actual)
-            + "; expected "
-            + expected);
+        new TargetFailure.ErrorReply(
+            "the target answered %s with %s; expected %s"
+                .formatted(command, ErrorTexts.maskValues(describeReply(actual)), expected)));
   }
 
   static String describeReply(Reply reply) {

@@ -2,8 +2,8 @@ package isofarm.target.resp;
 
 import static java.util.Objects.requireNonNull;
 
+import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Reply;
-import isofarm.target.TargetFailure;
 import isofarm.target.TargetFailureException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -54,8 +54,7 @@ final class RespConnection {
       }
     } catch (ProtocolException e) {
       throw new TargetFailureException(
-          TargetFailure.Kind.PROTOCOL_VIOLATION,
-          "the target sent an invalid reply: " + e.getMessage());
+          new TargetFailure.ErrorReply("the target sent an invalid reply: " + e.getMessage()));
     } catch (IOException e) {
       closeChannel();
     }

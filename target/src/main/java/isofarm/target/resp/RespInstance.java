@@ -76,7 +76,11 @@ final class RespInstance implements Instance, RawCommandSupport {
   }
 
   @Override
-  public void sendRequest(int sessionNumber, Request request) throws InterruptedException {
+  public void openSession(int sessionNumber) throws InterruptedException {
+    var unused = findOrOpenSession(sessionNumber);
+  }
+
+  private Session findOrOpenSession(int sessionNumber) throws InterruptedException {
     Session session = findSession(sessionNumber);
     if (session == null) {
       session = new Session(sessionNumber, connectSession(sessionNumber), new SessionState());
@@ -85,6 +89,12 @@ final class RespInstance implements Instance, RawCommandSupport {
       }
       sessions.set(sessionNumber, session);
     }
+    return session;
+  }
+
+  @Override
+  public void sendRequest(int sessionNumber, Request request) throws InterruptedException {
+    Session session = findOrOpenSession(sessionNumber);
     session.state().acceptRequest(request);
     outstandingSessions.add(session);
     hasUnpolledRequest = true;
@@ -222,7 +232,7 @@ final class RespInstance implements Instance, RawCommandSupport {
     if (hasReset) {
       return control.resetData();
     }
-    keyPrefix = KeyPrefix.forRange(++keyRangeCount);
+    keyPrefix = KeyPrefix.forReset(++keyRangeCount);
     return true;
   }
 

@@ -1,7 +1,8 @@
 package isofarm.target.sql;
 
 import isofarm.config.sql.SqlSchema;
-import isofarm.target.TargetFailure;
+import isofarm.history.proof.TargetFailure;
+import isofarm.target.ErrorTexts;
 import isofarm.target.TargetFailureException;
 import isofarm.target.process.TargetProcess;
 import isofarm.target.sql.dialect.Dialect;
@@ -98,8 +99,7 @@ final class ControlConnection implements AutoCloseable {
       checkTimeout(purpose, startNanos);
       throw process != null
           ? process.diagnoseCrash()
-          : new TargetFailureException(
-              TargetFailure.Kind.CRASH, "the target stopped accepting connections");
+          : TargetFailureException.forRefusedConnection();
     }
     try {
       return call.callServer();
@@ -117,8 +117,11 @@ final class ControlConnection implements AutoCloseable {
 
   static TargetFailureException createRefusal(String purpose, SQLException error) {
     return new TargetFailureException(
-        TargetFailure.Kind.PROTOCOL_VIOLATION,
-        "the target refused " + purpose + ": " + SqlErrors.describeError(error));
+        new TargetFailure.ErrorReply(
+            "the target refused "
+                + purpose
+                + ": "
+                + ErrorTexts.maskValues(SqlErrors.describeError(error))));
   }
 
   @Override

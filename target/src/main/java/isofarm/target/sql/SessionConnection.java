@@ -73,7 +73,7 @@ final class SessionConnection implements AutoCloseable {
       isInTransaction = verb == Verb.BEGIN || verb.isOperation();
       return Reply.OK;
     } catch (SQLException e) {
-      return rollBackAfterError(verb, e);
+      return rollBackAfterError(e);
     }
   }
 
@@ -94,7 +94,7 @@ final class SessionConnection implements AutoCloseable {
   }
 
   /** A ROLLBACK that fails tells a lost connection from every other error. */
-  private Reply rollBackAfterError(Verb verb, SQLException error) {
+  private Reply rollBackAfterError(SQLException error) {
     isInTransaction = false;
     try {
       statement.execute("ROLLBACK");
@@ -102,7 +102,7 @@ final class SessionConnection implements AutoCloseable {
       close();
       return Reply.CLOSED;
     }
-    String code = dialect.isConflict(error) ? "ABORTED" : verb == Verb.COMMIT ? "UNKNOWN" : "ERR";
+    String code = dialect.isConflict(error) ? "ABORTED" : "ERR";
     return new Reply.Failure(code + " " + SqlErrors.describeError(error));
   }
 

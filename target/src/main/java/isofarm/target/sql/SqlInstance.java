@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -110,15 +111,35 @@ final class SqlInstance implements Instance {
   }
 
   @Override
-  public void sendRequest(int sessionNumber, Request request) {
-    SqlSession session = sessions.computeIfAbsent(sessionNumber, this::createSession);
-    outstandingSessions.add(session);
-    session.sendRequest(request);
+  public void openSession(int number) throws InterruptedException {
+    try {
+      if (!sessions.containsKey(number)) {
+        sessions.put(
+            number,
+            SqlSession.openSession(
+                number,
+                () -> new SessionConnection(database, endpoint, formatter),
+                statementTimeout));
+      }
+    } catch (ExecutionException e) {
+      throw diagnoseFailure(Objects.requireNonNull(e.getCause()));
+    }
   }
 
-  private SqlSession createSession(int number) {
-    return new SqlSession(
-        number, () -> new SessionConnection(database, endpoint, formatter), completions);
+  private RuntimeException diagnoseFailure(Throwable failure) throws InterruptedException {
+    hasLostSession = true;
+    control.checkHealth();
+    return failure instanceof SQLException error
+        ? ControlConnection.createRefusal("a connection", error)
+        : new IllegalStateException("the JDBC driver failed", failure);
+  }
+
+  @Override
+  public void sendRequest(int sessionNumber, Request request) throws InterruptedException {
+    openSession(sessionNumber);
+    SqlSession session = Objects.requireNonNull(sessions.get(sessionNumber));
+    outstandingSessions.add(session);
+    session.sendRequest(request, completions);
   }
 
   @Override
@@ -141,11 +162,7 @@ final class SqlInstance implements Instance {
 
   private Reply acceptCompletion(Completion completion) throws InterruptedException {
     if (completion.failure() != null) {
-      hasLostSession = true;
-      control.checkHealth();
-      throw completion.failure() instanceof SQLException error
-          ? ControlConnection.createRefusal("a connection", error)
-          : new IllegalStateException("the JDBC driver failed", completion.failure());
+      throw diagnoseFailure(completion.failure());
     }
     SqlSession session = completion.session();
     Reply reply =
@@ -160,11 +177,7 @@ final class SqlInstance implements Instance {
 
   @Override
   public WaitGraph probeWaits() throws InterruptedException {
-    List<Long> waiterIds =
-        outstandingSessions.stream()
-            .map(SqlSession::findSessionId)
-            .filter(Objects::nonNull)
-            .toList();
+    List<Long> waiterIds = outstandingSessions.stream().map(SqlSession::getSessionId).toList();
     List<LockWait> waits = waiterIds.isEmpty() ? List.of() : control.probeWaits(waiterIds);
     int[] pairs = new int[2 * waits.size()];
     for (int index = 0; index < waits.size(); index++) {
@@ -176,7 +189,7 @@ final class SqlInstance implements Instance {
 
   private int findSessionNumber(long sessionId) {
     for (SqlSession session : sessions.values()) {
-      if (Objects.equals(session.findSessionId(), sessionId)) {
+      if (session.getSessionId() == sessionId) {
         return session.number;
       }
     }
@@ -186,7 +199,7 @@ final class SqlInstance implements Instance {
   @Override
   public boolean resolveDeadlock(int victim) throws InterruptedException {
     SqlSession session = Objects.requireNonNull(sessions.get(victim));
-    String sql = database.dialect().formatCancel(Objects.requireNonNull(session.findSessionId()));
+    String sql = database.dialect().formatCancel(session.getSessionId());
     if (sql == null) {
       return false;
     }
@@ -206,9 +219,8 @@ final class SqlInstance implements Instance {
     session.state.acceptReply(Reply.CLOSED);
     session.closeAsynchronously();
     // A server does not notice a closed socket while the statement waits for a lock.
-    Long sessionId = session.findSessionId();
-    if (isOutstanding && sessionId != null) {
-      control.terminateSession(sessionId);
+    if (isOutstanding) {
+      control.terminateSession(session.getSessionId());
     }
   }
 

@@ -4,26 +4,25 @@ import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.target.DaemonThreadFactory;
 import isofarm.target.SessionState;
-import java.sql.SQLException;
+import isofarm.target.TargetFailureException;
+import java.time.Duration;
 import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
-/** Makes the blocking calls of one session asynchronous, with a thread that connects on demand. */
+/** Makes the blocking calls of one session asynchronous, with a thread of its own. */
 final class SqlSession {
-  /** Opens the session's connection. */
-  @FunctionalInterface
-  interface Connector {
-    SessionConnection openConnection() throws SQLException;
-  }
-
   /**
    * The result of a request.
    *
-   * @param failure why the session could not connect, or a defect in the driver
+   * @param failure a defect in the driver
    */
-  record Completion(SqlSession session, Reply reply, @Nullable Exception failure) {}
+  record Completion(SqlSession session, Reply reply, @Nullable RuntimeException failure) {}
 
   final int number;
   final SessionState state = new SessionState();
@@ -31,38 +30,51 @@ final class SqlSession {
   /** Set between the cancellation of a deadlock victim and its reply. */
   boolean isVictim;
 
-  private final Connector connector;
-  private final Queue<Completion> completions;
-  private final ExecutorService thread =
-      Executors.newSingleThreadExecutor(new DaemonThreadFactory("sql-session"));
-  private volatile @Nullable SessionConnection connection;
+  private final SessionConnection connection;
+  private final ExecutorService thread;
 
-  SqlSession(int number, Connector connector, Queue<Completion> completions) {
+  private SqlSession(int number, SessionConnection connection, ExecutorService thread) {
     this.number = number;
-    this.connector = connector;
-    this.completions = completions;
+    this.connection = connection;
+    this.thread = thread;
   }
 
-  /** Returns the server's identifier of this session, or null until it has connected. */
-  @Nullable Long findSessionId() {
-    SessionConnection current = connection;
-    return current == null ? null : current.getSessionId();
+  /** Calls {@code connector} on the session's thread, because its socket has no timeout. */
+  static SqlSession openSession(int number, Callable<SessionConnection> connector, Duration timeout)
+      throws ExecutionException, InterruptedException {
+    ExecutorService thread =
+        Executors.newSingleThreadExecutor(new DaemonThreadFactory("sql-session"));
+    SqlSession session = null;
+    try {
+      session =
+          new SqlSession(
+              number,
+              thread.submit(connector).get(timeout.toNanos(), TimeUnit.NANOSECONDS),
+              thread);
+      return session;
+    } catch (TimeoutException e) {
+      throw TargetFailureException.forTimeout("a connection request", timeout);
+    } finally {
+      if (session == null) {
+        thread.shutdownNow();
+      }
+    }
   }
 
-  void sendRequest(Request request) {
+  /** Returns the server's identifier of this session. */
+  long getSessionId() {
+    return connection.getSessionId();
+  }
+
+  void sendRequest(Request request, Queue<Completion> completions) {
     state.acceptRequest(request);
     thread.execute(() -> completions.add(callRequest(request)));
   }
 
   private Completion callRequest(Request request) {
     try {
-      SessionConnection current = connection;
-      if (current == null) {
-        current = connector.openConnection();
-        connection = current;
-      }
-      return new Completion(this, current.callRequest(request), null);
-    } catch (SQLException | RuntimeException e) {
+      return new Completion(this, connection.callRequest(request), null);
+    } catch (RuntimeException e) {
       return new Completion(this, Reply.CLOSED, e);
     }
   }
@@ -70,15 +82,8 @@ final class SqlSession {
   /** Closes the connection once its outstanding request has returned. Does not wait for that. */
   void closeAsynchronously() {
     if (!thread.isShutdown()) {
-      thread.execute(this::closeConnection);
+      thread.execute(connection::close);
       thread.shutdown();
-    }
-  }
-
-  private void closeConnection() {
-    SessionConnection current = connection;
-    if (current != null) {
-      current.close();
     }
   }
 }

@@ -3,10 +3,12 @@ package isofarm.worker.trial;
 import isofarm.base.Json;
 import isofarm.execution.replay.Replay;
 import isofarm.history.format.StepCodec;
+import isofarm.history.proof.Failure;
+import isofarm.history.proof.TargetFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** The content of a trial's result. Empty content means that the helper could not run the trial. */
 final class TrialCodec {
@@ -16,7 +18,8 @@ final class TrialCodec {
       byte[] steps,
       int[] sourceIndexes,
       int firstDivergentStep,
-      @Nullable String targetFailure,
+      List<Failure> failures,
+      boolean complete,
       String targetLog) {}
 
   private TrialCodec() {}
@@ -27,7 +30,8 @@ final class TrialCodec {
             StepCodec.encodeSteps(replay.steps()),
             replay.sourceIndexes(),
             replay.firstDivergentStep(),
-            replay.targetFailure(),
+            List.copyOf(replay.failures()),
+            replay.isComplete(),
             replay.targetLog()));
   }
 
@@ -42,7 +46,8 @@ final class TrialCodec {
               StepCodec.decodeSteps(content.steps()),
               content.sourceIndexes(),
               content.firstDivergentStep(),
-              content.targetFailure(),
+              content.failures().stream().map(TargetFailure.class::cast).toList(),
+              content.complete(),
               content.targetLog()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -1,0 +1,56 @@
+package isofarm.execution;
+
+import isofarm.history.step.Request;
+import isofarm.history.step.Verb;
+import isofarm.target.Feature;
+import isofarm.target.SessionState;
+import isofarm.target.TargetInfo;
+
+/**
+ * Decides whether the target protocol obliges a target to accept a request. A shrunk schedule or an
+ * external client can send other requests, and an error is the right reply to those.
+ */
+record StatementValidator(TargetInfo info) {
+  // The sizes that docs/target-protocol.md requires a target to accept.
+  private static final int MAX_KEY_BYTES = 256;
+  private static final int MAX_VALUE_BYTES = 64 << 10;
+
+  /** Returns whether {@code request} is valid as the next request of {@code session}. */
+  boolean isValid(Session session, Request request) {
+    SessionState state = session.state;
+    if (state.isPaused()) {
+      return request.verb() == Verb.RESUME && session.isRequestValid;
+    }
+    boolean isIdle = !state.isInTransaction() && !session.needsRollback;
+    boolean isOpen = state.isInTransaction() && !session.needsRollback;
+    return switch (request.verb()) {
+      case BEGIN -> isIdle;
+      case COMMIT -> isOpen;
+      case ROLLBACK -> true;
+      case RESUME -> false;
+      case MAINTAIN -> isIdle && info.tasks().contains(request.first());
+      case YIELDS -> isIdle && hasFeature(Feature.YIELD) && request.equals(Request.YIELDS_ON);
+      default -> isOpen && isValidKey(request.first()) && isValidOperation(request);
+    };
+  }
+
+  private boolean isValidOperation(Request request) {
+    String second = request.second();
+    return switch (request.verb()) {
+      case GETFORUPDATE -> hasFeature(Feature.LOCK);
+      case DELETE -> hasFeature(Feature.DELETE);
+      case SCAN ->
+          hasFeature(Feature.SCAN) && isValidKey(second) && request.first().compareTo(second) < 0;
+      case APPEND -> hasFeature(Feature.APPEND) && second.length() <= MAX_VALUE_BYTES;
+      default -> second.length() <= MAX_VALUE_BYTES;
+    };
+  }
+
+  private boolean hasFeature(Feature feature) {
+    return info.features().contains(feature);
+  }
+
+  private static boolean isValidKey(String key) {
+    return !key.isEmpty() && key.length() <= MAX_KEY_BYTES;
+  }
+}

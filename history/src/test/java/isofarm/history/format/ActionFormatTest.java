@@ -1,0 +1,91 @@
+package isofarm.history.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import isofarm.base.InvalidInputException;
+import isofarm.base.Json;
+import isofarm.history.finding.Case;
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ActionFormatTest {
+  private static final String STEPS =
+      """
+      {"action":"connect","session":1,"node":2}
+      {"action":"stall","from":1,"to":2}
+      {"action":"stall","from":2,"to":1,"after_message_count":3}
+      {"session":1,"node":2,"request":["COMMIT"],"blocked":true,"delay":2,"reply":"-CLOSED"}
+      {"action":"sleep","millis":400}
+      {"action":"disconnect","session":1}
+      {"action":"kill","node":1}
+      {"action":"start","node":1}
+      {"action":"await-recovery","node":1,"timeout_millis":9}
+      {"action":"pause","node":1}
+      {"action":"resume","node":1}
+      {"action":"heal","from":1,"to":2}
+      {"action":"reset","from":2,"to":1}
+      """;
+
+  private static List<Step> parseSteps(String text) throws IOException {
+    return ScheduleFormat.readHistory(new ByteArrayInputStream(text.getBytes(UTF_8)));
+  }
+
+  @Test
+  void everyActionSurvivesEachFormatAndStatesFormat2(@TempDir Path directory) throws IOException {
+    List<Step> steps = parseSteps(STEPS);
+    ObjectNode root =
+        (ObjectNode)
+            Json.MAPPER.readTree(Path.of("src/test/resources/format-1/case.json").toFile());
+    for (String line : STEPS.lines().toList()) {
+      root.withArray("steps").add(Json.MAPPER.readTree(line));
+    }
+    Case extended = CaseFormat.decodeCase(Json.MAPPER.writeValueAsBytes(root));
+    Path history = directory.resolve("history.jsonl");
+    ScheduleFormat.writeHistory(history, steps);
+
+    assertThat(steps.get(2)).isEqualTo(new Step(0, new Action.Stall(2, 1, 3), Reply.OK, 0));
+    assertThat(StepCodec.decodeSteps(StepCodec.encodeSteps(steps))).isEqualTo(steps);
+    assertThat(ScheduleFormat.readHistory(history)).isEqualTo(steps);
+    assertThat(history).content().startsWith("{\"format\":2");
+    assertThat(new String(CaseFormat.encodeCase(extended), UTF_8))
+        .contains("\"format\" : 2")
+        .contains(STEPS.lines().toList());
+  }
+
+  @Test
+  void disconnectEndsABlockedStatementThatStatesNoDelay() throws IOException {
+    assertThat(parseSteps(STEPS.replace("\"delay\":2,", ""))).isEqualTo(parseSteps(STEPS));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      {"action":"wait"} | unknown action 'wait'
+      {"action":"sleep"} | has no field 'millis'
+      {"action":"disconnect"} | has no field 'session'
+      {"action":"sleep","millis":1,"node":1} | does not take [node]
+      {"action":"sleep","millis":1,"request":["COMMIT"]} | has a field of a request
+      {"session":1,"millis":1,"request":["COMMIT"],"reply":"+OK"} | only an action takes [millis]
+      [{"session":1,"node":2,"request":["COMMIT"],"reply":"+OK"}] | needs a connect step
+      """)
+  void invalidStepIsRefused(String text, String message) {
+    assertThatThrownBy(() -> parseSteps(text))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining(message);
+  }
+}
