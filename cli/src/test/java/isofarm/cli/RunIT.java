@@ -116,7 +116,7 @@ class RunIT {
     }
     IsofarmProcess.Result result = runCampaign(campaign, "10s");
     assertThat(result.exitCode()).as(result.stderr()).isEqualTo(1);
-    assertThat(readReport().at("/campaign/id")).isNotEqualTo(interruptedReport.at("/campaign/id"));
+    assertThat(readReport().get("campaign_id")).isNotEqualTo(interruptedReport.get("campaign_id"));
     assertThat(readReport().at("/totals/transaction_count").asLong()).isPositive();
   }
 
