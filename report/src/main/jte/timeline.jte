@@ -7,7 +7,7 @@
   <thead><tr>
     <th class="number">Step</th>
     @for(int session : timeline.sessions())
-      <th>Session ${session}</th>
+      <th>${Timeline.formatColumnName(session)}</th>
     @endfor
   </tr></thead>
   <tbody>

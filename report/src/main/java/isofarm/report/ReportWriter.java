@@ -4,6 +4,8 @@ import isofarm.api.report.CampaignReport;
 import isofarm.api.report.ReportSource;
 import isofarm.base.DurableFiles;
 import isofarm.base.InconclusiveException;
+import isofarm.base.InputFiles;
+import isofarm.base.InvalidInputException;
 import isofarm.report.ci.FailOn;
 import isofarm.report.table.ReplayCommand;
 import isofarm.report.table.ReportPaths;
@@ -31,6 +33,26 @@ public final class ReportWriter {
     this.directory = directory.toAbsolutePath().normalize();
     this.context =
         new ReportContext(new ScheduleCache(source), replayCommand, List.copyOf(failOn), false);
+    checkDirectory(directory);
+  }
+
+  /** Throws {@link InvalidInputException} if a report would replace a file of another origin. */
+  public static void checkDirectory(Path directory) {
+    // report.json is written before the other summaries, so it marks them as a report's.
+    Path marker = directory.resolve(ReportPaths.JSON);
+    if (Files.exists(marker)
+        && InputFiles.readFile(marker, () -> Files.readString(marker))
+            .contains("\"campaign_id\"")) {
+      return;
+    }
+    for (String name :
+        List.of(ReportPaths.JSON, ReportPaths.INDEX, ReportPaths.JUNIT, ReportPaths.MARKDOWN)) {
+      if (Files.exists(directory.resolve(name))) {
+        throw new InvalidInputException(
+            directory.resolve(name)
+                + " is not part of an isofarm report and would be overwritten; choose another --out");
+      }
+    }
   }
 
   /**

@@ -1,6 +1,7 @@
 package isofarm.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -37,6 +38,16 @@ class ReportWriterTest {
     directory = parent.resolve("out");
     ReplayCommand command = ReplayCommand.forDirectory("isofarm", Path.of("it's out"), List.of());
     writer = new ReportWriter(source, directory, command, List.of(FailOn.ANY));
+  }
+
+  @Test
+  void refusesToReplaceAnIndexThatItDidNotWrite(@TempDir Path website) throws Exception {
+    Files.writeString(website.resolve("index.html"), "<h1>home</h1>");
+    updateReport();
+
+    assertThatThrownBy(() -> ReportWriter.checkDirectory(website))
+        .hasMessageContaining("index.html is not part of");
+    assertThatCode(() -> ReportWriter.checkDirectory(directory)).doesNotThrowAnyException();
   }
 
   @Test

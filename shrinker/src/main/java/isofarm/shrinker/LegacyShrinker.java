@@ -45,16 +45,15 @@ final class LegacyShrinker {
   private final List<CaseSeries> completedSeries = new ArrayList<>();
 
   private LegacyShrinker(
-      ConsistencyModel model, Counterexample finding,
+      ConsistencyModel model,
+      Counterexample finding,
       @Nullable Counterexample checkpoint,
       Replayer replayer,
       ShrinkListener listener) {
     this.listener = listener;
     this.model = model;
     List<Counterexample> sources =
-        checkpoint == null
-            ? List.of(finding)
-            : List.of(checkpoint, finding);
+        checkpoint == null ? List.of(finding) : List.of(checkpoint, finding);
     progress = new ProgressTracker(listener, sources.get(0).countOperations());
     runner = new TrialRunner(replayer, progress::reportCost);
     Checkpoints checkpoints = new Checkpoints(runner, model, listener, sources.get(0));
@@ -66,7 +65,8 @@ final class LegacyShrinker {
    * interrupt ends the shrink and cancels its queued replays.
    */
   public static ShrinkResult shrinkFinding(
-      ConsistencyModel model, Counterexample finding,
+      ConsistencyModel model,
+      Counterexample finding,
       @Nullable Counterexample checkpoint,
       Replayer replayer,
       ShrinkListener listener)

@@ -14,9 +14,7 @@ public record ScheduleSize(int operationCount, int transactionCount, int mainten
 
   public static ScheduleSize measureSchedule(Counterexample counterexample) {
     long maintenanceCount =
-        counterexample.steps().stream()
-            .filter(step -> step.request().verb() == Verb.MAINTAIN)
-            .count();
+        counterexample.steps().stream().filter(step -> step.hasVerb(Verb.MAINTAIN)).count();
     return new ScheduleSize(
         counterexample.countOperations(),
         counterexample.countTransactions(),

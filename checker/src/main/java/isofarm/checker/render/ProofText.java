@@ -2,7 +2,9 @@ package isofarm.checker.render;
 
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Edge;
+import isofarm.history.proof.Failure;
 import isofarm.history.proof.Observation;
+import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Verb;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +22,10 @@ public final class ProofText {
   }
 
   /** Returns one plain-text sentence per edge, or per cited operation, and then the conclusion. */
-  public static List<String> describeProof(Anomaly anomaly, LongFunction<String> transactionNames) {
+  public static List<String> describeProof(Failure failure, LongFunction<String> transactionNames) {
+    if (!(failure instanceof Anomaly anomaly)) {
+      return List.of("The target failed: " + ((TargetFailure) failure).cause() + ".");
+    }
     ProofText text = new ProofText(transactionNames);
     List<String> sentences = new ArrayList<>();
     for (Edge edge : anomaly.proof().cycle()) {

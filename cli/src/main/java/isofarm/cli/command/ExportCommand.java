@@ -110,7 +110,7 @@ public final class ExportCommand implements Callable<Integer> {
   /** Exports quote the proof, which does not follow an edit of the steps. */
   private static void validateEvidence(Counterexample counterexample) {
     Transactions transactions = Transactions.splitSteps(counterexample.steps());
-    for (Observation cited : counterexample.anomaly().proof().listEvidence()) {
+    for (Observation cited : counterexample.failure().proof().listEvidence()) {
       Transaction transaction = transactions.findTransaction(cited.transaction());
       if (transaction == null || cited.operation() >= transaction.operations().size()) {
         throw new InvalidInputException(

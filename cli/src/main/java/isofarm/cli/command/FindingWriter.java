@@ -8,7 +8,9 @@ import isofarm.history.finding.Finding;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.format.FindingFormat;
 import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.Failure;
 import isofarm.history.step.Step;
+import isofarm.report.table.CaseFacts;
 import isofarm.search.RunListener;
 import isofarm.search.Sighting;
 import java.io.IOException;
@@ -40,23 +42,25 @@ final class FindingWriter implements RunListener {
   }
 
   private void writeFinding(Counterexample counterexample) {
-    Anomaly anomaly = counterexample.anomaly();
+    Failure failure = counterexample.failure();
     Optional<String> rejection =
-        ProofVerifier.verifyProof(counterexample.steps(), origin.model(), anomaly);
+        failure instanceof Anomaly anomaly
+            ? ProofVerifier.verifyProof(counterexample.steps(), origin.model(), anomaly)
+            : Optional.empty();
     if (rejection.isPresent()) {
       throw new InconclusiveException(
-          "the verifier rejected a proof of " + anomaly.anomaly() + ": " + rejection.get());
+          "the verifier rejected a proof of " + failure.anomaly() + ": " + rejection.get());
     }
-    Path file = outputDirectory.resolve(signatures.size() + "-" + anomaly.anomaly() + ".finding");
+    Path file = outputDirectory.resolve(signatures.size() + "-" + failure.anomaly() + ".finding");
     try {
       FindingFormat.writeFinding(file, new Finding(origin, counterexample));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     System.out.printf(
-        "%s (%s) after %,d statements: %s%n",
-        anomaly.anomaly(), anomaly.adyaClass(), counterexample.steps().size(), file);
-    for (String sentence : ProofText.describeProof(anomaly, id -> "T" + id)) {
+        "%s after %,d statements: %s%n",
+        CaseFacts.describeFailure(failure), counterexample.steps().size(), file);
+    for (String sentence : ProofText.describeProof(failure, id -> "T" + id)) {
       System.out.println("  " + sentence);
     }
   }

@@ -15,7 +15,7 @@ public final class EvidenceRules {
   private static final double EFFECTIVE_SHARE_FLOOR = 0.02;
 
   /** Fewer statements of one verb can all be ineffective by chance. */
-  private static final int VERB_SAMPLE_SIZE = 200;
+  private static final int VERB_SAMPLE_SIZE = 100;
 
   private static final int CAMPAIGN_OPERATION_FLOOR = 25;
 

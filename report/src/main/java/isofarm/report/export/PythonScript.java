@@ -5,7 +5,9 @@ import static java.util.stream.Collectors.joining;
 import isofarm.config.TargetSpec;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
+import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Proof;
+import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
@@ -13,7 +15,6 @@ import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
 import isofarm.report.table.Resources;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -39,28 +40,23 @@ public final class PythonScript {
     return fillTemplate(
         header
             + formatSettings(
-                counterexample.anomaly().anomaly(),
+                counterexample.failure().anomaly(),
                 target.statementTimeout(),
                 target.startTimeout()),
         counterexample.steps(),
-        findDecisiveSteps(counterexample, Transactions.splitSteps(counterexample.steps())));
+        counterexample.failure() instanceof Anomaly
+            ? findDecisiveSteps(counterexample, Transactions.splitSteps(counterexample.steps()))
+            : Set.of());
   }
 
   /** Renders a run that ended in a target failure, as a script that detects a crash or a hang. */
   public static String renderFailureScript(List<Step> steps) {
-    List<Step> sentSteps = new ArrayList<>(steps);
-    int lastIndex = steps.size() - 1;
-    if (lastIndex >= 0 && steps.get(lastIndex).reply().equals(Reply.CLOSED)) {
-      // The failure closed this connection, so the script must wait for the reply instead.
-      Step last = steps.get(lastIndex);
-      sentSteps.set(
-          lastIndex,
-          new Step(
-              last.session(), last.request(), new Reply.Failure("NOREPLY"), 0, false, last.sql()));
-    }
     return fillTemplate(
-        formatSettings("", TargetSpec.DEFAULT_STATEMENT_TIMEOUT, TargetSpec.DEFAULT_START_TIMEOUT),
-        sentSteps,
+        formatSettings(
+            "crash or hang",
+            TargetSpec.DEFAULT_STATEMENT_TIMEOUT,
+            TargetSpec.DEFAULT_START_TIMEOUT),
+        steps,
         Set.of());
   }
 
@@ -95,7 +91,7 @@ public final class PythonScript {
    */
   private static Set<Integer> findDecisiveSteps(
       Counterexample counterexample, Transactions transactions) {
-    Proof proof = counterexample.anomaly().proof();
+    Proof proof = counterexample.failure().proof();
     Set<Long> citedIds = Set.copyOf(proof.listTransactions());
     Set<Integer> decisiveSteps = new HashSet<>();
     proof
@@ -121,6 +117,15 @@ public final class PythonScript {
   }
 
   private static String formatStep(Step step, Reply finalReply, boolean isDecisive) {
+    if (step.action() instanceof Action.Sleep sleep) {
+      return "    Step(0, [], \"+OK\", sleep=" + sleep.millis() / 1000.0 + "),\n";
+    } else if (!step.isRequest()) {
+      return "    Step("
+          + step.session()
+          + ", [], \"+OK\""
+          + (step.action() instanceof Action.Disconnect ? ", closes=True" : "")
+          + "),\n";
+    }
     return "    Step("
         + step.session()
         + ", "

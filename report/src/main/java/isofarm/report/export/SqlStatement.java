@@ -33,13 +33,20 @@ record SqlStatement(int session, String name, @Nullable String sql, String annot
     Set<Integer> openSessions = new LinkedHashSet<>();
     for (Timeline.Event event : timeline.listEvents()) {
       Step step = counterexample.steps().get(event.stepNumber() - 1);
-      int session = event.session();
+      // A sleep has no session, so it is annotated in the previous statement's.
+      int session =
+          event.session() == 0 && !statements.isEmpty()
+              ? statements.get(statements.size() - 1).session()
+              : event.session();
       String name = "s" + session + "_" + event.stepNumber();
       String sql = event.kind() == Timeline.Kind.WOKEN ? null : step.sql();
       if (sql != null && step.reply().equals(DEADLOCK_VICTIM)) {
         sql = VICTIM_PREFIX + sql;
       }
       statements.add(new SqlStatement(session, name, sql, timeline.describeEvent(event)));
+      if (!step.isRequest()) {
+        continue;
+      }
       Verb verb = step.request().verb();
       boolean staysOpen = verb == Verb.BEGIN || verb.isOperation();
       openSessions.remove(session);

@@ -35,7 +35,7 @@ public final class CaseViews {
     }
     return new CaseView(
         summary.id(),
-        CaseFacts.describeAnomaly(shownCase.counterexample().anomaly()),
+        CaseFacts.describeFailure(shownCase.counterexample().failure()),
         List.of(row.group().status().toString(), summary.label().toString()),
         "Case "
             + summary.id()

@@ -2,6 +2,7 @@ package isofarm.report.html;
 
 import isofarm.checker.render.ProofSvg;
 import isofarm.history.finding.Counterexample;
+import isofarm.history.proof.Anomaly;
 import isofarm.report.timeline.Explanation;
 import isofarm.report.timeline.Timeline;
 
@@ -14,9 +15,9 @@ public record ScheduleView(Timeline timeline, String cycleSvg, Explanation expla
   static ScheduleView viewSchedule(Counterexample counterexample) {
     Timeline timeline = Timeline.layOutSchedule(counterexample);
     String cycleSvg =
-        counterexample.anomaly().proof().cycle().isEmpty()
-            ? ""
-            : ProofSvg.renderProof(timeline.anomaly(), timeline::getTransactionName);
+        timeline.failure() instanceof Anomaly anomaly && !anomaly.proof().cycle().isEmpty()
+            ? ProofSvg.renderProof(anomaly, timeline::getTransactionName)
+            : "";
     return new ScheduleView(timeline, cycleSvg, Explanation.explainProof(timeline));
   }
 }

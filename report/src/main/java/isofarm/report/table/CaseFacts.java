@@ -12,6 +12,7 @@ import isofarm.history.finding.Case;
 import isofarm.history.finding.Minimality;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.Failure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -21,10 +22,10 @@ import org.jspecify.annotations.Nullable;
 public final class CaseFacts {
   private CaseFacts() {}
 
-  public static String describeAnomaly(Anomaly anomaly) {
-    return anomaly.adyaClass().equals(anomaly.anomaly())
-        ? anomaly.anomaly()
-        : anomaly.anomaly() + " (" + anomaly.adyaClass() + ")";
+  public static String describeFailure(Failure failure) {
+    return failure instanceof Anomaly anomaly && !anomaly.adyaClass().equals(anomaly.anomaly())
+        ? anomaly.anomaly() + " (" + anomaly.adyaClass() + ")"
+        : failure.anomaly();
   }
 
   /** Returns the label, the replay counts and the size. */

@@ -22,7 +22,7 @@ public final class CaseText {
   public static String describeCase(Case shownCase) {
     Counterexample counterexample = shownCase.counterexample();
     return escapeLine(
-            "Case " + shownCase.id() + ": " + CaseFacts.describeAnomaly(counterexample.anomaly()))
+            "Case " + shownCase.id() + ": " + CaseFacts.describeFailure(counterexample.failure()))
         + "\n  "
         + CaseFacts.describeStrength(shownCase)
         + "\n  "

@@ -13,7 +13,7 @@ import java.util.List;
 public record Explanation(List<String> sentences, String conclusion) {
   public static Explanation explainProof(Timeline timeline) {
     List<String> lines =
-        ProofText.describeProof(timeline.anomaly(), timeline::getTransactionName).stream()
+        ProofText.describeProof(timeline.failure(), timeline::getTransactionName).stream()
             .map(ControlCharacters::escapeLine)
             .toList();
     return new Explanation(lines.subList(0, lines.size() - 1), lines.get(lines.size() - 1));

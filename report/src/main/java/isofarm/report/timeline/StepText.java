@@ -2,11 +2,13 @@ package isofarm.report.timeline;
 
 import static java.util.stream.Collectors.joining;
 
+import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import isofarm.report.table.ControlCharacters;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.IntStream;
 
 /** Formats requests and replies to fit in a table cell. */
@@ -18,7 +20,19 @@ public final class StepText {
 
   private StepText() {}
 
-  static String formatRequest(Request request) {
+  static String formatAction(Action action) {
+    String name = action.getClass().getSimpleName().toLowerCase(Locale.ROOT);
+    if (action instanceof Request request) {
+      return formatRequest(request);
+    } else if (action instanceof Action.Sleep sleep) {
+      return "sleep " + sleep.millis() + " ms";
+    } else if (action instanceof Action.Connect connect) {
+      return "connect to node " + connect.node();
+    }
+    return name;
+  }
+
+  private static String formatRequest(Request request) {
     // Every transaction of a run has the same level, which the case's header states.
     return request.verb() == Verb.BEGIN
         ? "BEGIN"

@@ -3,7 +3,7 @@ package isofarm.report.timeline;
 import static java.util.stream.Collectors.joining;
 
 import isofarm.history.finding.Counterexample;
-import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.Failure;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -11,12 +11,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * A schedule laid out with one column per session. All text is free of control characters.
  *
- * @param sessions the sessions that have an event, ascending
+ * @param sessions the sessions that have an event, ascending; 0 stands for sleeps and faults
  * @param transactionNames {@code T1}, {@code T2} and so on in BEGIN order, by transaction id
- * @param anomaly the counterexample's, with its cycle starting at the earliest transaction
+ * @param failure the counterexample's, with its cycle starting at the earliest transaction
  */
 public record Timeline(
-    List<Integer> sessions, List<Row> rows, Map<Long, String> transactionNames, Anomaly anomaly) {
+    List<Integer> sessions, List<Row> rows, Map<Long, String> transactionNames, Failure failure) {
   /** One line of the table. */
   public sealed interface Row {}
 
@@ -60,6 +60,10 @@ public record Timeline(
   /** Lays out every step of {@code counterexample}. */
   public static Timeline layOutUnfolded(Counterexample counterexample) {
     return new TimelineBuilder(counterexample, false).buildTimeline();
+  }
+
+  public static String formatColumnName(int session) {
+    return session == 0 ? "Environment" : "Session " + session;
   }
 
   public String getTransactionName(long transaction) {

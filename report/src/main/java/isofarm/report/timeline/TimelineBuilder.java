@@ -3,8 +3,10 @@ package isofarm.report.timeline;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Edge;
+import isofarm.history.proof.Failure;
 import isofarm.history.proof.Observation;
 import isofarm.history.proof.Proof;
+import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
@@ -20,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -35,7 +38,7 @@ final class TimelineBuilder {
 
   private final List<Step> steps;
   private final Transactions transactions;
-  private final Anomaly anomaly;
+  private final Failure failure;
   private final Set<Long> citedTransactions;
   private final boolean foldsTransactions;
   private final boolean foldsMaintenance;
@@ -52,16 +55,22 @@ final class TimelineBuilder {
   TimelineBuilder(Counterexample counterexample, boolean mayFold) {
     steps = counterexample.steps();
     transactions = Transactions.splitSteps(steps);
-    anomaly = rotateCycle(counterexample.anomaly());
-    Proof proof = anomaly.proof();
+    failure =
+        counterexample.failure() instanceof Anomaly anomaly
+            ? rotateCycle(anomaly)
+            : counterexample.failure();
+    Proof proof = failure.proof();
     citedTransactions = new HashSet<>(proof.listTransactions());
+    if (failure instanceof TargetFailure && !steps.isEmpty()) {
+      Optional.ofNullable(findTransaction(steps.size() - 1)).ifPresent(citedTransactions::add);
+    }
     foldsTransactions =
         mayFold
             && (steps.size() > UNFOLDED_STEP_LIMIT
                 || steps.stream().map(Step::session).distinct().count() > UNFOLDED_SESSION_LIMIT);
     foldsMaintenance =
         foldsTransactions
-            && steps.stream().filter(step -> step.request().verb() == Verb.MAINTAIN).count()
+            && steps.stream().filter(step -> step.hasVerb(Verb.MAINTAIN)).count()
                 > UNFOLDED_MAINTENANCE_LIMIT;
     List<List<Observation>> evidenceBySentence =
         Stream.concat(
@@ -131,7 +140,7 @@ final class TimelineBuilder {
       }
     }
     closeFold();
-    return new Timeline(List.copyOf(sessions), rows, transactionNames, anomaly);
+    return new Timeline(List.copyOf(sessions), rows, transactionNames, failure);
   }
 
   private SortedSet<Integer> citeObservation(Observation observation) {
@@ -146,6 +155,10 @@ final class TimelineBuilder {
 
   private void addStep(int stepIndex) {
     Step step = steps.get(stepIndex);
+    if (!step.isRequest()) {
+      addEvent(Kind.STATEMENT, stepIndex, "");
+      return;
+    }
     Verb verb = step.request().verb();
     if (transactions.findTransaction(stepIndex) != null) {
       transactionNames.put((long) stepIndex, "T" + (transactionNames.size() + 1));
@@ -199,7 +212,7 @@ final class TimelineBuilder {
             stepIndex + 1,
             step.session(),
             findTransaction(stepIndex),
-            isWakeUp ? step.request().verb().name() : StepText.formatRequest(step.request()),
+            isWakeUp ? step.request().verb().name() : StepText.formatAction(step.action()),
             result,
             kind != Kind.BLOCKED && step.reply() instanceof Reply.Failure,
             isWakeUp || step.sql() == null ? null : StepText.formatSql(step.sql()),

@@ -4,8 +4,10 @@
   python3 SCRIPT --port 6380                 uses a running server, which must be empty
   python3 SCRIPT -- ./server --port {port} --data-dir {data_dir}     starts a fresh server
 
-Exit status: 1 if what was recorded recurs, 0 if it does not, 2 for invalid usage, and 3 if the
-server fails in another way.
+Exit status: 1 if the recorded anomaly recurs, or the server crashes, hangs, answers a valid
+statement with an error or returns a value that no live transaction wrote; 0 if none of that
+happens in any run, and the same transactions commit and read correctly when they run one at a
+time; 2 for invalid usage; 3 otherwise. Other anomalies need the checker of `isofarm replay`.
 """
 
 from __future__ import annotations
@@ -27,21 +29,24 @@ from typing import Iterator, List, Union
 # A reply is None (nil), bytes (bulk string), int, a list, or a str that starts with + or -.
 Reply = Union[None, bytes, int, str, List["Reply"]]
 CLOSED = "-CLOSED"
+READ_VERBS = ("GET", "GETFORUPDATE", "SCAN")
+WRITE_VERBS = ("PUT", "APPEND", "DELETE")
 
 
 @dataclass
 class Step:
     session: int
-    request: list[str]  # one character per byte
+    request: list[str]  # one character per byte; empty for a step that sends nothing
     reply: Reply  # the recorded result; for a paused statement, the reply to its last RESUME
     delay: int = 0  # the number of later steps that are sent before the reply arrives
     raced: bool = False  # the next step is sent without waiting for this one
     closes: bool = False  # the connection was closed before this request's reply
     decisive: bool = False  # the anomaly recurs if every decisive step gets its recorded result
+    sleep: float = 0.0
 
 
 # BEGIN CASE: the export replaces this block.
-ANOMALY = ""  # empty if the recording ends in a crash or a hang
+ANOMALY = ""
 TIMEOUT = 0.0
 START_TIMEOUT = 0.0
 STEPS: list[Step] = []
@@ -50,6 +55,10 @@ STEPS: list[Step] = []
 
 class ScheduleBlocked(Exception):
     """A statement waits for a lock where the recorded one did not."""
+
+
+class ServerFailure(Exception):
+    """The server crashed, hung, or gave a reply that no correct server gives."""
 
 
 class Connection:
@@ -97,10 +106,16 @@ class Session:
     statement_index: int = -1  # the step that the next reply answers
     outstanding_index: int | None = None  # the step that was sent and has no reply yet
     paused: bool = False
+    aborted: bool = False  # the rest of the transaction is skipped
 
 
 class Replay:
-    def __init__(self, port: int, timeout: float, block_timeout: float) -> None:
+    def __init__(self, port: int, timeout: float, block_timeout: float, prefix: str) -> None:
+        """Connects to port. Every key is sent with prefix, so that a server can be reused."""
+        self.prefix = prefix
+        # A listed waiter may still be woken by deadlock resolution, so the full timeout applies.
+        self.trust_waits = False
+        self.lines: list[str] = []
         self.port = port
         self.timeout = timeout
         self.block_timeout = block_timeout
@@ -108,7 +123,8 @@ class Replay:
         features = self.control.call_command("FEATURES")
         self.has_waits = isinstance(features, list) and b"waits" in features
         self.sessions = {
-            number: self.open_session() for number in sorted({step.session for step in STEPS})
+            number: self.open_session()
+            for number in sorted({step.session for step in STEPS} - {0})
         }
         self.results: dict[int, Reply] = {}
 
@@ -125,6 +141,11 @@ class Replay:
             self.finish_statement(session)
 
     def release_step(self, index: int, step: Step) -> None:
+        if not step.request:
+            time.sleep(step.sleep)
+            if step.closes:
+                self.close_session(self.sessions[step.session])
+            return
         session = self.sessions[step.session]
         if step.request == ["RESUME"]:
             self.receive_reply(session)
@@ -132,8 +153,10 @@ class Replay:
                 return
         else:
             self.finish_statement(session)
+            if session.aborted and step.request[0] in (*READ_VERBS, *WRITE_VERBS, "COMMIT"):
+                return
             session.statement_index = index
-        session.connection.send_request(step.request)
+        session.connection.send_request(add_prefix(step.request, self.prefix))
         session.outstanding_index = index
         if step.delay > 0 and not step.raced:
             self.wait_for_reply(session, self.timeout if self.has_waits else self.block_timeout)
@@ -145,7 +168,7 @@ class Replay:
             sent_index = session.outstanding_index
             if sent_index is None or sent_index + STEPS[sent_index].delay > index:
                 continue
-            if STEPS[sent_index].closes:
+            if is_cancelled(sent_index):
                 self.close_session(session)
             else:
                 due_sessions.append(session)
@@ -154,12 +177,13 @@ class Replay:
 
     def close_session(self, session: Session) -> None:
         session.connection.close()
+        if session.outstanding_index is not None or session.paused:
+            self.record_result(session.statement_index, CLOSED)
         session.outstanding_index = None
         session.paused = False
-        self.record_result(session.statement_index, CLOSED)
 
     def finish_statement(self, session: Session) -> None:
-        if session.outstanding_index is not None and STEPS[session.outstanding_index].closes:
+        if session.outstanding_index is not None and is_cancelled(session.outstanding_index):
             self.close_session(session)
         self.receive_reply(session)
         while session.paused:
@@ -182,8 +206,7 @@ class Replay:
     def receive_reply(self, session: Session) -> None:
         if session.outstanding_index is None:
             return
-        # A listed waiter may still be woken by deadlock resolution, so the full timeout applies.
-        if not self.wait_for_reply(session, self.timeout, trust_waits=False):
+        if not self.wait_for_reply(session, self.timeout, self.trust_waits):
             step_number = session.outstanding_index + 1
             if self.has_waits and not self.is_waiting(session):
                 raise TimeoutError(f"step {step_number} got no reply in {self.timeout} s")
@@ -193,7 +216,8 @@ class Replay:
         session.outstanding_index = None
         session.paused = isinstance(reply, str) and reply.startswith("+YIELD")
         if not session.paused:
-            self.record_result(session.statement_index, reply)
+            session.aborted = isinstance(reply, str) and reply.startswith("-")
+            self.record_result(session.statement_index, remove_prefix(reply, self.prefix))
 
     def record_result(self, index: int, reply: Reply) -> None:
         self.results[index] = reply
@@ -202,7 +226,37 @@ class Replay:
         line = f"{index + 1:4}  session {step.session}  {request} -> {abbreviate_value(reply)}"
         if not are_equivalent(reply, step.reply):
             line += f"  (recorded: {abbreviate_value(step.reply)})"
-        print(line)
+        self.lines.append(line)
+        if are_equivalent(reply, "-ERR"):
+            raise ServerFailure(f"step {index + 1} got {abbreviate_value(reply)}")
+
+    def check_reads(self) -> None:
+        """Raises ServerFailure if a read returned a value that it cannot have seen."""
+        transactions = list_transactions()
+        live_writes = {
+            write
+            for indexes in transactions
+            if STEPS[indexes[-1]].request == ["COMMIT"]
+            and not are_equivalent(self.results.get(indexes[-1], "-ABORTED"), "-ABORTED")
+            for write in list_writes(indexes)
+        }
+        for indexes in transactions:
+            own_writes = list_writes(indexes)
+            for index in indexes:
+                for row in list_elements(STEPS[index].request, self.results.get(index)):
+                    if row not in live_writes and row not in own_writes:
+                        raise ServerFailure(f"step {index + 1} read a value that no commit wrote")
+
+    def find_unknown_outcome(self) -> str | None:
+        for index, reply in self.results.items():
+            if are_equivalent(reply, "-UNKNOWN"):
+                return f"the outcome of step {index + 1} is unknown"
+        return None
+
+    def close(self) -> None:
+        self.control.close()
+        for session in self.sessions.values():
+            session.connection.close()
 
     def list_differences(self) -> list[int]:
         """Returns the numbers of the decisive steps that did not get their recorded result."""
@@ -212,6 +266,84 @@ class Replay:
             if step.decisive
             and not (index in self.results and are_equivalent(self.results[index], step.reply))
         ]
+
+
+def is_cancelled(index: int) -> bool:
+    """Returns whether the client gave up on a step. Without decisive steps, the server did."""
+    return STEPS[index].closes and any(step.decisive for step in STEPS)
+
+
+def add_prefix(request: list[str], prefix: str) -> list[str]:
+    key_count = 2 if request[0] == "SCAN" else int(request[0] in (*READ_VERBS, *WRITE_VERBS))
+    return [prefix * (0 < index <= key_count) + word for index, word in enumerate(request)]
+
+
+def remove_prefix(reply: Reply, prefix: str) -> Reply:
+    if not isinstance(reply, list):
+        return reply
+    return [
+        item[len(prefix) :] if index % 2 == 0 and isinstance(item, bytes) else item
+        for index, item in enumerate(reply)
+    ]
+
+
+def list_transactions() -> list[list[int]]:
+    """Returns the step indexes of each transaction, without RESUME steps."""
+    transactions: list[list[int]] = []
+    latest: dict[int, list[int]] = {}
+    for index, step in enumerate(STEPS):
+        verb = step.request[0] if step.request else ""
+        if verb == "BEGIN":
+            latest[step.session] = []
+            transactions.append(latest[step.session])
+        if verb in ("BEGIN", *READ_VERBS, *WRITE_VERBS, "COMMIT"):
+            latest.get(step.session, []).append(index)
+    return transactions
+
+
+def list_writes(indexes: list[int]) -> set[tuple[str, str]]:
+    requests = (STEPS[index].request for index in indexes)
+    return {
+        element
+        for request in requests
+        if request[0] in ("PUT", "APPEND")
+        for element in list_elements(request, request[2].encode("latin-1"))
+    }
+
+
+def list_elements(request: list[str], reply: Reply) -> list[tuple[str, str]]:
+    """Returns the key of each value in reply with each of its comma-separated elements."""
+    items = [request[1].encode("latin-1"), reply] if isinstance(reply, bytes) else reply
+    if not isinstance(items, list):
+        return []
+    words = [item.decode("latin-1") for item in items if isinstance(item, bytes)]
+    return [(key, part) for key, value in zip(words[::2], words[1::2]) for part in value.split(",")]
+
+
+def compute_reply(request: list[str], rows: dict[bytes, bytes]) -> Reply:
+    """Applies request to rows, and returns the reply of a server without concurrency."""
+    verb, (key, value, *_) = request[0], [word.encode("latin-1") for word in (*request[1:], "", "")]
+    if verb == "SCAN":
+        return [item for row in sorted(rows.items()) if key <= row[0] < value for item in row]
+    if verb in READ_VERBS:
+        return rows.get(key)
+    if verb == "DELETE":
+        rows.pop(key, None)
+    elif verb in WRITE_VERBS:
+        rows[key] = (rows.get(key, b"") if verb == "APPEND" else b"") + value
+    return "+OK"
+
+
+def find_serial_difference(connection: Connection, prefix: str) -> str | None:
+    """Commits the transactions one at a time, and describes the first unexpected reply."""
+    rows: dict[bytes, bytes] = {}
+    for indexes in list_transactions():
+        requests = [STEPS[index].request for index in indexes if STEPS[index].request != ["COMMIT"]]
+        for request in (*requests, ["COMMIT"]):
+            reply = remove_prefix(connection.call_command(*add_prefix(request, prefix)), prefix)
+            if reply != compute_reply(request, rows):
+                return f"without concurrency, {request[0]} got {abbreviate_value(reply)}"
+    return None
 
 
 def are_equivalent(actual: Reply, recorded: Reply) -> bool:
@@ -247,12 +379,17 @@ def start_server(command: list[str], start_timeout: float) -> Iterator[int]:
             process.wait()
 
 
+def is_ready(port: int) -> bool:
+    with contextlib.suppress(OSError), contextlib.closing(Connection(port, 1)) as connection:
+        return connection.call_command("PING") == "+PONG"
+    return False
+
+
 def wait_until_ready(process: subprocess.Popen[bytes], port: int, timeout: float) -> None:
     deadline = time.monotonic() + timeout
     while process.poll() is None:
-        with contextlib.suppress(OSError), contextlib.closing(Connection(port, 1)) as connection:
-            if connection.call_command("PING") == "+PONG":
-                return
+        if is_ready(port):
+            return
         if time.monotonic() > deadline:
             raise TimeoutError(f"the server did not answer PING on port {port} in {timeout} s")
         time.sleep(0.02)
@@ -274,44 +411,70 @@ def parse_arguments() -> argparse.Namespace:
         default=0.5,
         help="seconds for a statement to reach its lock on a server without WAITS",
     )
+    parser.add_argument("--runs", type=int, default=20, help="replays before exit status 0")
     parser.add_argument("command", nargs="*", help="the server's command line, after --")
     arguments = parser.parse_args()
     if (arguments.port is None) == (not arguments.command):
         parser.error("expected either --port or a server command after --")
+    if arguments.runs < 1:
+        parser.error(f"--runs must be at least 1, got {arguments.runs}")
     return arguments
 
 
-def replay_case(port: int, arguments: argparse.Namespace) -> int:
-    replay = Replay(port, arguments.timeout, arguments.block_timeout)
+def judge_replay(replay: Replay, serial_prefix: str) -> str | None:
+    """Raises ServerFailure, or returns why the run is inconclusive, or None if it passed."""
     try:
-        replay.run_steps()
-        if not ANOMALY:
-            replay.control.call_command("PING")
-    except ScheduleBlocked as blocked:
-        print(blocked)
+        try:
+            replay.run_steps()
+        except ScheduleBlocked as blocked:
+            replay.lines.append(str(blocked))
+            replay.trust_waits = True
+        if any(step.decisive for step in STEPS) and not replay.list_differences():
+            raise ServerFailure(ANOMALY)
+        replay.check_reads()
+        replay.close()
+        with contextlib.closing(Connection(replay.port, replay.timeout)) as connection:
+            difference = find_serial_difference(connection, serial_prefix)
+        return replay.find_unknown_outcome() or difference
     except OSError as error:
-        if ANOMALY:
-            raise
-        print(f"reproduced: a crash or a hang: {error}")
-        return 1
-    if not ANOMALY:
-        print("not reproduced: the server neither crashed nor hung")
-        return 0
-    differences = replay.list_differences()
-    if differences:
-        print(f"not reproduced: the results of steps {differences} differ from the recording")
-        return 0
-    print(f"reproduced: {ANOMALY}")
-    return 1
+        if isinstance(error, ConnectionError) and is_ready(replay.port):
+            return str(error)
+        raise ServerFailure(f"a crash or a hang: {error}") from error
+
+
+def replay_case(arguments: argparse.Namespace) -> int:
+    problems = []
+    was_blocked = False
+    for run_index in range(arguments.runs):
+        with contextlib.ExitStack() as resources:
+            port = arguments.port or resources.enter_context(
+                start_server(arguments.command, arguments.start_timeout)
+            )
+            prefix = f"!{run_index}:" if arguments.port and run_index else ""
+            replay = Replay(port, arguments.timeout, arguments.block_timeout, prefix)
+            resources.callback(replay.close)
+            replay.trust_waits = was_blocked
+            try:
+                problem = judge_replay(replay, f"!{run_index};")
+            except ServerFailure as failure:
+                print(*replay.lines, f"reproduced: {failure}", sep="\n")
+                return 1
+            was_blocked = replay.trust_waits
+            if run_index == 0:
+                print(*replay.lines, sep="\n")
+            if problem:
+                problems.append(problem)
+    # A correct server may abort or time out now and then.
+    if 2 * len(problems) >= arguments.runs:
+        print(f"inconclusive: {problems[0]}", file=sys.stderr)
+        return 3
+    print(f"not reproduced: no {ANOMALY} in {arguments.runs} runs")
+    return 0
 
 
 def main() -> int:
-    arguments = parse_arguments()
     try:
-        if arguments.port is not None:
-            return replay_case(arguments.port, arguments)
-        with start_server(arguments.command, arguments.start_timeout) as port:
-            return replay_case(port, arguments)
+        return replay_case(parse_arguments())
     except (OSError, ValueError) as error:
         print(f"inconclusive: {error}", file=sys.stderr)
         return 3

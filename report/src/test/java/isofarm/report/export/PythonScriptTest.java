@@ -5,7 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import isofarm.config.Protocol;
 import isofarm.config.TargetSpec;
 import isofarm.execution.replay.LocalReplayer;
+import isofarm.history.finding.Case;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Label;
+import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.report.Cases;
 import isofarm.report.Programs;
@@ -100,6 +106,63 @@ class PythonScriptTest {
     Result result = runScript(script, buildCommand(noise));
     assertThat(result.exitCode()).as(result.output()).isEqualTo(expectedExitCode);
     assertThat(result.output()).contains("reproduced: ");
+  }
+
+  @Test
+  void crashCaseWithASleepIsRenderedAndExported() throws Exception {
+    List<Step> steps =
+        new ArrayList<>(Cases.parseSteps("1 BEGIN serializable\n1 PUT x 1 -> -CLOSED"));
+    steps.add(1, new Step(0, new Action.Sleep(5), Reply.OK, 0));
+    Case template = Cases.createCase("a", LOST_UPDATE);
+    Case crash =
+        new Case(
+            "a",
+            "g1",
+            template.origin(),
+            new Counterexample(steps, new TargetFailure.Crash("it exited")),
+            Label.WITNESSED,
+            template.replays(),
+            null,
+            0,
+            "");
+    Path script =
+        Files.writeString(directory.resolve("crash.py"), ExportFormat.PYTHON.exportCase(crash));
+
+    assertThat(script).content().contains("sleep 5 ms", "The target failed: it exited.");
+    assertThat(runScript(script, buildCommand("--crashes 100")).exitCode()).isEqualTo(1);
+    assertThat(runScript(script, buildCommand("--crashes 0")).exitCode()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--timer-aborts 100, 3",
+    "--unknown-commits 100, 3",
+    "--dropped-connections 100, 3",
+    "--crashes 10, 1"
+  })
+  void brokenServerWithoutTheAnomalyDoesNotPass(String noise, int expectedExitCode)
+      throws Exception {
+    Result result = runScript(exportScript(Cases.parseSteps(LOST_UPDATE)), buildCommand(noise));
+
+    assertThat(result.exitCode()).as(result.output()).isEqualTo(expectedExitCode);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "b'garbage', a value that no commit wrote",
+    "str('-ERR index corrupted'), -ERR index corrupted"
+  })
+  void wrongReadIsAFailure(String pythonReply, String expectedOutput) throws Exception {
+    Path script = exportScript(Cases.parseSteps(LOST_UPDATE));
+    // The stand-in has no such defect, so the script's decoder replaces each nil.
+    Files.writeString(
+        script,
+        Files.readString(script).replaceFirst("(number < 0:\\s+return) None", "$1 " + pythonReply));
+
+    Result result = runScript(script, buildCommand("--engine snapshot"));
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.output()).contains(expectedOutput).doesNotContain("Traceback");
   }
 
   @Test
