@@ -48,10 +48,6 @@ final class ErrorReplyLog {
         || (verb == Verb.COMMIT && Reply.isUnknown(error));
   }
 
-  boolean hasAcceptedLevel() {
-    return !acceptedLevels.isEmpty();
-  }
-
   Map<TargetFailure, Integer> copyStepCountsByFailure() {
     return new LinkedHashMap<>(stepCountsByFailure);
   }

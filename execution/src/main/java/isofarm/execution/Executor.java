@@ -6,7 +6,6 @@ import isofarm.base.InvalidInputException;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
-import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.target.Feature;
@@ -84,7 +83,7 @@ public final class Executor {
    * totalStepCount} steps or this call has taken {@code timeLimit}.
    *
    * @return false if the run has ended, because the source is exhausted or the target failed
-   * @throws InvalidInputException if the target does not support the isolation level
+   * @throws InvalidInputException if the target does not support an action
    */
   public boolean executeSteps(int totalStepCount, Duration timeLimit) throws InterruptedException {
     long startNanos = System.nanoTime();
@@ -255,23 +254,9 @@ public final class Executor {
     steps.setStep(session.stepIndex, createStep(session, reply));
     if (session.request.verb() == Verb.COMMIT && !session.state.isClosed()) {
       consecutiveStallCount = 0;
-    } else if (!errorReplies.hasAcceptedLevel() && session.request.verb() == Verb.BEGIN) {
-      // A separate test transaction would be missing from the schedule, so the first BEGIN decides.
-      checkIsolationLevel(session.request, reply);
     }
     errorReplies.recordReply(session, reply, steps.getSize());
     source.acceptReply(session.number, reply);
-  }
-
-  /** Throws {@link InvalidInputException} if {@code reply} refuses the level of {@code begin}. */
-  public static void checkIsolationLevel(Request begin, Reply reply) {
-    if (reply instanceof Reply.Failure error && error.text().startsWith("ERR")) {
-      throw new InvalidInputException(
-          "the target does not support isolation level "
-              + begin.first()
-              + ": it answered BEGIN with -"
-              + error.text());
-    }
   }
 
   private Step createStep(Session session, Reply reply) {

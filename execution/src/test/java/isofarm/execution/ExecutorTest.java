@@ -6,7 +6,6 @@ import static isofarm.execution.TestTargets.createStandinSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import isofarm.base.InvalidInputException;
 import isofarm.config.IsolationLevel;
 import isofarm.config.TargetSpec;
 import isofarm.execution.replay.LocalReplayer;
@@ -200,13 +199,6 @@ class ExecutorTest {
     assertThat(executor.getSteps())
         .anyMatch(step -> step.reply().equals(Reply.CLOSED))
         .anyMatch(step -> step.session() > 8);
-  }
-
-  @Test
-  void unsupportedLevelIsInvalidInput() {
-    assertThatThrownBy(() -> executeRun(createStandinSpec("--engine snapshot"), createSource(1)))
-        .isInstanceOf(InvalidInputException.class)
-        .hasMessageContaining("does not support isolation level serializable");
   }
 
   @Test

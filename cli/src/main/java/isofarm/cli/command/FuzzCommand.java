@@ -4,6 +4,7 @@ import isofarm.base.InputFiles;
 import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
 import isofarm.config.Campaign;
+import isofarm.execution.doctor.Preflight;
 import isofarm.history.run.RunParameters;
 import isofarm.search.SearchGuide;
 import isofarm.search.SeedRunner;
@@ -58,8 +59,17 @@ public final class FuzzCommand implements Callable<Integer> {
     RunParameters parameters = chooseParameters(campaign);
     Files.createDirectories(outputDirectory);
     CpuAffinity.shareCoreWithTarget(campaign.target());
-    try (Target target = Targets.openTemporaryTarget(campaign.target());
-        Instance instance = target.startInstance()) {
+    try (Target target = Targets.openTemporaryTarget(campaign.target())) {
+      try (Instance instance = target.startInstance()) {
+        Preflight.checkInstance(instance, campaign);
+      }
+      return executeRun(target, campaign, parameters);
+    }
+  }
+
+  private int executeRun(Target target, Campaign campaign, RunParameters parameters)
+      throws IOException, InterruptedException {
+    try (Instance instance = target.startInstance()) {
       RunOutput output =
           new RunOutput(outputDirectory, campaign, seed, parameters, instance.getInfo().build());
       return output.reportRun(

@@ -7,9 +7,7 @@ import isofarm.base.Durations;
 import isofarm.base.EnumNames;
 import isofarm.base.InconclusiveException;
 import isofarm.config.Campaign;
-import isofarm.execution.Executor;
 import isofarm.history.step.Reply;
-import isofarm.history.step.Request;
 import isofarm.target.Feature;
 import isofarm.target.Instance;
 import isofarm.target.RawCommandSupport;
@@ -47,13 +45,16 @@ public final class Doctor {
    * Runs all checks and measurements.
    *
    * @throws InconclusiveException if the target does not start
-   * @throws InvalidInputException if it does not support the campaign's isolation level
+   * @throws InvalidInputException if {@link Preflight} refuses the set-up
    */
   public Diagnosis examineTarget() throws InterruptedException {
+    try (Instance instance = meter.startInstance()) {
+      Preflight.checkInstance(instance, campaign);
+    }
     try {
       Instance first = getClient().getInstance();
       TargetInfo info = first.getInfo();
-      requireIsolationLevel();
+
       checkRules(RequiredRules.listTransactionRules(campaign.search().sessions().maximum()));
       boolean runsTransactions = checks.stream().allMatch(check -> check.problem() == null);
       if (first instanceof RawCommandSupport) {
@@ -70,13 +71,6 @@ public final class Doctor {
     } finally {
       stopInstance();
     }
-  }
-
-  private void requireIsolationLevel() throws InterruptedException {
-    ScriptClient current = getClient();
-    Request begin = current.createBegin();
-    Executor.checkIsolationLevel(begin, current.callStatement(current.openSession(), begin));
-    current.finishCheck();
   }
 
   private void checkLaunchRules() throws InterruptedException {
@@ -155,7 +149,7 @@ public final class Doctor {
   }
 
   private Diagnosis.@Nullable Measurements measureTarget() throws InterruptedException {
-    String rule = "concurrent transactions run without a crash or a hang";
+    String rule = "concurrent transactions run without a crash, a hang or an error reply";
     try {
       Diagnosis.Measurements measurements = meter.measureTarget();
       recordCheck(rule, null);

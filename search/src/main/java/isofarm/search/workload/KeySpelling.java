@@ -5,7 +5,8 @@ import java.util.List;
 
 /**
  * How the keys of a group differ from each other. Each spelling is a way in which a comparison, a
- * hash or a partitioning function can confuse or separate two keys. Keys are valid UTF-8.
+ * hash or a partitioning function can confuse or separate two keys. Keys are valid UTF-8. A
+ * spelling that a collation can affect needs a pair in {@code KeyComparisonCheck}.
  */
 enum KeySpelling {
   /** Adjacent keys with unrelated hashes. */

@@ -1,0 +1,198 @@
+package isofarm.execution.doctor;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import isofarm.base.InvalidInputException;
+import isofarm.config.Campaign;
+import isofarm.config.ConsistencyModel;
+import isofarm.config.IsolationLevel;
+import isofarm.config.TargetSpec;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Verb;
+import isofarm.target.Feature;
+import isofarm.target.Instance;
+import isofarm.target.ReplyConsumer;
+import isofarm.target.TargetFailureException;
+import isofarm.target.TargetInfo;
+import isofarm.target.WaitGraph;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class PreflightTest {
+  private static final Campaign CAMPAIGN =
+      Campaign.forTarget(
+          "test",
+          TargetSpec.forCommand(List.of()),
+          IsolationLevel.SERIALIZABLE,
+          ConsistencyModel.SERIALIZABLE);
+
+  /** Applies each write at once, and passes each reply through {@code fault}. */
+  private static final class MapInstance implements Instance {
+    private final NavigableMap<String, String> rows;
+    private final BiFunction<Request, Reply, Reply> fault;
+    private final Map<Integer, Reply> replies = new HashMap<>();
+
+    MapInstance(Comparator<String> order, BiFunction<Request, Reply, Reply> fault) {
+      rows = new TreeMap<>(order);
+      this.fault = fault;
+    }
+
+    @Override
+    public void sendRequest(int session, Request request) {
+      String key = request.first();
+      if (request.verb() == Verb.PUT) {
+        rows.put(key, request.second());
+      }
+      Reply reply =
+          switch (request.verb()) {
+            case GET -> rows.containsKey(key) ? new Reply.Value(rows.get(key)) : Reply.NIL;
+            case SCAN ->
+                new Reply.Rows(
+                    rows.subMap(key, request.second()).entrySet().stream()
+                        .flatMap(row -> Stream.of(row.getKey(), row.getValue()))
+                        .toList());
+            default -> Reply.OK;
+          };
+      replies.put(session, fault.apply(request, reply));
+    }
+
+    @Override
+    public boolean pollReplies(long timeoutNanos, ReplyConsumer consumer) {
+      replies.forEach(consumer::acceptReply);
+      replies.clear();
+      return true;
+    }
+
+    @Override
+    public TargetInfo getInfo() {
+      return new TargetInfo("map", Set.of(Feature.SCAN), List.of(), 1);
+    }
+
+    @Override
+    public Duration getStatementTimeout() {
+      return Duration.ofMinutes(1);
+    }
+
+    @Override
+    public WaitGraph probeWaits() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void closeSession(int session) {}
+
+    @Override
+    public void checkHealth() {}
+
+    @Override
+    public boolean resetData() {
+      return false;
+    }
+
+    @Override
+    public String readLog() {
+      return "";
+    }
+
+    @Override
+    public Path getDataDirectory() {
+      return null;
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  private static Instance createCollatedInstance(UnaryOperator<String> sortKey) {
+    return new MapInstance(Comparator.comparing(sortKey), (request, reply) -> reply);
+  }
+
+  @Test
+  void eachCollationIsRefusedWithItsCause() {
+    Map<String, UnaryOperator<String>> sortKeys =
+        Map.of(
+            "does not distinguish keys that differ in letter case",
+                key -> key.toLowerCase(Locale.ROOT),
+            "does not distinguish keys that differ in trailing spaces", String::stripTrailing,
+            "does not distinguish keys that differ in trailing NUL", key -> key.replace("\0", ""),
+            "does not distinguish long keys", key -> key.substring(0, Math.min(key.length(), 191)),
+            "misorders keys that differ in bytes above 0x7f", key -> key.replace('\u00c3', '\1'),
+            "misorders keys that contain punctuation", key -> key.replace(';', '!'));
+
+    sortKeys.forEach(
+        (message, sortKey) ->
+            assertThatThrownBy(
+                    () -> Preflight.checkInstance(createCollatedInstance(sortKey), CAMPAIGN))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining(message));
+  }
+
+  @Test
+  void campaignWithoutScansNeedsDistinctKeysInAnyOrder() throws InterruptedException {
+    Campaign campaign =
+        CAMPAIGN.withSearch(CAMPAIGN.search().withDisabledFeatures(List.of("scan")));
+
+    Preflight.checkInstance(createCollatedInstance(key -> key.replace(';', '!')), campaign);
+    assertThatThrownBy(
+            () -> Preflight.checkInstance(createCollatedInstance(String::stripTrailing), campaign))
+        .hasMessageContaining("trailing spaces");
+  }
+
+  @Test
+  void levelThatIsAlwaysRefusedIsInvalidInput() {
+    Instance instance =
+        new MapInstance(Comparator.naturalOrder(), (request, reply) -> new Reply.Failure("ERR no"));
+
+    assertThatThrownBy(() -> Preflight.checkInstance(instance, CAMPAIGN))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("does not support isolation level serializable");
+  }
+
+  static Stream<BiFunction<Request, Reply, Reply>> listBugs() {
+    SplittableRandom random = new SplittableRandom(1);
+    return Stream.of(
+        (request, reply) -> request.verb().isRead() ? new Reply.Value("garbage") : reply,
+        (request, reply) -> reply instanceof Reply.Rows rows ? reverseRows(rows) : reply,
+        (request, reply) -> reply instanceof Reply.Rows ? new Reply.Rows(List.of()) : reply,
+        (request, reply) -> request.verb() == Verb.COMMIT ? new Reply.Failure("ABORTED") : reply,
+        (request, reply) -> random.nextBoolean() ? new Reply.Failure("ERR corrupt") : reply,
+        (request, reply) -> {
+          throw TargetFailureException.forRefusedConnection();
+        });
+  }
+
+  private static Reply reverseRows(Reply.Rows rows) {
+    List<String> reversed = new ArrayList<>();
+    for (int index = 0; index < rows.keysAndValues().size(); index += 2) {
+      reversed.addAll(0, rows.keysAndValues().subList(index, index + 2));
+    }
+    return new Reply.Rows(reversed);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listBugs")
+  void bugIsLeftToTheCampaign(BiFunction<Request, Reply, Reply> bug) {
+    assertThatCode(
+            () ->
+                Preflight.checkInstance(new MapInstance(Comparator.naturalOrder(), bug), CAMPAIGN))
+        .doesNotThrowAnyException();
+  }
+}
