@@ -42,3 +42,28 @@ one seed of 25 transactions, and `--duration 0` exits 3. Both agree with the int
 
 The target-failure threshold (half of the runs) was not derived from a measurement. A run that ends in a crash
 is still checked up to the crash, so crashes cost coverage only when most runs end early.
+
+## Positive evidence
+
+Outside checks of f2a0127 got exit 0 from a build that aborted every writer, one whose scans all failed, one that
+committed once in a campaign, and one whose reads never saw a commit. The commit rate missed all four: readers alone
+are over 10% of the transactions, and a share says nothing about one commit. The known gap above was therefore a wrong
+answer, and so was the crash threshold. Crashes are now failures, and pending findings have groups.
+
+One counter covers the four. An operation is *effective* if its transaction committed and it wrote, or it returned data
+before its transaction's first write, which must then be another's commit. That needs no record of keys or values.
+
+- Each verb that was sent 100 times must be effective in 2% of them. The first sample size, 200, let a build pass whose
+  deletes all abort: a run of 8,000 operations has fewer deletes. With 100, none of 200 runs of 10 to 2,000 operations on
+  a working map is inconclusive.
+- A campaign needs 25 effective writes and 25 effective reads. A run of 500 operations has them, which is about a minute
+  at 100 ms a statement. A single `fuzz` or `proxy` run has no such floor, because a user may ask for ten operations.
+- A seed that failed five times rules out exit 0. With only the 80% floor, a client command that failed on a tenth of
+  its seeds passed.
+
+Counting only reads of keys that were known to be committed was considered, for client programs that read only absent
+keys on purpose. It needs an ordered set of all keys on the hot path, and was not built.
+
+The exported Python script has no checker. It exits 0 only after 20 runs without a crash, an error reply or a value that
+no live transaction wrote, in most of which the same transactions, run serially under another key prefix, give exactly
+the replies of a map. One run would miss a crash in 30% of the conflicts 7 times in 10; 20 miss it once in 1,250.
