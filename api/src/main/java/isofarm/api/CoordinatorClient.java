@@ -19,18 +19,13 @@ import isofarm.api.report.SeedLedgerReport;
 import isofarm.api.status.ClusterStatus;
 import isofarm.api.status.Member;
 import isofarm.api.status.ReplicaSummary;
-import isofarm.api.trial.Trial;
-import isofarm.api.trial.TrialBatch;
-import isofarm.api.trial.TrialBatchReply;
-import isofarm.api.trial.TrialClaim;
-import isofarm.api.trial.TrialClaimReply;
-import isofarm.api.trial.TrialPoll;
-import isofarm.api.trial.TrialPollReply;
 import isofarm.api.work.Heartbeat;
 import isofarm.api.work.HeartbeatReply;
 import isofarm.api.work.LeaseReply;
 import isofarm.api.work.LeaseRequest;
 import isofarm.api.work.OfflineResult;
+import isofarm.api.work.ReplayBatch;
+import isofarm.api.work.ReplayBatchReply;
 import isofarm.api.work.ResultStatus;
 import isofarm.api.work.TaskReport;
 import isofarm.base.Json;
@@ -44,7 +39,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +50,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A method blocks until the leader answers. It throws {@link CoordinatorUnavailableException}
  * after the retry timeout, and {@link ApiException} if the leader refuses the request.
  */
-public final class CoordinatorClient implements ReportSource {
+public final class CoordinatorClient implements WorkerApi, ReportSource {
   private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(30);
 
   private final LeaderTransport transport;
@@ -96,78 +90,79 @@ public final class CoordinatorClient implements ReportSource {
 
   // Worker token.
 
+  @Override
   public HeartbeatReply sendHeartbeat(Heartbeat heartbeat) throws InterruptedException {
-    return post("/v1/heartbeats", heartbeat, HeartbeatReply.class);
+    return send(
+        Call.postJson("/v1/heartbeats", heartbeat, heartbeat.maxWait()), HeartbeatReply.class);
   }
 
+  @Override
   public LeaseReply leaseTask(LeaseRequest request) throws InterruptedException {
-    // The leader never holds a request that carries a result, so a late reply means a silent
-    // leader.
+    // A request with a result is held only briefly, so a late reply means a silent leader.
     Duration maxWait = request.previous() == null ? request.maxWait() : Duration.ZERO;
     return send(Call.postJson("/v1/leases", request, maxWait), LeaseReply.class);
   }
 
+  @Override
   public ResultStatus reportResult(TaskReport report) throws InterruptedException {
     return post("/v1/results", report, ResultStatus.class);
   }
 
+  @Override
   public void reportOfflineResult(String campaignId, OfflineResult result)
       throws InterruptedException {
     post(formatPath("campaigns", campaignId, "/offline-results"), result, ResultStatus.class);
   }
 
-  /** Releases the worker's leases and removes it from the status. */
+  @Override
   public void deregisterWorker(String workerId) throws InterruptedException {
     send(Call.withoutBody("DELETE", formatPath("workers", workerId, "")), Identifier.class);
   }
 
+  @Override
   public CampaignDefinition getDefinition(String campaignId) throws InterruptedException {
     return get(formatPath("campaigns", campaignId, "/definition"), CampaignDefinition.class);
   }
 
-  /** Writes a bundle to {@code file}. The caller verifies the hash. */
+  @Override
   public void downloadBundle(String hash, Path file) throws InterruptedException {
     Call call = Call.withoutBody("GET", formatPath("bundles", hash, "/content"));
     transport.sendToLeader(call, BodyReader.forFile(file), retryTimeout, trafficLog);
   }
 
-  public OfferReply offerShapes(String campaignId, Offer offer) throws InterruptedException {
+  @Override
+  public OfferReply offerFingerprints(String campaignId, Offer offer) throws InterruptedException {
     return post(formatPath("campaigns", campaignId, "/offers"), offer, OfferReply.class);
   }
 
-  /** Returns the finding's id once the finding is durable on a majority of the replicas. */
+  @Override
   public String uploadFinding(String campaignId, FindingUpload upload) throws InterruptedException {
     return post(formatPath("campaigns", campaignId, "/findings"), upload, Identifier.class).id();
   }
 
-  /** Returns the size of the finding's best schedule, which may be smaller than the given one. */
+  @Override
   public ScheduleSize saveCheckpoint(String findingId, Checkpoint checkpoint)
       throws InterruptedException {
     return post(formatPath("findings", findingId, "/checkpoints"), checkpoint, ScheduleSize.class);
   }
 
-  public TrialBatchReply postTrials(TrialBatch batch) throws InterruptedException {
-    return post("/v1/trials", batch, TrialBatchReply.class);
-  }
-
-  public TrialPollReply pollTrials(TrialPoll poll) throws InterruptedException {
-    return send(Call.postJson("/v1/trials/polls", poll, poll.maxWait()), TrialPollReply.class);
-  }
-
-  public Optional<Trial> claimTrial(TrialClaim claim) throws InterruptedException {
-    Call call = Call.postJson("/v1/trials/claims", claim, claim.maxWait());
-    return Optional.ofNullable(send(call, TrialClaimReply.class).trial());
+  @Override
+  public ReplayBatchReply exchangeReplays(ReplayBatch batch) throws InterruptedException {
+    return send(Call.postJson("/v1/replays", batch, batch.maxWait()), ReplayBatchReply.class);
   }
 
   // Worker or read token.
 
-  /** Returns the finding as it was uploaded, in {@code FindingFormat} form. */
   @Override
   public byte[] downloadFinding(String findingId) throws InterruptedException {
     return download(formatPath("findings", findingId, "/history"));
   }
 
-  /** Returns the finding's best checkpoint, or its full history if it has none. */
+  @Override
+  public Counterexample getReducedSchedule(String findingId) throws InterruptedException {
+    return get(formatPath("findings", findingId, "/reduced"), Counterexample.class);
+  }
+
   @Override
   public Counterexample getBestSchedule(String findingId) throws InterruptedException {
     return get(formatPath("findings", findingId, "/best"), Counterexample.class);
@@ -178,7 +173,6 @@ public final class CoordinatorClient implements ReportSource {
     return get(formatPath("cases", caseId, ""), Case.class);
   }
 
-  /** Returns the smallest confirmed schedule of a case that has a {@code confirmedSize}. */
   @Override
   public Case getConfirmedCase(String caseId) throws InterruptedException {
     return get(formatPath("cases", caseId, "/confirmed"), Case.class);

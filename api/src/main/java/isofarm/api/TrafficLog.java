@@ -10,12 +10,10 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import isofarm.api.finding.ScheduleSize;
-import isofarm.api.finding.Shape;
-import isofarm.api.trial.Trial;
-import isofarm.api.trial.TrialResult;
 import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
 import isofarm.history.finding.Counterexample;
+import isofarm.history.run.KnownGroup;
 import isofarm.history.run.RunFeedback;
 import isofarm.history.run.RunParameters;
 import java.io.Closeable;
@@ -60,7 +58,8 @@ public final class TrafficLog implements Closeable {
       @Nullable URI endpoint,
       @Nullable Object body) {}
 
-  private record SightingBody(String campaignId, long seed, Shape shape, long sightedMicros) {}
+  private record SightingBody(
+      String campaignId, long seed, String fingerprintKey, long sightedMicros) {}
 
   private record BytesDigest(int byteCount, String sha256) {}
 
@@ -79,8 +78,7 @@ public final class TrafficLog implements Closeable {
             .addMixIn(RunFeedback.class, Omitted.class)
             .registerModule(
                 new SimpleModule()
-                    .addSerializer(Trial.class, createSerializer(Trial::id))
-                    .addSerializer(TrialResult.class, createSerializer(TrialResult::trialId))
+                    .addSerializer(KnownGroup.class, createSerializer(KnownGroup::causeKey))
                     .addSerializer(byte[].class, createSerializer(Digests::digestBytes))
                     .addSerializer(
                         Counterexample.class, createSerializer(Digests::digestSchedule)));
@@ -92,7 +90,7 @@ public final class TrafficLog implements Closeable {
     private static ScheduleDigest digestSchedule(Counterexample schedule) {
       return new ScheduleDigest(
           ScheduleSize.measureSchedule(schedule),
-          schedule.anomaly().anomaly(),
+          schedule.failure().anomaly(),
           DigestUtils.sha256Hex(Json.MAPPER.valueToTree(schedule.steps()).toString()));
     }
 
@@ -124,9 +122,11 @@ public final class TrafficLog implements Closeable {
     return log;
   }
 
-  /** Records that a worker is about to offer {@code shape}, or to spool it. */
-  public void recordSighting(String campaignId, long seed, Shape shape, Instant sightedAt) {
-    SightingBody body = new SightingBody(campaignId, seed, shape, convertToMicros(sightedAt));
+  /** Records that a worker is about to offer a sighting, or to spool it. */
+  public void recordSighting(
+      String campaignId, long seed, String fingerprintKey, Instant sightedAt) {
+    SightingBody body =
+        new SightingBody(campaignId, seed, fingerprintKey, convertToMicros(sightedAt));
     writeLine("sighting", null, null, null, body);
   }
 

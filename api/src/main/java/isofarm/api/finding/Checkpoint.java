@@ -5,9 +5,9 @@ import isofarm.history.finding.ReplayCounts;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A smaller schedule that reproduced a finding's anomaly type.
+ * A smaller schedule of a finding that has failed on a fresh instance.
  *
- * @param taskId the shrink task that found it; its lease may have ended
+ * @param taskId the task that found it; its lease may have ended
  * @param confirmation the replay counts if the schedule was confirmed on fresh instances
  */
 public record Checkpoint(

@@ -1,5 +1,6 @@
 package isofarm.api.finding;
 
+import isofarm.history.finding.Fingerprint;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -7,10 +8,8 @@ import org.jspecify.annotations.Nullable;
  * A finding to verify and save.
  *
  * @param finding the seed, schedule, history and proof in {@code FindingFormat} form
- * @param sightedAt when the worker's checker reported the anomaly; it serves only latency figures
+ * @param host the machine that ran the seed
+ * @param sightedAt when the worker saw the failure; it serves only latency figures
  */
-public record FindingUpload(Shape shape, byte[] finding, @Nullable Instant sightedAt) {
-  public FindingUpload(Shape shape, byte[] finding) {
-    this(shape, finding, null);
-  }
-}
+public record FindingUpload(
+    Fingerprint fingerprint, byte[] finding, String host, @Nullable Instant sightedAt) {}

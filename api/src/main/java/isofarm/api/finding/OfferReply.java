@@ -2,21 +2,28 @@ package isofarm.api.finding;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import isofarm.base.EnumNames;
+import isofarm.history.run.KnownGroup;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One decision for each offered shape, in order.
+ * One decision for each offered fingerprint, in order.
  *
- * @param retryAfter the time after which to offer the {@code ASK_AGAIN} shapes again
+ * @param retryAfter the time after which to offer the {@code ASK_AGAIN} fingerprints again
+ * @param knownGroups null if {@code knownGroupsVersion} equals that of the offer
  */
-public record OfferReply(List<Decision> decisions, Duration retryAfter) {
+public record OfferReply(
+    List<Decision> decisions,
+    Duration retryAfter,
+    long knownGroupsVersion,
+    @Nullable List<KnownGroup> knownGroups) {
   /** What the worker does with a sighting. */
   public enum Decision {
     UPLOAD,
-    /** Enough findings of this shape are durable. This does not acknowledge the sighting. */
+    /** The sighting is sampled out. A finding with its fingerprint key is durable. */
     DUPLICATE,
-    /** Another upload of this shape is in progress, and may fail. */
+    /** No finding with this key is durable, but uploads are in progress, and may fail. */
     ASK_AGAIN;
 
     @JsonValue

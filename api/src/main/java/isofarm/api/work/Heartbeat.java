@@ -1,26 +1,27 @@
 package isofarm.api.work;
 
+import java.time.Duration;
 import java.util.List;
 
 /**
- * A worker's periodic liveness message.
+ * A worker's liveness message. It is a long poll: the leader replies as soon as it has a new
+ * instruction, and the worker sends the next heartbeat at once.
  *
  * @param tasks every leased task whose result has not been acknowledged
- * @param trialIds every trial that a slot is replaying for another worker
+ * @param spooledFindingCount the sightings that await an offer or an upload; a drain waits for them
  * @param diskBytes the size of the worker's spool, bundle cache and instance directories
+ * @param maxWait the previous reply's {@code interval}, or zero for an immediate reply
  */
 public record Heartbeat(
     WorkerIdentity worker,
     List<HeldTask> tasks,
-    List<String> trialIds,
     int spooledFindingCount,
-    long diskBytes) {
-
+    long diskBytes,
+    Duration maxWait) {
   /**
    * One held task.
    *
-   * @param progress any counter that changes while the task advances, such as statements released
-   *     plus replays completed plus offers sent
+   * @param progress any counter that changes while the task advances
    */
   public record HeldTask(long taskId, long progress) {}
 }

@@ -11,7 +11,7 @@ import java.util.List;
  *     and report it
  * @param fuzzingCampaignIds the campaigns that the worker may fuzz during a coordinator outage
  * @param slotLimit the number of a worker's slots that some active campaign can use
- * @param interval the time until the next heartbeat
+ * @param interval the longest time between two heartbeats
  */
 public record HeartbeatReply(
     List<Long> droppedTaskIds,

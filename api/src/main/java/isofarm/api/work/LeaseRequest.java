@@ -6,9 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A slot's request for work.
  *
- * @param slotIndex the slot's index in its worker, from 0; only slots below a campaign's {@code
- *     max_instances} get its tasks
- * @param standby whether the slot is an extra one beside long runs; it gets only shrinks and trials
+ * @param slotIndex the slot's index in its worker, from 0. On each host, only {@code max_instances}
+ *     slots ever get a campaign's tasks
  * @param requestId unique within the worker; a repeated request returns the same task
  * @param previous the result of the slot's previous task, which is recorded first
  * @param maxWait how long the coordinator may delay a reply without work; at most 30 s
@@ -16,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 public record LeaseRequest(
     WorkerIdentity worker,
     int slotIndex,
-    boolean standby,
     String requestId,
     @Nullable TaskReport previous,
     Duration maxWait) {}

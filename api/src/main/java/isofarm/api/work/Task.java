@@ -2,15 +2,21 @@ package isofarm.api.work;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import isofarm.history.finding.Cause;
 import isofarm.history.run.RunParameters;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** Leased work. Each lease has its own {@code taskId}, which fences earlier holders. */
+/**
+ * Leased work. Each lease has its own {@code taskId}, which fences earlier holders; the id of a
+ * task that is not leased yet is 0.
+ */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
 @JsonSubTypes({
   @JsonSubTypes.Type(value = Task.Fuzz.class, name = "fuzz"),
-  @JsonSubTypes.Type(value = Task.Shrink.class, name = "shrink"),
+  @JsonSubTypes.Type(value = Task.Reduce.class, name = "reduce"),
+  @JsonSubTypes.Type(value = Task.Publish.class, name = "publish"),
+  @JsonSubTypes.Type(value = Task.Replay.class, name = "replay"),
   @JsonSubTypes.Type(value = Task.Confirm.class, name = "confirm"),
   @JsonSubTypes.Type(value = Task.Retest.class, name = "retest")
 })
@@ -20,6 +26,16 @@ public sealed interface Task {
   /** Returns the campaign on whose build the task runs. */
   String campaignId();
 
+  /** Returns a text that is equal for all leases of one job, and unique in the campaign. */
+  String getJobId();
+
+  Task withTaskId(long newTaskId);
+
+  /** A task on one stored finding. */
+  sealed interface FindingTask extends Task {
+    String findingId();
+  }
+
   /**
    * Run one seed.
    *
@@ -27,21 +43,122 @@ public sealed interface Task {
    */
   record Fuzz(
       long taskId, String campaignId, long seed, RunParameters parameters, Duration timeLimit)
-      implements Task {}
+      implements Task {
+    @Override
+    public String getJobId() {
+      return "fuzz/" + seed;
+    }
 
-  /** Shrink a finding, starting from its best checkpoint if it has one. */
-  record Shrink(long taskId, String campaignId, String findingId, boolean hasCheckpoint)
-      implements Task {}
-
-  /** Replay a finding's full schedule 10 times. */
-  record Confirm(long taskId, String campaignId, String findingId) implements Task {}
+    @Override
+    public Fuzz withTaskId(long newTaskId) {
+      return new Fuzz(newTaskId, campaignId, seed, parameters, timeLimit);
+    }
+  }
 
   /**
-   * Replay an earlier campaign's case on this campaign's build.
+   * Reduce a finding's best schedule on a reused instance, and classify its cause.
    *
-   * @param controlCampaignId the campaign whose build last showed the case; null if the case is
-   *     already known to be fixed, or if that build is no longer available
+   * @param missCount the earlier attempts that did not reproduce it; the effort grows with them
    */
-  record Retest(long taskId, String campaignId, String caseId, @Nullable String controlCampaignId)
-      implements Task {}
+  record Reduce(
+      long taskId, String campaignId, String findingId, boolean hasCheckpoint, int missCount)
+      implements FindingTask {
+    @Override
+    public String getJobId() {
+      return formatJobId(findingId);
+    }
+
+    public static String formatJobId(String findingId) {
+      return "reduce/" + findingId;
+    }
+
+    @Override
+    public Reduce withTaskId(long newTaskId) {
+      return new Reduce(newTaskId, campaignId, findingId, hasCheckpoint, missCount);
+    }
+  }
+
+  /**
+   * Make a reduced finding a labeled, 1-minimal case, on fresh instances.
+   *
+   * @param hasCheckpoint whether the best schedule is at most as large as the reduced one, and so
+   *     is the starting point
+   * @param missCount the earlier attempts that gave no case
+   */
+  record Publish(
+      long taskId,
+      String campaignId,
+      String findingId,
+      Cause cause,
+      boolean hasCheckpoint,
+      int missCount)
+      implements FindingTask {
+    @Override
+    public String getJobId() {
+      return formatJobId(findingId);
+    }
+
+    public static String formatJobId(String findingId) {
+      return "publish/" + findingId;
+    }
+
+    @Override
+    public Publish withTaskId(long newTaskId) {
+      return new Publish(newTaskId, campaignId, findingId, cause, hasCheckpoint, missCount);
+    }
+  }
+
+  /** Run one replay that task {@code ownerTaskId} added with a {@link ReplayBatch}. */
+  record Replay(long taskId, String campaignId, long ownerTaskId, long replayId, byte[] content)
+      implements Task {
+    @Override
+    public String getJobId() {
+      return "replay/" + ownerTaskId + "/" + replayId;
+    }
+
+    @Override
+    public Replay withTaskId(long newTaskId) {
+      return new Replay(newTaskId, campaignId, ownerTaskId, replayId, content);
+    }
+  }
+
+  /** Label a finding by replaying its full schedule on fresh instances (P3). */
+  record Confirm(long taskId, String campaignId, String findingId) implements FindingTask {
+    @Override
+    public String getJobId() {
+      return "confirm/" + findingId;
+    }
+
+    @Override
+    public Confirm withTaskId(long newTaskId) {
+      return new Confirm(newTaskId, campaignId, findingId);
+    }
+  }
+
+  /**
+   * Replay an earlier campaign's schedule on this campaign's build.
+   *
+   * @param retained whether to replay the finding's reduced schedule instead of its case
+   * @param controlCampaignId the campaign on whose build an absent schedule is replayed too
+   * @param uploadsReproduction whether a reproduction is uploaded as a finding of this campaign
+   */
+  record Retest(
+      long taskId,
+      String campaignId,
+      String findingId,
+      boolean retained,
+      @Nullable String controlCampaignId,
+      boolean uploadsReproduction)
+      implements FindingTask {
+    @Override
+    public String getJobId() {
+      return (retained ? "retest-retained/" : "retest/") + findingId;
+    }
+
+    @Override
+    public Retest withTaskId(long newTaskId) {
+      return new Retest(
+          newTaskId, campaignId, findingId, retained, controlCampaignId, uploadsReproduction);
+    }
+  }
 }

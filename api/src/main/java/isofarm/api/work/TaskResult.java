@@ -2,17 +2,22 @@ package isofarm.api.work;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import isofarm.history.finding.Cause;
+import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.run.RunFeedback;
 import isofarm.history.run.RunStatistics;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The result of a {@link Task}. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
 @JsonSubTypes({
   @JsonSubTypes.Type(value = TaskResult.Fuzzed.class, name = "fuzzed"),
+  @JsonSubTypes.Type(value = TaskResult.Reduced.class, name = "reduced"),
   @JsonSubTypes.Type(value = TaskResult.Shrunk.class, name = "shrunk"),
+  @JsonSubTypes.Type(value = TaskResult.ReplayOutput.class, name = "replay-output"),
   @JsonSubTypes.Type(value = TaskResult.NotReproduced.class, name = "not-reproduced"),
   @JsonSubTypes.Type(value = TaskResult.Replayed.class, name = "replayed"),
   @JsonSubTypes.Type(value = TaskResult.Retested.class, name = "retested"),
@@ -21,30 +26,38 @@ import org.jspecify.annotations.Nullable;
 })
 public sealed interface TaskResult {
   /**
-   * The result of a fuzz task whose offers are all settled.
+   * The result of a fuzz task. It is reported once each key of {@code sightingCounts} has had an
+   * upload acknowledged or an offer answered as a duplicate. The sightings of any other key count
+   * as lost until a finding with that key arrives.
    *
    * @param build the target's reply to BUILD
-   * @param skippedSightingCount the sightings beyond the triage budget
+   * @param sightingCounts every sighting of the run, offered or not, by fingerprint key
+   * @param endedByFailure whether a crash or a hang of the target ended the run
    */
   record Fuzzed(
       String build,
       RunStatistics statistics,
       RunFeedback feedback,
-      int sightingCount,
-      int skippedSightingCount,
-      @Nullable TargetCrash targetFailure)
+      Map<String, Integer> sightingCounts,
+      boolean endedByFailure)
       implements TaskResult {}
+
+  /** The result of a reduce task. {@code reduced} need not have run on a fresh instance. */
+  record Reduced(Counterexample reduced, Cause cause) implements TaskResult {}
 
   /**
-   * The result of a shrink task.
+   * The result of a publish task.
    *
-   * @param groupKey equal for cases that probably share a cause
+   * @param cause that of {@code shrunkCase}, which can differ from that of the reduced schedule
    * @param smallestConfirmed the smallest confirmed schedule, if {@code shrunkCase} is flaky
    */
-  record Shrunk(ShrunkCase shrunkCase, String groupKey, @Nullable ShrunkCase smallestConfirmed)
+  record Shrunk(ShrunkCase shrunkCase, Cause cause, @Nullable ShrunkCase smallestConfirmed)
       implements TaskResult {}
 
-  /** The result of a shrink task whose finding did not reproduce often enough to be shrunk. */
+  /** The result of a replay task; {@code content} is opaque to the coordinator. */
+  record ReplayOutput(byte[] content) implements TaskResult {}
+
+  /** The finding of a reduce or publish task did not reproduce. It is tried again later. */
   record NotReproduced(ReplayCounts replays) implements TaskResult {}
 
   /** The result of a confirm task. */
@@ -55,12 +68,14 @@ public sealed interface TaskResult {
    *
    * @param reason one sentence that justifies {@code verdict}
    * @param controlReplays null if there was no control or it was not needed
+   * @param findingId the finding that the task uploaded, if any
    */
   record Retested(
-      CaseVerdict verdict,
+      Verdict verdict,
       String reason,
       ReplayCounts replays,
-      @Nullable ReplayCounts controlReplays)
+      @Nullable ReplayCounts controlReplays,
+      @Nullable String findingId)
       implements TaskResult {}
 
   /** The worker returns the task unfinished, for example because it is shutting down. */

@@ -1,8 +1,0 @@
-package isofarm.api.trial;
-
-/**
- * The result of a trial.
- *
- * @param content opaque to the coordinator
- */
-public record TrialResult(String trialId, byte[] content) {}
