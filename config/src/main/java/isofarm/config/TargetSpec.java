@@ -51,7 +51,12 @@ public record TargetSpec(
         null);
   }
 
-  /** Returns the number of instances that one worker may run at once. */
+  /** Returns the number of a worker's slots that one instance occupies. */
+  public int getCoreCount() {
+    return 1;
+  }
+
+  /** Returns the number of instances that one machine may run at once. */
   public int getMaxInstanceCount() {
     return requireNonNullElse(maxInstances, Integer.MAX_VALUE);
   }

@@ -4,6 +4,7 @@ import isofarm.api.status.Member;
 import isofarm.base.InvalidInputException;
 import isofarm.coordinator.http.ApiServer;
 import isofarm.coordinator.http.Authenticator;
+import isofarm.coordinator.leader.LeaderClock;
 import isofarm.coordinator.leader.LeaderLoop;
 import isofarm.coordinator.leader.ReplicatedState;
 import isofarm.coordinator.leader.Services;
@@ -16,6 +17,10 @@ import isofarm.replication.ReplicaConfig;
 import isofarm.replication.server.RaftReplica;
 import isofarm.replication.tls.TlsFiles;
 import java.io.IOException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,10 +29,10 @@ public final class Coordinator implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
 
   private final Replica replica;
-  private final LeaderLoop leaderLoop;
+  private final ScheduledExecutorService leaderLoop;
   private final ApiServer server;
 
-  private Coordinator(Replica replica, LeaderLoop leaderLoop, ApiServer server) {
+  private Coordinator(Replica replica, ScheduledExecutorService leaderLoop, ApiServer server) {
     this.replica = replica;
     this.leaderLoop = leaderLoop;
     this.server = server;
@@ -60,7 +65,8 @@ public final class Coordinator implements AutoCloseable {
     try {
       Services services =
           Services.createServices(
-              new ReplicatedState(replica, machine, config),
+              new ReplicatedState(
+                  replica, machine, config, LeaderClock.SYSTEM, settings.timeouts()),
               config,
               directory.openClient(Role.READ));
       ApiServer server =
@@ -70,11 +76,28 @@ public final class Coordinator implements AutoCloseable {
               settings.apiAddress(),
               config.tls() ? tls.loadContext() : null);
       LOG.info("replica {} listens at {}", member.id(), config.formatEndpoint(member));
-      return new Coordinator(replica, LeaderLoop.startLoop(services, settings.timeouts()), server);
+      return new Coordinator(replica, startLoop(new LeaderLoop(services)), server);
     } catch (IOException | RuntimeException e) {
       replica.close();
       throw e;
     }
+  }
+
+  private static ScheduledExecutorService startLoop(LeaderLoop loop) {
+    ScheduledExecutorService executor =
+        Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "leader-loop"));
+    Runnable iteration =
+        () -> {
+          try {
+            loop.runIteration();
+          } catch (RuntimeException e) {
+            LOG.error("the leader loop failed, and continues", e);
+          }
+        };
+    Future<?> unused =
+        executor.scheduleWithFixedDelay(
+            iteration, 0, LeaderLoop.PERIOD.toMillis(), TimeUnit.MILLISECONDS);
+    return executor;
   }
 
   public Replica getReplica() {
@@ -83,7 +106,7 @@ public final class Coordinator implements AutoCloseable {
 
   @Override
   public void close() {
-    leaderLoop.close();
+    leaderLoop.shutdownNow();
     server.close();
     replica.close();
   }

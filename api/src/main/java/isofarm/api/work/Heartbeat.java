@@ -22,6 +22,7 @@ public record Heartbeat(
    * One held task.
    *
    * @param progress any counter that changes while the task advances
+   * @param transactionCount the transactions of a run so far; 0 for other tasks
    */
-  public record HeldTask(long taskId, long progress) {}
+  public record HeldTask(long taskId, long progress, long transactionCount) {}
 }

@@ -50,8 +50,14 @@ public sealed interface TaskResult {
    *
    * @param cause that of {@code shrunkCase}, which can differ from that of the reduced schedule
    * @param smallestConfirmed the smallest confirmed schedule, if {@code shrunkCase} is flaky
+   * @param retained a larger schedule with the reduced one's cause, if 1-minimality changed the
+   *     cause
    */
-  record Shrunk(ShrunkCase shrunkCase, Cause cause, @Nullable ShrunkCase smallestConfirmed)
+  record Shrunk(
+      ShrunkCase shrunkCase,
+      Cause cause,
+      @Nullable ShrunkCase smallestConfirmed,
+      @Nullable ShrunkCase retained)
       implements TaskResult {}
 
   /** The result of a replay task; {@code content} is opaque to the coordinator. */

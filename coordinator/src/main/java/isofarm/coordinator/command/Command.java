@@ -2,25 +2,37 @@ package isofarm.coordinator.command;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import isofarm.api.campaign.CampaignState;
 import isofarm.api.campaign.GroupEdit;
 import isofarm.api.campaign.Submission;
-import isofarm.api.finding.Shape;
 import isofarm.api.work.Heartbeat;
-import isofarm.api.work.WorkerIdentity;
+import isofarm.api.work.Task;
+import isofarm.api.work.TaskResult;
+import isofarm.coordinator.queue.Priority;
+import isofarm.coordinator.queue.Slot;
+import isofarm.history.finding.Fingerprint;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.finding.RunOrigin;
-import isofarm.history.run.RunParameters;
 import java.net.URI;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One input of the state machine. */
+/**
+ * One input of the state machine: a fact that the leader has verified, or a decision that it has
+ * made.
+ */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
 @JsonSubTypes({
   @JsonSubTypes.Type(value = Command.Tick.class, name = "tick"),
-  @JsonSubTypes.Type(value = Command.LeaseTask.class, name = "lease-task"),
+  @JsonSubTypes.Type(value = Command.GrantLease.class, name = "grant-lease"),
+  @JsonSubTypes.Type(value = Command.RevokeLease.class, name = "revoke-lease"),
+  @JsonSubTypes.Type(value = Command.AbandonJob.class, name = "abandon-job"),
+  @JsonSubTypes.Type(value = Command.ExpireWorker.class, name = "expire-worker"),
+  @JsonSubTypes.Type(value = Command.StartCampaign.class, name = "start-campaign"),
+  @JsonSubTypes.Type(value = Command.ChangePhase.class, name = "change-phase"),
+  @JsonSubTypes.Type(value = Command.RemoveBundles.class, name = "remove-bundles"),
   @JsonSubTypes.Type(value = Command.RecordResult.class, name = "record-result"),
   @JsonSubTypes.Type(value = Command.RecordOffline.class, name = "record-offline"),
   @JsonSubTypes.Type(value = Command.RemoveWorker.class, name = "remove-worker"),
@@ -39,31 +51,53 @@ public sealed interface Command {
   /**
    * The leader's periodic batch of what it has heard since its previous tick.
    *
+   * @param offeredKeys by campaign id, the offered fingerprint keys that had no finding
    * @param patternCounts the leader's coverage count, by campaign id
    */
   record Tick(
-      Timeouts timeouts,
       List<Heartbeat> heartbeats,
-      List<OfferCount> offerCounts,
+      Map<String, List<String>> offeredKeys,
       Map<String, Integer> patternCounts)
       implements Command {}
 
-  /** The number of offers of one shape. */
-  record OfferCount(String campaignId, String shapeKey, long count) {}
+  /**
+   * Leases {@code task} under the next task id. The result is a {@code LeaseReply}, without a task
+   * if the job no longer exists.
+   *
+   * @param newSeed whether the campaign's next seed replaces that of {@code task}
+   * @param priority the class to which the lease's core time is added
+   */
+  record GrantLease(
+      Slot slot, String requestId, Task task, boolean newSeed, Priority priority, int coreCount)
+      implements Command {}
+
+  /** Ends a lease without a result. With a {@code failureCause} it counts as a failed attempt. */
+  record RevokeLease(long taskId, @Nullable String failureCause) implements Command {}
+
+  /** Records that a seed or a retest is not attempted again. */
+  record AbandonJob(Task task, String cause) implements Command {}
+
+  /** Marks a worker as lost, and ends its leases as failed attempts. */
+  record ExpireWorker(String workerId, String cause) implements Command {}
+
+  /** Starts the clock of a queued campaign. */
+  record StartCampaign(String campaignId, CampaignPlan plan) implements Command {}
 
   /**
-   * Records {@code previous} and leases a task. The result is a {@code LeaseReply}.
+   * Moves a campaign to phase {@code to}, if it still is in phase {@code from}.
    *
-   * @param proposals by campaign id, the parameters to store if a new seed is issued
+   * @param findingCount if not null, the campaign must also still have this many findings
    */
-  record LeaseTask(
-      WorkerIdentity worker,
-      int slotIndex,
-      boolean standby,
-      String requestId,
-      @Nullable RecordResult previous,
-      Map<String, RunParameters> proposals)
+  record ChangePhase(
+      String campaignId,
+      CampaignState from,
+      CampaignState to,
+      @Nullable Integer findingCount,
+      TaskResult.@Nullable Failed failure)
       implements Command {}
+
+  /** Forgets those of the bundles that no active campaign uses. */
+  record RemoveBundles(List<String> hashes) implements Command {}
 
   /** The result is a {@code ResultStatus}. */
   record RecordResult(String workerId, long taskId, Outcome outcome) implements Command {}
@@ -76,16 +110,23 @@ public sealed interface Command {
   /** Releases a worker's leases and forgets it. */
   record RemoveWorker(String workerId) implements Command {}
 
-  /** Adds a verified finding whose history is the attached blob. */
+  /**
+   * Adds a verified finding whose history is the attached blob.
+   *
+   * @param novelty the fingerprint's score when it was uploaded
+   */
   record AddFinding(
       String campaignId,
-      Shape shape,
+      Fingerprint fingerprint,
+      double novelty,
       ScheduleRef history,
       long byteCount,
       RunOrigin origin,
       String anomaly,
       String signature,
       boolean confirmable,
+      String host,
+      String targetLog,
       @Nullable Instant sightedAt)
       implements Command {}
 
@@ -100,8 +141,12 @@ public sealed interface Command {
   /** Registers the attached blob as a bundle. */
   record AddBundle(String hash) implements Command {}
 
-  /** Creates, finds or resumes a campaign. */
-  record Submit(Submission submission) implements Command {}
+  /**
+   * Creates, finds or resumes a campaign.
+   *
+   * @param reopens whether a resumed campaign that has ended drains again
+   */
+  record Submit(Submission submission, boolean reopens) implements Command {}
 
   /** Ends a campaign. */
   record Cancel(String campaignId) implements Command {}

@@ -6,7 +6,8 @@ import java.time.Instant;
  * A command in its stored form.
  *
  * @param time the leader's wall clock when it submitted the command
+ * @param elapsedMillis how far the entry advances the cluster clock
  */
-public record LogEntry(int format, Instant time, Command command) {
-  public static final int FORMAT = 1;
+public record LogEntry(int format, Instant time, long elapsedMillis, Command command) {
+  public static final int FORMAT = 2;
 }

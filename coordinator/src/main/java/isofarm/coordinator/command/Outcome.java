@@ -3,14 +3,18 @@ package isofarm.coordinator.command;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import isofarm.api.work.TaskResult;
+import isofarm.history.finding.Cause;
 import isofarm.history.run.RunStatistics;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A verified {@link TaskResult} whose schedules are replaced by references. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
 @JsonSubTypes({
   @JsonSubTypes.Type(value = Outcome.Seed.class, name = "seed"),
+  @JsonSubTypes.Type(value = Outcome.Reduced.class, name = "reduced"),
   @JsonSubTypes.Type(value = Outcome.Shrunk.class, name = "shrunk"),
+  @JsonSubTypes.Type(value = Outcome.Failed.class, name = "failed"),
   @JsonSubTypes.Type(value = Outcome.Plain.class, name = "plain")
 })
 public sealed interface Outcome {
@@ -18,23 +22,29 @@ public sealed interface Outcome {
   record Seed(
       String build,
       RunStatistics statistics,
-      int sightingCount,
-      int skippedSightingCount,
-      @Nullable Crash crash)
+      Map<String, Integer> sightingCounts,
+      boolean endedByFailure)
+      implements Outcome {}
+
+  /** The result of a reduce task. */
+  record Reduced(ScheduleRef schedule, Cause cause) implements Outcome {}
+
+  /** The result of a publish task. */
+  record Shrunk(
+      CaseRef shrunkCase,
+      String signature,
+      Cause cause,
+      @Nullable CaseRef smallestConfirmed,
+      @Nullable CaseRef retained)
       implements Outcome {}
 
   /**
-   * A crash or hang of the target.
+   * A task that could not be run.
    *
-   * @param scheduleHash null if an example with this cause is stored already
+   * @param countsAsAttempt false if the leader attributes the failure to the worker
    */
-  record Crash(String cause, String log, @Nullable String scheduleHash) {}
+  record Failed(TaskResult.Failed failure, boolean countsAsAttempt) implements Outcome {}
 
-  /** The result of shrinking. */
-  record Shrunk(
-      CaseRef shrunkCase, String signature, String groupKey, @Nullable CaseRef smallestConfirmed)
-      implements Outcome {}
-
-  /** A result that holds no schedule. */
+  /** Any other result; it holds no schedule. */
   record Plain(TaskResult result) implements Outcome {}
 }

@@ -3,7 +3,7 @@ package isofarm.coordinator.command;
 import java.time.Duration;
 
 /**
- * The leader's time limits. They travel in each tick, so that all replicas apply the same ones.
+ * The leader's time limits.
  *
  * @param lease the silence after which a worker loses its tasks
  * @param progress the time without progress, beyond the target's start timeout, after which a live

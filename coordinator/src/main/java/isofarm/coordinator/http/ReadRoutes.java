@@ -9,6 +9,7 @@ import isofarm.coordinator.leader.ScheduleStore;
 import isofarm.coordinator.leader.Services;
 import isofarm.coordinator.setup.Role;
 import isofarm.coordinator.state.ReportView;
+import isofarm.history.format.StepCodec;
 import isofarm.replication.ReplicaStatus;
 import java.io.IOException;
 import java.util.Set;
@@ -55,6 +56,9 @@ final class ReadRoutes {
         context -> Router.writeFile(context, schedules.fetchHistory(context.pathParam("id"))));
     addScheduleRoute(
         "/v1/findings/{id}/best", context -> schedules.readBestSchedule(context.pathParam("id")));
+    addScheduleRoute(
+        "/v1/findings/{id}/reduced",
+        context -> schedules.readReducedSchedule(context.pathParam("id")));
     addScheduleRoute("/v1/cases/{id}", context -> schedules.readCase(context.pathParam("id")));
     addScheduleRoute(
         "/v1/cases/{id}/confirmed",
@@ -89,11 +93,12 @@ final class ReadRoutes {
   private Object downloadCrash(Context context) throws IOException {
     String text = context.pathParam("index");
     int index = text.matches("\\d{1,9}") ? Integer.parseInt(text) : -1;
-    String hash =
-        services
-            .state()
-            .readLocal(view -> view.getCrashScheduleHash(context.pathParam("id"), index));
-    return Router.writeFile(context, services.schedules().fetchBlob(hash));
+    String findingId =
+        services.state().readLocal(view -> view.getTargetFailureId(context.pathParam("id"), index));
+    context
+        .contentType("application/octet-stream")
+        .result(StepCodec.encodeSteps(services.schedules().readHistory(findingId).steps()));
+    return Router.Written.ALREADY;
   }
 
   private void addReportRoute(String path, BiFunction<ReportView, Context, Object> query) {

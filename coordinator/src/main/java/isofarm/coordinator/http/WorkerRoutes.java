@@ -12,18 +12,14 @@ import isofarm.api.campaign.CampaignDefinition;
 import isofarm.api.finding.Checkpoint;
 import isofarm.api.finding.FindingUpload;
 import isofarm.api.finding.Offer;
-import isofarm.api.trial.TrialBatch;
-import isofarm.api.trial.TrialBatchReply;
-import isofarm.api.trial.TrialClaim;
-import isofarm.api.trial.TrialPoll;
 import isofarm.api.work.Heartbeat;
 import isofarm.api.work.LeaseRequest;
 import isofarm.api.work.OfflineResult;
+import isofarm.api.work.ReplayBatch;
 import isofarm.api.work.TaskReport;
 import isofarm.coordinator.leader.FindingIntake;
 import isofarm.coordinator.leader.Services;
 import isofarm.coordinator.leader.TaskDispatcher;
-import isofarm.coordinator.leader.TrialQueue;
 import isofarm.coordinator.setup.Role;
 import java.util.Set;
 
@@ -49,7 +45,7 @@ final class WorkerRoutes {
   void addRoutes() {
     addTaskRoutes();
     addFindingRoutes();
-    addTrialRoutes();
+
     router.addLeaderRoute(GET, "/v1/campaigns/{id}/definition", ROLES, this::getDefinition);
     router.addLeaderRoute(GET, "/v1/bundles/{hash}/content", ROLES, this::downloadBundle);
   }
@@ -60,17 +56,22 @@ final class WorkerRoutes {
         POST,
         "/v1/heartbeats",
         ROLES,
-        context -> dispatcher.acceptHeartbeat(readSmallJson(context, Heartbeat.class)));
+        context -> services.heartbeats().acceptHeartbeat(readSmallJson(context, Heartbeat.class)));
     addMessageRoute(
         "/v1/leases", context -> dispatcher.leaseTask(readLargeJson(context, LeaseRequest.class)));
+    addMessageRoute(
+        "/v1/replays",
+        context -> dispatcher.exchangeReplays(readLargeJson(context, ReplayBatch.class)));
     addMessageRoute(
         "/v1/results",
         context -> dispatcher.reportResult(readLargeJson(context, TaskReport.class)));
     addMessageRoute(
         "/v1/campaigns/{id}/offline-results",
         context ->
-            dispatcher.reportOffline(
-                context.pathParam("id"), readLargeJson(context, OfflineResult.class)));
+            services
+                .results()
+                .recordOffline(
+                    context.pathParam("id"), readLargeJson(context, OfflineResult.class)));
     router.addLeaderRoute(
         DELETE,
         "/v1/workers/{id}",
@@ -85,7 +86,9 @@ final class WorkerRoutes {
         "/v1/campaigns/{id}/offers",
         ROLES,
         context ->
-            findings.answerOffer(context.pathParam("id"), readSmallJson(context, Offer.class)));
+            services
+                .offers()
+                .answerOffer(context.pathParam("id"), readSmallJson(context, Offer.class)));
     addUploadRoute(
         "/v1/campaigns/{id}/findings",
         context ->
@@ -96,22 +99,6 @@ final class WorkerRoutes {
         context ->
             findings.saveCheckpoint(
                 context.pathParam("id"), readLargeJson(context, Checkpoint.class)));
-  }
-
-  private void addTrialRoutes() {
-    TrialQueue trials = services.trials();
-    addMessageRoute(
-        "/v1/trials",
-        context -> {
-          TrialBatchReply reply = trials.postTrials(readLargeJson(context, TrialBatch.class));
-          services.dispatcher().wakeIdleSlots();
-          return reply;
-        });
-    addMessageRoute(
-        "/v1/trials/polls", context -> trials.pollResults(readSmallJson(context, TrialPoll.class)));
-    addMessageRoute(
-        "/v1/trials/claims",
-        context -> trials.claimNextTrial(readLargeJson(context, TrialClaim.class)));
   }
 
   private <T> void addUploadRoute(String path, Router.Action<T> action) {

@@ -41,7 +41,10 @@ public final class Administration {
   public Identifier submitCampaign(Submission submission) {
     Inputs.requireName("idempotency_key", submission.idempotencyKey(), 4 * MAX_NAME_LENGTH);
     validateCampaign(submission.campaign());
-    return state.submitCommand(new Command.Submit(submission), Identifier.class).join();
+    boolean reopens =
+        submission.resume()
+            && state.readLocal(view -> view.hasUnfinishedWork(submission.idempotencyKey()));
+    return state.submitCommand(new Command.Submit(submission, reopens), Identifier.class).join();
   }
 
   public Identifier cancelCampaign(String campaignId) {

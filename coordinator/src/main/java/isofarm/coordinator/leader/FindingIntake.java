@@ -6,19 +6,19 @@ import isofarm.api.campaign.CampaignDefinition;
 import isofarm.api.campaign.Identifier;
 import isofarm.api.finding.Checkpoint;
 import isofarm.api.finding.FindingUpload;
-import isofarm.api.finding.Offer;
-import isofarm.api.finding.OfferReply;
 import isofarm.api.finding.ScheduleSize;
 import isofarm.checker.verifier.ProofVerifier;
 import isofarm.config.ConsistencyModel;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.ScheduleRef;
+import isofarm.coordinator.state.StateView;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.finding.RunOrigin;
 import isofarm.replication.BlobHash;
+import isofarm.search.Novelty;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -45,17 +45,9 @@ public final class FindingIntake {
     this.offers = offers;
   }
 
-  /** Needs no read barrier: stale state can only lack findings, which causes an extra upload. */
-  public OfferReply answerOffer(String campaignId, Offer offer) {
-    offer.shapes().forEach(OfferAdmission::validateShape);
-    String id = state.readLocal(view -> view.getDefinition(campaignId)).id();
-    return offers.answerOffer(
-        id, offer, shape -> state.readLocal(view -> view.countMissingFindings(id, shape)));
-  }
-
   /** Returns once the finding is durable on a majority. */
   public Identifier saveFinding(String campaignId, FindingUpload upload) throws IOException {
-    OfferAdmission.validateShape(upload.shape());
+    Inputs.validateFingerprint(upload.fingerprint());
     CampaignDefinition campaign = state.readLocal(view -> view.getDefinition(campaignId));
     try {
       Command.AddFinding command =
@@ -63,11 +55,11 @@ public final class FindingIntake {
               upload.finding(), finding -> verifyUpload(campaign, upload, finding));
       String hash = schedules.stageBytes(upload.finding());
       Identifier id = state.submitCommand(command, List.of(hash), Identifier.class).join();
-      LOG.info(
+      LOG.debug(
           "saved finding {}: {}, seed {}", id.id(), command.anomaly(), command.origin().seed());
       return id;
     } finally {
-      offers.releaseReservation(campaign.id(), upload.shape());
+      offers.releaseReservation(campaign.id(), upload.fingerprint().key());
     }
   }
 
@@ -95,7 +87,7 @@ public final class FindingIntake {
     verifyProof(counterexample, finding.origin().model());
   }
 
-  private static Command.AddFinding verifyUpload(
+  private Command.AddFinding verifyUpload(
       CampaignDefinition campaign, FindingUpload upload, Finding finding) {
     RunOrigin origin = finding.origin();
     Inputs.require(
@@ -104,9 +96,15 @@ public final class FindingIntake {
         "the finding's model or isolation differs from that of campaign " + campaign.id());
     Counterexample counterexample = finding.counterexample();
     verifyProof(counterexample, origin.model());
+    StateView.AdmissionState admission =
+        state.readLocal(
+            view -> view.getAdmissionState(campaign.id(), List.of(upload.fingerprint())));
+    // Reports show the log of a key's first finding only.
+    boolean keepsLog = admission.findingCounts().containsValue(0);
     return new Command.AddFinding(
         campaign.id(),
-        upload.shape(),
+        upload.fingerprint(),
+        Novelty.scoreFingerprint(upload.fingerprint(), admission.knownGroups()),
         new ScheduleRef(
             BlobHash.computeHash(upload.finding()).hex(),
             ScheduleSize.measureSchedule(counterexample)),
@@ -115,6 +113,8 @@ public final class FindingIntake {
         counterexample.anomaly().anomaly(),
         counterexample.anomaly().signature(),
         counterexample.anomaly().isConfirmable(),
+        Inputs.keepHead(upload.host(), Inputs.MAX_NAME_LENGTH),
+        Inputs.keepTail(upload.targetLog(), keepsLog ? Inputs.MAX_LOG_LENGTH : 0),
         upload.sightedAt());
   }
 

@@ -1,78 +1,65 @@
 package isofarm.coordinator.leader;
 
 import isofarm.coordinator.command.Command;
-import isofarm.coordinator.command.Timeouts;
 import isofarm.coordinator.state.StateView;
+import isofarm.coordinator.state.TimeoutPolicy;
 import isofarm.replication.ReplicaStatus;
+import isofarm.replication.ReplicationException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The leader's periodic work: ticks, waking idle slots, and webhooks. */
-public final class LeaderLoop implements AutoCloseable {
+/** The leader's periodic work: ticks and their decisions, dispatching jobs, and webhooks. */
+public final class LeaderLoop {
+  /** The time between two calls of {@link #runIteration}. */
+  public static final Duration PERIOD = Duration.ofMillis(20);
+
   private static final Logger LOG = LoggerFactory.getLogger(LeaderLoop.class);
-  private static final long POLL_MILLIS = 20;
   private static final Duration TICK_INTERVAL = Duration.ofMillis(200);
   private static final Duration IDLE_TICK_INTERVAL = Duration.ofSeconds(2);
 
   private final Services services;
-  private final Timeouts timeouts;
+  private final ReplicatedState state;
   private final WebhookSender webhooks;
-  private final ScheduledExecutorService executor =
-      Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "leader-loop"));
+  private TimeoutPolicy timeoutPolicy;
   private CompletableFuture<?> lastTick = CompletableFuture.completedFuture(null);
   private long lastTickNanos;
 
   /** The term in which this replica leads, or -1. */
   private long leaderTerm = -1;
 
-  private LeaderLoop(Services services, Timeouts timeouts) {
+  public LeaderLoop(Services services) {
     this.services = services;
-    this.timeouts = timeouts;
-    this.webhooks = new WebhookSender(services.state());
+    this.state = services.state();
+    this.webhooks = new WebhookSender(state);
+    this.timeoutPolicy = new TimeoutPolicy(state.getTimeouts());
   }
 
-  public static LeaderLoop startLoop(Services services, Timeouts timeouts) {
-    LeaderLoop loop = new LeaderLoop(services, timeouts);
-    Future<?> unused =
-        loop.executor.scheduleWithFixedDelay(
-            loop::runIteration, 0, POLL_MILLIS, TimeUnit.MILLISECONDS);
-    return loop;
-  }
-
-  @Override
-  public void close() {
-    executor.shutdownNow();
-  }
-
-  private void runIteration() {
-    try {
-      ReplicaStatus status = services.state().getReplica().getStatus();
-      long term = status.isOpenLeader() ? status.term() : -1;
-      boolean hasChanged = term != leaderTerm;
-      if (hasChanged) {
-        changeTerm(term);
-      }
-      if (term >= 0) {
-        if (hasChanged || isTickDue()) {
-          submitTick();
-        }
-        services.dispatcher().wakeIdleSlots();
-      }
-    } catch (RuntimeException e) {
-      LOG.error("the leader loop failed, and continues", e);
+  /** Does the work that is due. Calls must not overlap. */
+  public void runIteration() {
+    ReplicaStatus status = state.getReplica().getStatus();
+    long term = status.isOpenLeader() ? status.term() : -1;
+    boolean hasChanged = term != leaderTerm;
+    if (hasChanged) {
+      changeTerm(term);
     }
+    if (term < 0) {
+      answerAllPolls();
+      return;
+    }
+    if (hasChanged || isTickDue()) {
+      submitTick();
+    }
+    services.dispatcher().dispatchJobs();
   }
 
   private void changeTerm(long term) {
     leaderTerm = term;
-    services.dispatcher().wakeAllSlots();
-    services.trials().removeAllTrials();
+    timeoutPolicy = new TimeoutPolicy(state.getTimeouts());
+    // The time before this term is not cluster time.
+    long unused = state.takeElapsedMillis();
+    answerAllPolls();
     if (term >= 0) {
       LOG.info("leading in term {}", term);
     } else {
@@ -80,29 +67,39 @@ public final class LeaderLoop implements AutoCloseable {
     }
   }
 
+  private void answerAllPolls() {
+    services.dispatcher().answerAllPolls();
+    services.heartbeats().answerAllPolls();
+  }
+
   private boolean isTickDue() {
-    boolean isIdle =
-        services.state().readLocal(StateView::isIdle) && services.heartbeats().isEmpty();
+    boolean isIdle = state.readLocal(StateView::isIdle) && services.heartbeats().isEmpty();
     Duration interval = isIdle ? IDLE_TICK_INTERVAL : TICK_INTERVAL;
-    return lastTick.isDone() && System.nanoTime() - lastTickNanos >= interval.toNanos();
+    return lastTick.isDone() && state.getClock().getNanos() - lastTickNanos >= interval.toNanos();
   }
 
   private void submitTick() {
     long term = leaderTerm;
-    long nanos = System.nanoTime();
+    long nanos = state.getClock().getNanos();
+    TimeoutPolicy policy = timeoutPolicy;
     lastTickNanos = nanos;
     Command.Tick tick =
         new Command.Tick(
-            timeouts,
             services.heartbeats().drainHeartbeats(),
-            services.offers().drainCounts(),
+            services.offers().drainOfferedKeys(),
             services.steering().countPatterns());
     lastTick =
-        services
-            .state()
+        state
             .submitCommand(tick, Boolean.class)
-            .thenRun(() -> services.state().confirmLeadership(term, nanos));
-    services.trials().expireTrials();
+            .thenRun(() -> state.confirmLeadership(term, nanos))
+            .thenCompose(unused -> state.submitCommands(state.readLocal(policy::listDecisions)))
+            .thenRun(services.heartbeats()::deliverInstructions)
+            .whenComplete(
+                (unused, failure) -> {
+                  if (failure != null && !(failure.getCause() instanceof ReplicationException)) {
+                    LOG.error("a tick failed", failure);
+                  }
+                });
     webhooks.sendDueNotifications();
   }
 }

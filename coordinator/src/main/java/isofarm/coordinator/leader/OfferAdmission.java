@@ -1,102 +1,137 @@
 package isofarm.coordinator.leader;
 
-import static java.util.Objects.requireNonNull;
-
 import isofarm.api.finding.Offer;
 import isofarm.api.finding.OfferReply;
-import isofarm.api.finding.OfferReply.Decision;
-import isofarm.api.finding.Shape;
-import isofarm.coordinator.command.Command;
+import isofarm.coordinator.queue.SampleAdmission;
+import isofarm.coordinator.state.StateView;
+import isofarm.history.finding.Fingerprint;
+import isofarm.history.run.KnownGroup;
+import isofarm.search.Novelty;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Function;
-import java.util.function.LongSupplier;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Decides which offered sightings are uploaded.
  *
- * <p>Only durable findings make an offer a duplicate. An upload in progress holds a reservation,
- * which makes other workers ask again; it expires, so a dead uploader only delays them.
+ * <p>Only a durable finding of its key makes an offer a duplicate. An upload in progress holds a
+ * reservation, which expires, so a dead uploader only delays the others.
  */
 public final class OfferAdmission {
   static final Duration RESERVATION_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(400);
+  private static final int MAX_KEYS_PER_TICK = 100;
 
-  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(200);
-  private static final int MAX_KEY_LENGTH = 1024;
-  private static final int MAX_COUNTS_PER_TICK = 1000;
+  private final ReplicatedState state;
+  private final Map<String, CampaignOffers> campaigns = new HashMap<>();
 
-  private final LongSupplier nanoClock;
-  private final Map<Key, Deque<Long>> reservationNanos = new HashMap<>();
-  private final Map<Key, Long> duplicateCounts = new LinkedHashMap<>();
+  private record Reservation(String key, long nanos) {}
 
-  private record Key(String campaignId, String shapeKey) {}
+  private static final class CampaignOffers {
+    final SampleAdmission samples = new SampleAdmission();
+    final List<Reservation> reservations = new ArrayList<>();
 
-  OfferAdmission(LongSupplier nanoClock) {
-    this.nanoClock = nanoClock;
+    /** The offered keys without a finding that no tick has carried yet. */
+    final Set<String> unloggedKeys = new LinkedHashSet<>();
   }
 
-  static void validateShape(Shape shape) {
-    Inputs.requireName("shape.key", shape.key(), MAX_KEY_LENGTH);
+  OfferAdmission(ReplicatedState state) {
+    this.state = state;
+  }
+
+  /** Needs no read barrier: stale state can only lack findings, which causes an extra upload. */
+  public OfferReply answerOffer(String campaignId, Offer offer) {
+    offer.fingerprints().forEach(Inputs::validateFingerprint);
+    StateView.AdmissionState admission =
+        state.readLocal(view -> view.getAdmissionState(campaignId, offer.fingerprints()));
+    List<OfferReply.Decision> decisions = new ArrayList<>();
+    for (Fingerprint fingerprint : offer.fingerprints()) {
+      decisions.add(
+          decideOffer(
+              admission,
+              fingerprint.key(),
+              Novelty.scoreFingerprint(fingerprint, admission.knownGroups())));
+    }
+    long version = computeVersion(admission.knownGroups());
+    return new OfferReply(
+        decisions,
+        RETRY_DELAY,
+        version,
+        version == offer.knownGroupsVersion() ? null : admission.knownGroups());
+  }
+
+  synchronized void releaseReservation(String campaignId, String key) {
+    List<Reservation> reservations = getOffers(campaignId).reservations;
+    reservations.stream()
+        .filter(each -> each.key().equals(key))
+        .findFirst()
+        .ifPresent(reservations::remove);
+  }
+
+  /** Returns by campaign id the keys that were offered without a finding since the last call. */
+  synchronized Map<String, List<String>> drainOfferedKeys() {
+    Map<String, List<String>> offeredKeys = new TreeMap<>();
+    campaigns.forEach(
+        (id, offers) -> {
+          List<String> keys = offers.unloggedKeys.stream().limit(MAX_KEYS_PER_TICK).toList();
+          keys.forEach(offers.unloggedKeys::remove);
+          if (!keys.isEmpty()) {
+            offeredKeys.put(id, keys);
+          }
+        });
+    Set<String> activeIds = state.readLocal(StateView::listActiveCampaignIds);
+    campaigns
+        .keySet()
+        .removeIf(
+            id ->
+                !activeIds.contains(id)
+                    && !offeredKeys.containsKey(id)
+                    && getOffers(id).reservations.isEmpty());
+    return offeredKeys;
+  }
+
+  private synchronized OfferReply.Decision decideOffer(
+      StateView.AdmissionState admission, String key, double novelty) {
+    CampaignOffers offers = getOffers(admission.campaignId());
+    int storedCount = admission.findingCounts().getOrDefault(key, 0);
+    long reservedCount =
+        offers.reservations.stream().filter(each -> each.key().equals(key)).count();
+    if (storedCount == 0) {
+      offers.unloggedKeys.add(key);
+    }
+    if (storedCount + reservedCount < SampleAdmission.GUARANTEED_COUNT
+        || (storedCount > 0
+            && offers.samples.admitSighting(
+                novelty, admission.load().computePressure(offers.reservations.size())))) {
+      offers.reservations.add(new Reservation(key, state.getClock().getNanos()));
+      return OfferReply.Decision.UPLOAD;
+    }
+    return storedCount == 0 ? OfferReply.Decision.ASK_AGAIN : OfferReply.Decision.DUPLICATE;
+  }
+
+  private CampaignOffers getOffers(String campaignId) {
+    CampaignOffers offers = campaigns.computeIfAbsent(campaignId, unused -> new CampaignOffers());
+    long nowNanos = state.getClock().getNanos();
+    offers.reservations.removeIf(each -> nowNanos - each.nanos() >= RESERVATION_TIMEOUT.toNanos());
+    return offers;
   }
 
   /**
-   * Returns one decision for each shape.
-   *
-   * @param countMissing returns a shape's quota minus its durable findings
+   * Changes when a group's samples grow by a quarter, so that workers download the groups rarely.
    */
-  synchronized OfferReply answerOffer(
-      String campaignId, Offer offer, Function<Shape, Integer> countMissing) {
-    List<Decision> decisions = new ArrayList<>();
-    for (Shape shape : offer.shapes()) {
-      decisions.add(decideShape(new Key(campaignId, shape.key()), countMissing.apply(shape)));
+  private static long computeVersion(List<KnownGroup> groups) {
+    long version = 0;
+    for (KnownGroup group : groups) {
+      version =
+          31 * version
+              + group.causeKey().hashCode()
+              + (long) (Math.log1p(group.sampleCount()) / Math.log(1.25));
     }
-    long jitterMillis = ThreadLocalRandom.current().nextLong(2 * MIN_RETRY_DELAY.toMillis());
-    return new OfferReply(decisions, MIN_RETRY_DELAY.plusMillis(jitterMillis));
-  }
-
-  synchronized void releaseReservation(String campaignId, Shape shape) {
-    Deque<Long> reservations = reservationNanos.get(new Key(campaignId, shape.key()));
-    if (reservations != null) {
-      reservations.pollFirst();
-    }
-  }
-
-  /** Returns the duplicate counts since the last call, and drops expired reservations. */
-  synchronized List<Command.OfferCount> drainCounts() {
-    reservationNanos.values().removeIf(reservations -> removeExpired(reservations).isEmpty());
-    List<Command.OfferCount> counts = new ArrayList<>();
-    for (Key key : duplicateCounts.keySet().stream().limit(MAX_COUNTS_PER_TICK).toList()) {
-      counts.add(
-          new Command.OfferCount(
-              key.campaignId(), key.shapeKey(), requireNonNull(duplicateCounts.remove(key))));
-    }
-    return counts;
-  }
-
-  private Decision decideShape(Key key, int missingCount) {
-    if (missingCount <= 0) {
-      duplicateCounts.merge(key, 1L, Long::sum);
-      return Decision.DUPLICATE;
-    }
-    Deque<Long> reservations =
-        removeExpired(reservationNanos.computeIfAbsent(key, unused -> new ArrayDeque<>()));
-    if (reservations.size() >= missingCount) {
-      return Decision.ASK_AGAIN;
-    }
-    reservations.addLast(nanoClock.getAsLong());
-    return Decision.UPLOAD;
-  }
-
-  private Deque<Long> removeExpired(Deque<Long> reservations) {
-    long now = nanoClock.getAsLong();
-    reservations.removeIf(nanos -> now - nanos >= RESERVATION_TIMEOUT.toNanos());
-    return reservations;
+    return version;
   }
 }

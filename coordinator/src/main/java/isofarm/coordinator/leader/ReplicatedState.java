@@ -9,7 +9,9 @@ import isofarm.base.Json;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.CommandResult;
 import isofarm.coordinator.command.LogEntry;
+import isofarm.coordinator.command.Timeouts;
 import isofarm.coordinator.setup.ClusterConfig;
+import isofarm.coordinator.state.SchedulingPolicy;
 import isofarm.coordinator.state.StateMachine;
 import isofarm.coordinator.state.StateView;
 import isofarm.replication.BlobHash;
@@ -19,11 +21,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,12 @@ public final class ReplicatedState {
   /** A leader that has committed no tick for this long may have been deposed. */
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(10);
 
+  /** A pause of the leader adds at most this to the cluster clock, so that no worker expires. */
+  private static final long MAX_STEP_MILLIS = 5_000;
+
+  private final LeaderClock clock;
+  private final Timeouts timeouts;
+  private long lastStepMillis;
   private final Replica replica;
   private final StateMachine machine;
   private final ClusterConfig config;
@@ -39,7 +47,14 @@ public final class ReplicatedState {
 
   private record Confirmation(long term, long nanos) {}
 
-  public ReplicatedState(Replica replica, StateMachine machine, ClusterConfig config) {
+  public ReplicatedState(
+      Replica replica,
+      StateMachine machine,
+      ClusterConfig config,
+      LeaderClock clock,
+      Timeouts timeouts) {
+    this.clock = clock;
+    this.timeouts = timeouts;
     this.replica = replica;
     this.machine = machine;
     this.config = config;
@@ -47,6 +62,34 @@ public final class ReplicatedState {
 
   public Replica getReplica() {
     return replica;
+  }
+
+  LeaderClock getClock() {
+    return clock;
+  }
+
+  Timeouts getTimeouts() {
+    return timeouts;
+  }
+
+  /** Returns the bounded time since the previous call. */
+  synchronized long takeElapsedMillis() {
+    long nowMillis = TimeUnit.NANOSECONDS.toMillis(clock.getNanos());
+    long stepMillis = nowMillis - lastStepMillis;
+    lastStepMillis = nowMillis;
+    return Math.min(stepMillis, Math.min(MAX_STEP_MILLIS, timeouts.lease().toMillis() / 4));
+  }
+
+  <T> T readScheduling(Function<SchedulingPolicy, T> query) {
+    return readLocal(view -> query.apply(view.getScheduling(timeouts)));
+  }
+
+  /** Commits {@code commands}, which have no result. */
+  CompletableFuture<Void> submitCommands(List<Command> commands) {
+    return CompletableFuture.allOf(
+        commands.stream()
+            .map(command -> submitCommand(command, Boolean.class))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   StateMachine getMachine() {
@@ -69,9 +112,13 @@ public final class ReplicatedState {
 
   /** Commits {@code command} after making {@code blobs} durable on a majority. */
   <T> CompletableFuture<T> submitCommand(Command command, List<String> blobs, Class<T> resultType) {
+    // Replicating blobs can take any time, which would delay the step.
+    long elapsedMillis = blobs.isEmpty() ? takeElapsedMillis() : 0;
     byte[] entry;
     try {
-      entry = Json.MAPPER.writeValueAsBytes(new LogEntry(LogEntry.FORMAT, Instant.now(), command));
+      entry =
+          Json.MAPPER.writeValueAsBytes(
+              new LogEntry(LogEntry.FORMAT, clock.getWallTime(), elapsedMillis, command));
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
     }
@@ -104,7 +151,7 @@ public final class ReplicatedState {
     Confirmation last = confirmation;
     if (!status.isOpenLeader()
         || last.term() != status.term()
-        || System.nanoTime() - last.nanos() > CONFIRMATION_TIMEOUT.toNanos()) {
+        || clock.getNanos() - last.nanos() > CONFIRMATION_TIMEOUT.toNanos()) {
       throw new ApiException(
           ErrorCode.NOT_LEADER, "replica " + status.id() + " is not the leader of a majority");
     }

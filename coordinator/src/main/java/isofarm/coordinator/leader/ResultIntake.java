@@ -3,9 +3,9 @@ package isofarm.coordinator.leader;
 import isofarm.api.ApiException;
 import isofarm.api.ErrorCode;
 import isofarm.api.work.FailureKind;
+import isofarm.api.work.OfflineResult;
 import isofarm.api.work.ResultStatus;
 import isofarm.api.work.ShrunkCase;
-import isofarm.api.work.TargetCrash;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskReport;
 import isofarm.api.work.TaskResult;
@@ -17,19 +17,14 @@ import isofarm.history.finding.Counterexample;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Verifies task results, and moves their schedules into blobs. */
-final class ResultIntake {
-  private static final int MAX_TEXT_LENGTH = 4096;
-  private static final int MAX_LOG_LENGTH = 16_384;
-
+/** Verifies task results, moves their schedules into blobs, and commits them. */
+public final class ResultIntake {
   private final ReplicatedState state;
   private final ScheduleStore schedules;
   private final FindingIntake findings;
-
-  /** A command and the staged blobs that it references. */
-  record Prepared(Command.RecordResult command, List<String> blobs) {}
 
   ResultIntake(ReplicatedState state, ScheduleStore schedules, FindingIntake findings) {
     this.state = state;
@@ -37,89 +32,118 @@ final class ResultIntake {
     this.findings = findings;
   }
 
+  public CompletableFuture<ResultStatus> recordOffline(String campaignId, OfflineResult result) {
+    Inputs.requireName("worker_id", result.workerId(), Inputs.MAX_NAME_LENGTH);
+    Inputs.require(
+        result.sequenceNumber() >= 0 && result.sequenceNumber() < Long.MAX_VALUE,
+        "sequence_number must be non-negative and below 2^63 - 1");
+    return state.submitCommand(
+        new Command.RecordOffline(
+            campaignId,
+            result.workerId(),
+            result.sequenceNumber(),
+            result.seed(),
+            convertSeed(result.result())),
+        ResultStatus.class);
+  }
+
   /**
-   * Converts a result. One that fails verification counts as a failed attempt, so that a task
-   * cannot repeat without bound, and is then refused.
+   * Commits a result. One that fails verification counts as a failed attempt, so that a task cannot
+   * repeat without bound, and is then refused.
    *
    * @param task null if the lease has ended, in which case only the state machine's answer matters
    */
-  Prepared prepareResult(TaskReport report, @Nullable Task task) throws IOException {
+  CompletableFuture<ResultStatus> recordResult(TaskReport report, @Nullable Task task)
+      throws IOException {
     List<String> blobs = new ArrayList<>();
     try {
       Outcome outcome =
           task == null
               ? new Outcome.Plain(new TaskResult.Released())
-              : convertResult(task, report.result(), blobs);
-      return new Prepared(
-          new Command.RecordResult(report.workerId(), report.taskId(), outcome), blobs);
+              : convertResult(task, report, blobs);
+      return submitOutcome(report, outcome, blobs);
     } catch (ApiException e) {
       if (e.getCode() == ErrorCode.INVALID) {
-        Outcome failure =
-            new Outcome.Plain(
-                new TaskResult.Failed(FailureKind.ERROR, "invalid result: " + e.getMessage()));
-        state
-            .submitCommand(
-                new Command.RecordResult(report.workerId(), report.taskId(), failure),
-                ResultStatus.class)
-            .join();
+        TaskResult.Failed failure =
+            new TaskResult.Failed(FailureKind.ERROR, "invalid result: " + e.getMessage());
+        submitOutcome(report, new Outcome.Failed(failure, true), List.of()).join();
       }
       throw e;
     }
   }
 
-  /** Converts a seed's result, and appends the blobs that it stages to {@code blobs}. */
-  Outcome.Seed convertSeed(String campaignId, TaskResult.Fuzzed result, List<String> blobs)
-      throws IOException {
-    Outcome.Crash crash = null;
-    if (result.targetFailure() != null) {
-      TargetCrash failure = result.targetFailure();
-      String cause = Inputs.keepHead(failure.cause(), MAX_TEXT_LENGTH);
-      crash = new Outcome.Crash(cause, "", null);
-      if (state.readLocal(view -> view.needsCrashExample(campaignId, cause))) {
-        String hash = schedules.stageBytes(failure.schedule());
-        blobs.add(hash);
-        crash = new Outcome.Crash(cause, Inputs.keepTail(failure.log(), MAX_LOG_LENGTH), hash);
-      }
-    }
-    return new Outcome.Seed(
-        Inputs.keepHead(result.build(), MAX_TEXT_LENGTH),
-        result.statistics(),
-        result.sightingCount(),
-        result.skippedSightingCount(),
-        crash);
+  private CompletableFuture<ResultStatus> submitOutcome(
+      TaskReport report, Outcome outcome, List<String> blobs) {
+    return state.submitCommand(
+        new Command.RecordResult(report.workerId(), report.taskId(), outcome),
+        blobs,
+        ResultStatus.class);
   }
 
-  private Outcome convertResult(Task task, TaskResult result, List<String> blobs)
+  private static Outcome.Seed convertSeed(TaskResult.Fuzzed result) {
+    result
+        .sightingCounts()
+        .forEach(
+            (key, count) -> {
+              Inputs.requireName("a key of sighting_counts", key, Inputs.MAX_TEXT_LENGTH);
+              Inputs.require(count > 0, "the values of sighting_counts must be positive");
+            });
+    return new Outcome.Seed(
+        Inputs.keepHead(result.build(), Inputs.MAX_TEXT_LENGTH),
+        result.statistics(),
+        result.sightingCounts(),
+        result.endedByFailure());
+  }
+
+  /** Appends the blobs that it stages to {@code blobs}. */
+  private Outcome convertResult(Task task, TaskReport report, List<String> blobs)
       throws IOException {
+    TaskResult result = report.result();
     if (result instanceof TaskResult.Fuzzed fuzzed) {
-      return convertSeed(task.campaignId(), fuzzed, blobs);
-    }
-    if (result instanceof TaskResult.Shrunk shrunk) {
+      return convertSeed(fuzzed);
+    } else if (result instanceof TaskResult.Reduced reduced) {
       Inputs.require(
-          task instanceof Task.Shrink, "task " + task.taskId() + " is not a shrink task");
-      return convertShrunk(((Task.Shrink) task).findingId(), shrunk, blobs);
-    }
-    if (result instanceof TaskResult.Replayed replayed && task instanceof Task.Confirm confirm) {
+          task instanceof Task.Reduce, "task " + task.taskId() + " is not a reduce task");
+      return convertReduced(((Task.Reduce) task).findingId(), reduced, blobs);
+    } else if (result instanceof TaskResult.Shrunk shrunk) {
+      Inputs.require(
+          task instanceof Task.Publish, "task " + task.taskId() + " is not a publish task");
+      return convertShrunk(((Task.Publish) task).findingId(), shrunk, blobs);
+    } else if (result instanceof TaskResult.ReplayOutput) {
+      return new Outcome.Plain(new TaskResult.ReplayOutput(new byte[0]));
+    } else if (result instanceof TaskResult.Failed failed) {
+      return new Outcome.Failed(
+          new TaskResult.Failed(
+              failed.kind(), Inputs.keepHead(failed.cause(), Inputs.MAX_TEXT_LENGTH)),
+          state.readLocal(view -> view.countsAsAttempt(report.workerId(), task, failed.kind())));
+    } else if (result instanceof TaskResult.Replayed replayed
+        && task instanceof Task.Confirm confirm) {
       boolean isConfirmable =
           state.readLocal(view -> view.getFinding(confirm.findingId())).upload().confirmable();
       LabelRules.validateFindingLabel(replayed.label(), replayed.replays(), isConfirmable);
     }
-    if (result instanceof TaskResult.Failed failed) {
-      return new Outcome.Plain(
-          new TaskResult.Failed(failed.kind(), Inputs.keepHead(failed.cause(), MAX_TEXT_LENGTH)));
-    }
     return new Outcome.Plain(result);
+  }
+
+  private Outcome convertReduced(String findingId, TaskResult.Reduced result, List<String> blobs)
+      throws IOException {
+    Inputs.validateCause(result.cause());
+    findings.verifySchedule(findingId, result.reduced());
+    ScheduleRef schedule = schedules.stageSchedule(result.reduced(), null, "");
+    blobs.add(schedule.hash());
+    return new Outcome.Reduced(schedule, result.cause());
   }
 
   private Outcome convertShrunk(String findingId, TaskResult.Shrunk result, List<String> blobs)
       throws IOException {
-    Inputs.requireName("group_key", result.groupKey(), MAX_TEXT_LENGTH);
+    Inputs.validateCause(result.cause());
     ShrunkCase confirmed = result.smallestConfirmed();
     return new Outcome.Shrunk(
         stageCase(findingId, result.shrunkCase(), blobs),
-        result.shrunkCase().counterexample().anomaly().signature(),
-        result.groupKey(),
-        confirmed == null ? null : stageCase(findingId, confirmed, blobs));
+        result.shrunkCase().counterexample().failure().signature(),
+        result.cause(),
+        confirmed == null ? null : stageCase(findingId, confirmed, blobs),
+        result.retained() == null ? null : stageCase(findingId, result.retained(), blobs));
   }
 
   private CaseRef stageCase(String findingId, ShrunkCase shrunk, List<String> blobs)
@@ -127,12 +151,12 @@ final class ResultIntake {
     Counterexample counterexample = shrunk.counterexample();
     findings.verifySchedule(findingId, counterexample);
     LabelRules.validateCaseLabel(
-        shrunk.label(), shrunk.replays(), counterexample.anomaly().isConfirmable());
+        shrunk.label(), shrunk.replays(), counterexample.failure().isConfirmable());
     ScheduleRef schedule =
         schedules.stageSchedule(
             counterexample,
             shrunk.minimality(),
-            Inputs.keepTail(shrunk.targetLog(), MAX_LOG_LENGTH));
+            Inputs.keepTail(shrunk.targetLog(), Inputs.MAX_LOG_LENGTH));
     blobs.add(schedule.hash());
     return new CaseRef(schedule, shrunk.label(), shrunk.replays(), shrunk.minimality() != null);
   }

@@ -70,10 +70,17 @@ public final class ScheduleStore {
 
   public Counterexample readBestSchedule(String findingId) throws IOException {
     ScheduleRef checkpoint = getFinding(findingId).checkpoint();
-    return checkpoint == null
-        ? decodeBudget.readFinding(
-            Files.readAllBytes(fetchHistory(findingId)), Finding::counterexample)
-        : readSchedule(checkpoint).counterexample();
+    return checkpoint == null ? readHistory(findingId) : readSchedule(checkpoint).counterexample();
+  }
+
+  public Counterexample readReducedSchedule(String findingId) throws IOException {
+    ScheduleRef reduced = getFinding(findingId).reduced();
+    return reduced == null ? readBestSchedule(findingId) : readSchedule(reduced).counterexample();
+  }
+
+  public Counterexample readHistory(String findingId) throws IOException {
+    return decodeBudget.readFinding(
+        Files.readAllBytes(fetchHistory(findingId)), Finding::counterexample);
   }
 
   public Case readCase(String caseId) throws IOException {

@@ -31,18 +31,11 @@ public final class SearchSteering {
     this.state = state;
   }
 
-  /** Returns the parameters of the next new seed of each campaign that can issue one. */
-  synchronized Map<String, RunParameters> proposeParameters() {
-    Map<String, RunParameters> proposals = new TreeMap<>();
-    state
-        .readLocal(StateView::listNextSeeds)
-        .forEach(
-            (id, nextSeed) -> {
-              Steering steering =
-                  campaigns.computeIfAbsent(id, unused -> createSteering(id, nextSeed));
-              proposals.put(id, steering.guide.chooseParameters(steering.nextSeed++));
-            });
-    return proposals;
+  /** Returns the parameters of a campaign's next new seed. */
+  synchronized RunParameters chooseParameters(String campaignId) {
+    Steering steering = campaigns.computeIfAbsent(campaignId, this::createSteering);
+    return steering.guide.chooseParameters(
+        steering.nextSeed++, state.readLocal(view -> view.listKnownGroups(campaignId)));
   }
 
   synchronized void acceptFeedback(Task.Fuzz task, RunFeedback feedback) {
@@ -61,8 +54,9 @@ public final class SearchSteering {
     return counts;
   }
 
-  private Steering createSteering(String campaignId, long nextSeed) {
+  private Steering createSteering(String campaignId) {
     Campaign campaign = state.readLocal(view -> view.getDefinition(campaignId)).campaign();
-    return new Steering(new SearchGuide(campaign), nextSeed);
+    return new Steering(
+        new SearchGuide(campaign), state.readLocal(view -> view.getNextSeed(campaignId)));
   }
 }

@@ -2,7 +2,6 @@ package isofarm.coordinator.leader;
 
 import isofarm.api.CoordinatorClient;
 import isofarm.coordinator.setup.ClusterConfig;
-import isofarm.coordinator.state.StateView;
 
 /** The services of one replica. */
 public record Services(
@@ -10,9 +9,9 @@ public record Services(
     ScheduleStore schedules,
     FindingIntake findings,
     OfferAdmission offers,
-    TrialQueue trials,
+    ResultIntake results,
     SearchSteering steering,
-    HeartbeatBuffer heartbeats,
+    Heartbeats heartbeats,
     TaskDispatcher dispatcher,
     Administration administration,
     ReplicaMonitor monitor,
@@ -27,22 +26,20 @@ public record Services(
       ReplicatedState state, ClusterConfig config, CoordinatorClient peerClient) {
     DecodeBudget decodeBudget = new DecodeBudget(Runtime.getRuntime().maxMemory() / 2);
     ScheduleStore schedules = new ScheduleStore(state, decodeBudget);
-    OfferAdmission offers = new OfferAdmission(System::nanoTime);
+    OfferAdmission offers = new OfferAdmission(state);
     FindingIntake findings = new FindingIntake(state, schedules, offers, decodeBudget);
-    TrialQueue trials =
-        new TrialQueue(System::nanoTime, () -> state.readLocal(StateView::countHelperSlots));
+    ResultIntake results = new ResultIntake(state, schedules, findings);
     SearchSteering steering = new SearchSteering(state);
-    HeartbeatBuffer heartbeats = new HeartbeatBuffer();
+    Heartbeats heartbeats = new Heartbeats(state);
     return new Services(
         state,
         schedules,
         findings,
         offers,
-        trials,
+        results,
         steering,
         heartbeats,
-        new TaskDispatcher(
-            state, new ResultIntake(state, schedules, findings), steering, trials, heartbeats),
+        new TaskDispatcher(state, results, steering, heartbeats),
         new Administration(state, config),
         new ReplicaMonitor(state, peerClient),
         peerClient);

@@ -1,54 +1,60 @@
 package isofarm.coordinator.leader;
 
 import java.time.Duration;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
-/** Long polls that wait for a condition, oldest first. They hold no thread. */
-final class WaitQueue {
+/** Long polls, oldest first. They hold no thread, and time out when {@link #wakeWaiters} runs. */
+final class WaitQueue<T> {
   private static final Duration MAX_WAIT = Duration.ofSeconds(30);
 
-  private final Set<Waiter> waiters = new LinkedHashSet<>();
+  private final LeaderClock clock;
+  private final Map<CompletableFuture<Boolean>, Waiter<T>> waiters = new LinkedHashMap<>();
 
-  private record Waiter(BooleanSupplier condition, CompletableFuture<Boolean> wakeUp) {}
+  private record Waiter<T>(T request, long endNanos) {}
+
+  WaitQueue(LeaderClock clock) {
+    this.clock = clock;
+  }
 
   /** Returns a future that is true if the waiter was woken, and false after {@code maxWait}. */
-  CompletableFuture<Boolean> addWaiter(BooleanSupplier condition, Duration maxWait) {
-    Waiter waiter = new Waiter(condition, new CompletableFuture<>());
-    synchronized (this) {
-      waiters.add(waiter);
+  synchronized CompletableFuture<Boolean> addWaiter(T request, Duration maxWait) {
+    if (maxWait.isNegative() || maxWait.isZero()) {
+      return CompletableFuture.completedFuture(false);
     }
+    CompletableFuture<Boolean> wakeUp = new CompletableFuture<>();
     Duration timeout = maxWait.compareTo(MAX_WAIT) < 0 ? maxWait : MAX_WAIT;
-    return waiter
-        .wakeUp()
-        .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
-        .whenComplete((unusedResult, unusedFailure) -> removeWaiter(waiter));
+    waiters.put(wakeUp, new Waiter<>(request, clock.getNanos() + timeout.toNanos()));
+    return wakeUp;
   }
 
-  /** Wakes up to {@code maxCount} waiters whose condition holds. */
-  void wakeWaiters(long maxCount) {
-    if (maxCount > 0) {
-      copyWaiters().stream()
-          .filter(waiter -> waiter.condition().getAsBoolean())
-          .limit(maxCount)
-          .forEachOrdered(waiter -> waiter.wakeUp().complete(true));
-    }
+  synchronized List<T> listRequests() {
+    return waiters.values().stream().map(Waiter::request).toList();
   }
 
-  void wakeAllWaiters() {
-    copyWaiters().forEach(waiter -> waiter.wakeUp().complete(true));
+  /** Ends the waits whose request satisfies {@code condition}, and those that have timed out. */
+  void wakeWaiters(Predicate<T> condition) {
+    long nowNanos = clock.getNanos();
+    copyWaiters()
+        .forEach(
+            (wakeUp, waiter) -> {
+              boolean isWoken = condition.test(waiter.request());
+              if (isWoken || nowNanos - waiter.endNanos() >= 0) {
+                removeWaiter(wakeUp);
+                wakeUp.complete(isWoken);
+              }
+            });
   }
 
   /** Conditions and continuations take other locks, so they run on a copy, without this one. */
-  private synchronized List<Waiter> copyWaiters() {
-    return List.copyOf(waiters);
+  private synchronized Map<CompletableFuture<Boolean>, Waiter<T>> copyWaiters() {
+    return new LinkedHashMap<>(waiters);
   }
 
-  private synchronized void removeWaiter(Waiter waiter) {
-    waiters.remove(waiter);
+  private synchronized void removeWaiter(CompletableFuture<Boolean> wakeUp) {
+    waiters.remove(wakeUp);
   }
 }

@@ -14,25 +14,23 @@ final class CampaignCounters {
   String build = "";
   RunStatistics statistics = RunStatistics.ZERO;
   long seedCount;
-  long sightingCount;
-  long skippedSightingCount;
+
+  /** The runs that a crash or a hang ended. */
+  long targetFailureCount;
+
   long uploadedBytes;
   int patternCount;
-  final CrashLog crashes = new CrashLog();
+
   final List<ProgressSample> samples = new ArrayList<>();
   private double sampleIntervalSeconds = 1;
 
-  void addSeed(Outcome.Seed outcome, long seed, String host) {
+  void addSeed(Outcome.Seed outcome) {
     if (build.isEmpty()) {
       build = outcome.build();
     }
     statistics = statistics.addCounts(outcome.statistics());
     seedCount++;
-    sightingCount += outcome.sightingCount();
-    skippedSightingCount += outcome.skippedSightingCount();
-    if (outcome.crash() != null) {
-      crashes.addCrash(outcome.crash(), seed, host);
-    }
+    targetFailureCount += outcome.endedByFailure() ? 1 : 0;
   }
 
   /** Appends a sample if one is due. A full series halves its resolution. */

@@ -1,22 +1,21 @@
 package isofarm.coordinator.state;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.campaign.Submission;
-import isofarm.api.work.CaseVerdict;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.config.Campaign;
+import isofarm.coordinator.queue.CoreUsage;
+import isofarm.coordinator.queue.Priority;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -38,18 +37,24 @@ final class CampaignRecord {
   /** The id of the latest lease, or 0. */
   long lastTaskId;
 
-  /** Since when the campaign has had work but no lease. */
-  @Nullable Long starvedSinceMillis;
+  /** The {@link ClusterClock#getWallOffsetMillis} at the submission. */
+  long wallOffsetMillis;
 
   /** Whether the campaign was resumed after its end, which lifts its deadline. */
   boolean resumed;
 
-  /** The slot time of the completed shrinks, and their number. */
-  long shrinkMillis;
+  /** By {@link Task#getJobId}, the unfinished jobs that have had a lease. */
+  final NavigableMap<String, JobRecord> jobs = new TreeMap<>();
 
-  int completedShrinkCount;
+  final NavigableMap<Priority, CoreUsage> usage = new TreeMap<>();
 
-  final JobQueues jobs = new JobQueues();
+  /**
+   * By host and worker id, the slots that have had a lease; empty without {@code max_instances}.
+   */
+  final NavigableMap<String, NavigableMap<String, NavigableSet<Integer>>> usedSlots =
+      new TreeMap<>();
+
+  final SightingLedger sightings = new SightingLedger();
   final SeedLedger seeds = new SeedLedger();
   final CampaignCounters counters = new CampaignCounters();
 
@@ -59,19 +64,8 @@ final class CampaignRecord {
   /** In order of publication. */
   final List<String> caseIds = new ArrayList<>();
 
-  final NavigableMap<String, ShapeRecord> shapes = new TreeMap<>();
-
-  final NavigableMap<String, Integer> startedShrinksByType = new TreeMap<>();
-  final NavigableMap<String, Integer> startedShrinksByGroup = new TreeMap<>();
-
-  /** The predicted groups that have a published case. */
-  final NavigableSet<String> publishedGroups = new TreeSet<>();
-
-  /** When {@link ShrinkOrder} next sorts the queued shrinks. */
-  long nextSortMillis;
-
-  /** By case id. */
-  final NavigableMap<String, RetestEntry> retests = new TreeMap<>();
+  /** The cache of {@link FarmState#getBacklog}. */
+  @JsonIgnore @Nullable Backlog backlog;
 
   /** By worker id, for the workers whose last task could not be set up. */
   final NavigableMap<String, SetupFailure> setupFailures = new TreeMap<>();
@@ -79,25 +73,8 @@ final class CampaignRecord {
   /** The immutable part. */
   record Header(int index, Submission submission, Instant submittedAt) {}
 
-  /**
-   * The retest of one earlier case.
-   *
-   * @param wasFixed whether the case counted as fixed when this campaign started
-   */
-  record RetestEntry(boolean wasFixed, TaskResult.@Nullable Retested result) {
-    boolean isFailing() {
-      return result != null && result.verdict() == CaseVerdict.STILL_FAILING;
-    }
-
-    boolean isFixed() {
-      return result != null
-          && (result.verdict() == CaseVerdict.FIXED
-              || (wasFixed && result.verdict() == CaseVerdict.ABSENT));
-    }
-  }
-
   /** A worker's consecutive setup failures. */
-  record SetupFailure(TaskResult.Failed last, int count, long retryMillis) {}
+  record SetupFailure(TaskResult.Failed last, int count, long lastMillis) {}
 
   @JsonCreator
   CampaignRecord(@JsonProperty("header") Header header) {
@@ -121,11 +98,14 @@ final class CampaignRecord {
     return startedAt == null ? 0 : ((state.hasEnded() ? endMillis : now) - startMillis) / 1000.0;
   }
 
-  ShapeRecord getShape(FindingRecord finding) {
-    return requireNonNull(shapes.get(finding.upload.shape().key()));
+  /** Returns the record of a job, or an empty one that is not stored. */
+  JobRecord getJob(String jobId) {
+    JobRecord job = jobs.get(jobId);
+    return job == null ? new JobRecord() : job;
   }
 
-  void queueTask(Task task) {
-    jobs.addJob(new Job(task, 0));
+  /** Returns whether a new seed may be issued at {@code now}. */
+  boolean isFuzzing(long now) {
+    return state == CampaignState.FUZZING && now < fuzzEndMillis;
   }
 }

@@ -1,19 +1,16 @@
 package isofarm.coordinator.state;
 
-import java.time.Duration;
+import isofarm.coordinator.command.Command;
+import isofarm.coordinator.command.LogEntry;
 import java.time.Instant;
 
 /**
- * The time during which the cluster has had a leader.
- *
- * <p>It advances by the differences between the timestamps of consecutive commands, each limited to
- * a maximum step. A leader change, an outage or a skewed clock therefore adds at most one step: no
- * live worker expires because of it, and a dead worker's silence carries over to the next leader.
+ * The time during which the cluster has had a leader: the sum of the log entries' steps, which
+ * leaders measure on their monotonic clocks. No live worker expires because of an outage or a
+ * skewed clock, and a dead worker's silence carries over to the next leader.
  */
 @Stored
 final class ClusterClock {
-  private static final long MAX_STEP_MILLIS = 5_000;
-
   private long millis;
   private Instant wallTime = Instant.EPOCH;
 
@@ -26,17 +23,16 @@ final class ClusterClock {
     return wallTime;
   }
 
-  /**
-   * Advances to the timestamp of a command. Only a tick can show that the leader's clock is behind:
-   * another command is stamped before its blobs are replicated, which can take any time.
-   */
-  void advanceClock(Instant time, boolean isTick, Duration leaseTimeout) {
-    long maxStep = Math.min(MAX_STEP_MILLIS, leaseTimeout.toMillis() / 4);
-    long step = time.toEpochMilli() - wallTime.toEpochMilli();
-    // Concurrent commands can be slightly out of order. Following them would count time twice.
-    if (step > 0 || (isTick && step < -MAX_STEP_MILLIS)) {
-      wallTime = time;
-      millis += Math.max(0, Math.min(step, maxStep));
+  /** Returns the wall clock's epoch milliseconds minus {@link #getMillis}. */
+  long getWallOffsetMillis() {
+    return wallTime.toEpochMilli() - millis;
+  }
+
+  /** Only a tick sets the wall clock back: an upload is stamped before its blobs are replicated. */
+  void advanceClock(LogEntry entry) {
+    millis += entry.elapsedMillis();
+    if (entry.command() instanceof Command.Tick || entry.time().isAfter(wallTime)) {
+      wallTime = entry.time();
     }
   }
 }

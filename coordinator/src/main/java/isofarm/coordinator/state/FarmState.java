@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import isofarm.api.ApiException;
 import isofarm.api.ErrorCode;
-import isofarm.coordinator.command.Timeouts;
+import isofarm.history.run.KnownGroup;
 import java.net.URI;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -20,7 +20,7 @@ import java.util.TreeSet;
 @Stored
 final class FarmState {
   final ClusterClock clock = new ClusterClock();
-  Timeouts timeouts = Timeouts.DEFAULT;
+
   long nextTaskId = 1;
   int liveSlotCount;
   int groupCount;
@@ -38,6 +38,9 @@ final class FarmState {
 
   /** By campaign name and group key, the group that receives new cases. */
   final NavigableMap<String, NavigableMap<String, String>> groupIdsByKey = new TreeMap<>();
+
+  /** By campaign name and cause key, the fingerprints of the classified findings. */
+  final NavigableMap<String, NavigableMap<String, KnownGroup>> knownGroups = new TreeMap<>();
 
   /** By hash, when a bundle was last uploaded or submitted. */
   final NavigableMap<String, Instant> bundles = new TreeMap<>();
@@ -72,9 +75,16 @@ final class FarmState {
     throw describeMissing("campaign", idOrName);
   }
 
-  /** Returns the finding of a shrink or a confirmation. */
-  FindingRecord getFinding(Job job) {
-    return getFinding(requireNonNull(job.getFindingId()));
+  /** Returns a view that depends on policy. No rule that applies a command may read it. */
+  Backlog getBacklog(CampaignRecord campaign) {
+    if (campaign.backlog == null) {
+      campaign.backlog = new Backlog(this, campaign);
+    }
+    return campaign.backlog;
+  }
+
+  WorkerRecord getHolder(Lease lease) {
+    return requireNonNull(workers.get(lease.getWorkerId()));
   }
 
   FindingRecord getFinding(String id) {

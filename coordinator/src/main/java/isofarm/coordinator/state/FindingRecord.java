@@ -2,11 +2,11 @@ package isofarm.coordinator.state;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import isofarm.api.report.FindingState;
 import isofarm.api.work.TaskResult;
 import isofarm.coordinator.command.CaseRef;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.ScheduleRef;
+import isofarm.history.finding.Cause;
 import isofarm.history.finding.Label;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -18,16 +18,22 @@ final class FindingRecord {
 
   final String id;
   final Command.AddFinding upload;
-  FindingState state = FindingState.DUPLICATE;
+
   double acknowledgedAfterSeconds;
   Instant acknowledgedAt = Instant.EPOCH;
-  @Nullable String failureCause;
+
   TaskResult.@Nullable Replayed confirmation;
+
+  /** The result of the reduce task. It need not have failed on a fresh instance. */
+  @Nullable ScheduleRef reduced;
+
+  /** The cause of {@link #reduced}. */
+  @Nullable Cause cause;
 
   /** The smallest verified schedule so far. It only ever gets smaller. */
   @Nullable ScheduleRef checkpoint;
 
-  /** The shrink task that found {@link #checkpoint} or was started from it. */
+  /** The task that found {@link #checkpoint} or was started from it. */
   long checkpointTaskId;
 
   int checkpointCount;
@@ -39,22 +45,17 @@ final class FindingRecord {
   double publishedAfterSeconds;
   @Nullable Instant publishedAt;
   String caseSignature = "";
-  String groupId = "";
 
-  /** Whether later campaigns retest this case for its group. */
-  boolean representative;
+  /** The cause of {@link #publishedCase}. */
+  @Nullable Cause caseCause;
 
-  /** Whether the latest conclusive retest did not show the case. */
-  boolean fixed;
-
-  /** The latest campaign whose build showed the case; it is the control of the next retest. */
-  String controlCampaignId;
+  /** A schedule with {@link #cause}, if 1-minimality gave the case another cause. */
+  @Nullable CaseRef retained;
 
   @JsonCreator
   FindingRecord(@JsonProperty("id") String id, @JsonProperty("upload") Command.AddFinding upload) {
     this.id = id;
     this.upload = upload;
-    this.controlCampaignId = upload.campaignId();
   }
 
   /** Derives the id from the content, which makes a repeated upload idempotent. */
@@ -73,24 +74,9 @@ final class FindingRecord {
     return publishedCase;
   }
 
-  /** Returns the part of the shape key that predicts the case's group. */
-  String getPredictedGroup() {
-    String key = upload.shape().key();
-    return key.substring(0, key.contains("|") ? key.lastIndexOf('|') : key.length());
-  }
-
-  /** Returns whether triage reproduced and reduced the finding, which predicts a short shrink. */
-  boolean isReduced() {
-    return upload.shape().reduced();
-  }
-
   /** Returns the case's anomaly type, which is the finding's unless the checker renamed it. */
   String getCaseAnomaly() {
     return caseSignature.split(":", 2)[0];
-  }
-
-  boolean isShrinkUnfinished() {
-    return state == FindingState.QUEUED || state == FindingState.SHRINKING;
   }
 
   void offerCheckpoint(ScheduleRef schedule, long taskId) {

@@ -1,25 +1,18 @@
 package isofarm.coordinator.state;
 
 import isofarm.api.finding.ScheduleSize;
-import isofarm.api.finding.Shape;
-import isofarm.api.report.FindingState;
 import isofarm.api.work.Task;
 import isofarm.coordinator.command.CaseRef;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
 import isofarm.history.finding.Label;
-import java.util.HashSet;
+import isofarm.history.run.KnownGroup;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Predicate;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** The grow-only set of findings (P1) and their best-so-far registers (P5). */
 final class FindingRules {
-  private static final int REDUCED_QUOTA = 1;
-  private static final int MAX_REDUCED_QUOTA = 4;
-  private static final int UNREDUCED_QUOTA = 3;
-  private static final int MAX_UNREDUCED_QUOTA = 16;
-
   private FindingRules() {}
 
   static String addFinding(FarmState state, Command.AddFinding upload) {
@@ -33,79 +26,52 @@ final class FindingRules {
     finding.acknowledgedAt = state.clock.getWallTime();
     state.findings.put(id, finding);
     campaign.findingIds.add(id);
+    campaign.sightings.addFinding(upload.fingerprint().key());
     campaign.counters.uploadedBytes += upload.byteCount();
     if (campaign.counters.build.isEmpty()) {
       campaign.counters.build = upload.origin().build();
     }
-    campaign
-        .shapes
-        .computeIfAbsent(upload.shape().key(), unused -> new ShapeRecord())
-        .findingIds
-        .add(id);
-    queueWithinQuota(state, campaign, upload.shape());
-    if (finding.state == FindingState.QUEUED) {
-      CampaignRules.reopenForLateFinding(state, campaign);
-    }
+    campaign.backlog = null;
     return id;
-  }
-
-  /**
-   * Returns how many findings of a shape are requested and shrunk. Each finding that gave no
-   * reliable case raises the quota, and so does each further group that an unreduced shape turned
-   * out to contain, and each sighting that triage reduced further than all before it.
-   */
-  static int computeQuota(FarmState state, CampaignRecord campaign, Shape shape) {
-    int unreliableCount = 0;
-    Set<String> groupIds = new HashSet<>();
-    int smallerCount = 0;
-    int smallestSize = 0;
-    for (FindingRecord finding : listFindings(state, campaign, shape)) {
-      int size = finding.upload.shape().operationCount();
-      if (smallestSize == 0 || isSmaller(size, smallestSize)) {
-        smallerCount += smallestSize == 0 ? 0 : 1;
-        smallestSize = size;
-      }
-      if (finding.publishedCase != null && finding.publishedCase.label() != Label.FLAKY) {
-        groupIds.add(finding.groupId);
-      } else if (!finding.isShrinkUnfinished() && finding.state != FindingState.DUPLICATE) {
-        unreliableCount++;
-      }
-    }
-    smallerCount += isSmaller(shape.operationCount(), smallestSize) ? 1 : 0;
-    return shape.reduced()
-        ? Math.min(MAX_REDUCED_QUOTA, REDUCED_QUOTA + unreliableCount) + smallerCount
-        : Math.min(
-            MAX_UNREDUCED_QUOTA, UNREDUCED_QUOTA * Math.max(1, groupIds.size()) + unreliableCount);
-  }
-
-  private static boolean isSmaller(int operationCount, int otherCount) {
-    return operationCount > 0 && operationCount < otherCount;
-  }
-
-  static List<FindingRecord> listFindings(FarmState state, CampaignRecord campaign, Shape shape) {
-    ShapeRecord shapeRecord = campaign.shapes.get(shape.key());
-    return shapeRecord == null ? List.of() : state.listFindings(shapeRecord.findingIds);
   }
 
   /** After publication the case is final, and a late checkpoint changes nothing. */
   static ScheduleSize saveCheckpoint(FarmState state, Command.SaveCheckpoint checkpoint) {
     FindingRecord finding = state.getFinding(checkpoint.findingId());
-    if (finding.state != FindingState.PUBLISHED) {
+    if (finding.publishedCase == null) {
+      CampaignRecord campaign = state.getCampaign(finding.upload.campaignId());
       int previousCount = finding.checkpointCount;
       finding.offerCheckpoint(checkpoint.schedule(), checkpoint.taskId());
       Lease lease = state.leases.get(checkpoint.taskId());
       if (lease != null && finding.checkpointCount > previousCount) {
-        lease.hasStoredCheckpoint = true;
+        // A job that advances outlasts any number of lost workers (P5).
+        campaign.getJob(lease.getTask().getJobId()).failureCount = 0;
       }
       if (checkpoint.confirmation() != null) {
         finding.offerConfirmed(
             new CaseRef(checkpoint.schedule(), Label.CONFIRMED, checkpoint.confirmation(), false));
       }
+      campaign.backlog = null;
     }
     return finding.getBestSchedule().size();
   }
 
-  static void recordCase(FarmState state, Task.Shrink task, Outcome.Shrunk result) {
+  static void recordReduction(FarmState state, Task.Reduce task, Outcome.Reduced result) {
+    FindingRecord finding = state.getFinding(task.findingId());
+    CampaignRecord campaign = state.getCampaign(task.campaignId());
+    finding.reduced = result.schedule();
+    finding.cause = result.cause();
+    String key = result.cause().key();
+    Map<String, KnownGroup> groups =
+        state.knownGroups.computeIfAbsent(campaign.getCampaign().name(), unused -> new TreeMap<>());
+    groups.put(
+        key, groups.getOrDefault(key, new KnownGroup(key)).addSample(finding.upload.fingerprint()));
+    GroupRules.recordCause(state, campaign, finding);
+  }
+
+  /** Records the result of a publish task, and ends its lease. */
+  static void recordCase(FarmState state, Lease lease, Outcome.Shrunk result) {
+    Task.Publish task = (Task.Publish) lease.getTask();
     FindingRecord finding = state.getFinding(task.findingId());
     CampaignRecord campaign = state.getCampaign(task.campaignId());
     CaseRef shrunkCase = result.shrunkCase();
@@ -118,72 +84,36 @@ final class FindingRules {
       finding.offerConfirmed(result.smallestConfirmed());
     }
     if (isOvertaken) {
-      // An earlier holder saved a smaller schedule that this shrink never saw.
-      queueShrink(campaign, finding);
+      // Another holder saved a smaller schedule that this task never saw.
+      LeaseRules.revokeLease(state, lease, null);
     } else if (!shrunkCase.minimal()) {
-      endShrink(state, finding, FindingState.NOT_MINIMAL);
+      LeaseRules.recordMiss(state, lease, true);
     } else {
       finding.publishedCase = shrunkCase;
       finding.caseSignature = result.signature();
+      finding.caseCause = result.cause();
+      finding.retained = result.retained();
       finding.publishedAfterSeconds = campaign.getElapsedSeconds(state.getNow());
       finding.publishedAt = state.clock.getWallTime();
       campaign.caseIds.add(finding.id);
-      campaign.publishedGroups.add(finding.getPredictedGroup());
-      GroupRules.assignGroup(state, campaign, finding, result.groupKey());
-      endShrink(state, finding, FindingState.PUBLISHED);
-    }
-  }
-
-  static void endShrink(FarmState state, FindingRecord finding, FindingState endState) {
-    CampaignRecord campaign = state.getCampaign(finding.upload.campaignId());
-    finding.state = endState;
-    if (endState != FindingState.FAILED) {
-      campaign.queueTask(new Task.Confirm(0, campaign.getId(), finding.id));
-    }
-    queueWithinQuota(state, campaign, finding.upload.shape());
-  }
-
-  static void requeueFailedShrinks(FarmState state, CampaignRecord campaign) {
-    for (FindingRecord finding : state.listFindings(campaign.findingIds)) {
-      if (finding.state == FindingState.FAILED) {
-        finding.failureCause = null;
-        queueShrink(campaign, finding);
-      }
+      GroupRules.recordCase(state, campaign, finding);
+      LeaseRules.completeJob(state, task);
     }
   }
 
   static void deleteFinding(FarmState state, String id) {
     FindingRecord finding = state.getFinding(id);
-    Predicate<Job> usesFinding = job -> id.equals(job.getFindingId());
     for (Lease lease : List.copyOf(state.leases.values())) {
-      if (usesFinding.test(lease.grant.job())) {
-        LeaseRules.endLease(state, lease);
+      if (lease.getTask() instanceof Task.FindingTask task && task.findingId().equals(id)) {
+        LeaseRules.completeJob(state, task);
       }
     }
-    for (CampaignRecord campaign : state.campaigns) {
-      campaign.jobs.removeJobs(usesFinding);
-      campaign.retests.remove(id);
-    }
     CampaignRecord owner = state.getCampaign(finding.upload.campaignId());
+    owner.jobs.remove(Task.Reduce.formatJobId(id));
+    owner.jobs.remove(Task.Publish.formatJobId(id));
     owner.findingIds.remove(id);
     owner.caseIds.remove(id);
-    owner.getShape(finding).findingIds.remove(id);
-    if (finding.publishedCase != null) {
-      GroupRules.removeCase(state, finding);
-    }
+    GroupRules.removeFinding(state, finding);
     state.findings.remove(id);
-    queueWithinQuota(state, owner, finding.upload.shape());
-  }
-
-  private static void queueWithinQuota(FarmState state, CampaignRecord campaign, Shape shape) {
-    listFindings(state, campaign, shape).stream()
-        .limit(computeQuota(state, campaign, shape))
-        .filter(finding -> finding.state == FindingState.DUPLICATE)
-        .forEachOrdered(finding -> queueShrink(campaign, finding));
-  }
-
-  private static void queueShrink(CampaignRecord campaign, FindingRecord finding) {
-    finding.state = FindingState.QUEUED;
-    campaign.queueTask(new Task.Shrink(0, campaign.getId(), finding.id, false));
   }
 }

@@ -1,34 +1,215 @@
 package isofarm.coordinator.state;
 
-import static java.util.Objects.requireNonNull;
-
-import isofarm.api.campaign.CampaignState;
-import isofarm.api.report.FindingState;
 import isofarm.api.work.Heartbeat;
 import isofarm.api.work.Task;
 import isofarm.api.work.WorkerIdentity;
-import isofarm.base.Durations;
-import isofarm.config.TargetSpec;
 import isofarm.coordinator.command.Command;
-import isofarm.history.run.RunParameters;
-import java.time.Duration;
-import java.util.HashMap;
+import isofarm.coordinator.queue.CoreUsage;
+import isofarm.coordinator.queue.Priority;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Granting, renewing and revoking leases (P4). */
+/** Records the start, the renewal and the end of leases (P4). */
 final class LeaseRules {
-  private static final long OMISSION_TIMEOUT_MILLIS = 15_000;
-  private static final long LOST_WORKER_RETENTION_MILLIS = 3_600_000;
-
-  /** The longest run of a seed that is reassigned after fuzzing has ended. */
-  private static final long DRAINING_RUN_MILLIS = 10_000;
-
   private LeaseRules() {}
 
+  static Optional<Task> findGrantedTask(FarmState state, String workerId, String requestId) {
+    return Stream.ofNullable(state.workers.get(workerId))
+        .flatMap(worker -> worker.taskIds.stream())
+        .map(state::getLease)
+        .filter(lease -> lease.grant.requestId().equals(requestId))
+        .map(Lease::getTask)
+        .findFirst();
+  }
+
+  /** Returns no task if the job has ended since the leader's decision. */
+  static Optional<Task> grantLease(FarmState state, Command.GrantLease grant) {
+    CampaignRecord campaign = state.getCampaign(grant.task().campaignId());
+    WorkerIdentity identity = grant.slot().worker();
+    WorkerRecord worker = recordContact(state, identity);
+    Optional<Task> granted = findGrantedTask(state, identity.id(), grant.requestId());
+    if (granted.isPresent() || campaign.state.hasEnded() || !isUnfinished(state, campaign, grant)) {
+      return granted;
+    }
+    Task task = grant.task().withTaskId(state.nextTaskId++);
+    if (task instanceof Task.Fuzz fuzz) {
+      task = takeSeed(campaign, fuzz, grant.newSeed());
+    } else if (task instanceof Task.Publish publish) {
+      state.getFinding(publish.findingId()).checkpointTaskId = task.taskId();
+    }
+    Lease lease =
+        new Lease(
+            new Command.GrantLease(
+                grant.slot(),
+                grant.requestId(),
+                task,
+                grant.newSeed(),
+                grant.priority(),
+                grant.coreCount()),
+            state.getNow());
+    state.leases.put(task.taskId(), lease);
+    worker.taskIds.add(task.taskId());
+    campaign
+        .jobs
+        .computeIfAbsent(task.getJobId(), unused -> new JobRecord())
+        .taskIds
+        .add(task.taskId());
+    campaign.lastTaskId = task.taskId();
+    if (campaign.getCampaign().target().maxInstances() != null) {
+      campaign
+          .usedSlots
+          .computeIfAbsent(identity.host(), unused -> new TreeMap<>())
+          .computeIfAbsent(identity.id(), unused -> new TreeSet<>())
+          .add(grant.slot().index());
+    }
+    addCores(state, lease, grant.coreCount());
+    return Optional.of(task);
+  }
+
+  static void recordHeartbeat(FarmState state, Heartbeat heartbeat) {
+    WorkerRecord worker = recordContact(state, heartbeat.worker());
+    worker.spooledFindingCount = heartbeat.spooledFindingCount();
+    worker.diskBytes = heartbeat.diskBytes();
+    worker.taskIds.forEach(taskId -> state.getLease(taskId).omissionCount++);
+    for (Heartbeat.HeldTask held : heartbeat.tasks()) {
+      if (worker.taskIds.contains(held.taskId())) {
+        Lease lease = state.getLease(held.taskId());
+        lease.omissionCount = 0;
+        lease.transactionCount = held.transactionCount();
+        lease.listedMillis = state.getNow();
+        if (held.progress() != lease.progress) {
+          lease.progress = held.progress();
+          lease.progressMillis = state.getNow();
+        }
+      }
+    }
+  }
+
+  /** Marks a worker as lost, and revokes its leases with {@code failureCause}. */
+  static void expireWorker(FarmState state, String workerId, @Nullable String failureCause) {
+    WorkerRecord worker = state.workers.get(workerId);
+    if (worker == null) {
+      return;
+    }
+    for (long taskId : List.copyOf(worker.taskIds)) {
+      revokeLease(state, state.getLease(taskId), failureCause);
+    }
+    setLive(state, worker, false);
+    for (CampaignRecord campaign : state.listActiveCampaigns()) {
+      Optional.ofNullable(campaign.usedSlots.get(worker.identity.host()))
+          .ifPresent(slots -> slots.remove(workerId));
+    }
+  }
+
+  static void removeWorker(FarmState state, String workerId) {
+    expireWorker(state, workerId, null);
+    state.workers.remove(workerId);
+    state.listActiveCampaigns().forEach(campaign -> campaign.setupFailures.remove(workerId));
+  }
+
+  /**
+   * Ends a lease and leaves its job unfinished. A {@code failureCause} counts as a failed attempt.
+   */
+  static void revokeLease(FarmState state, Lease lease, @Nullable String failureCause) {
+    Task task = lease.getTask();
+    CampaignRecord campaign = state.getCampaign(task.campaignId());
+    JobRecord job = campaign.getJob(task.getJobId());
+    removeLease(state, lease);
+    job.taskIds.remove(task.taskId());
+    if (failureCause != null) {
+      job.failureCount++;
+      job.lastFailureCause = failureCause;
+    }
+    if (task instanceof Task.Fuzz fuzz) {
+      campaign.seeds.pending.put(fuzz.seed(), fuzz.parameters());
+    } else if (task instanceof Task.Replay && job.taskIds.isEmpty()) {
+      // The job exists only in the leader's memory, so no later command would remove its record.
+      campaign.jobs.remove(task.getJobId());
+    }
+  }
+
+  /** Ends a lease whose attempt ran to its end without finishing the job. */
+  static void recordMiss(FarmState state, Lease lease, boolean wasReproduced) {
+    JobRecord job =
+        state.getCampaign(lease.getTask().campaignId()).getJob(lease.getTask().getJobId());
+    job.missCount++;
+    job.lastMissMillis = state.getNow();
+    job.wasReproduced = wasReproduced;
+    revokeLease(state, lease, null);
+  }
+
+  /** Forgets the job of {@code task}, and ends all of its leases. */
+  static void completeJob(FarmState state, Task task) {
+    JobRecord job = state.getCampaign(task.campaignId()).jobs.remove(task.getJobId());
+    if (job != null) {
+      job.taskIds.forEach(taskId -> removeLease(state, state.getLease(taskId)));
+    }
+  }
+
+  private static boolean isUnfinished(
+      FarmState state, CampaignRecord campaign, Command.GrantLease grant) {
+    if (grant.task() instanceof Task.Fuzz fuzz) {
+      return grant.newSeed()
+          ? campaign.isFuzzing(state.getNow())
+          : campaign.seeds.pending.containsKey(fuzz.seed());
+    }
+    if (grant.task() instanceof Task.Replay replay) {
+      return state.leases.containsKey(replay.ownerTaskId());
+    }
+    if (grant.task() instanceof Task.Retest retest) {
+      return isOpenRetest(state, campaign, retest);
+    }
+    FindingRecord finding = state.findings.get(((Task.FindingTask) grant.task()).findingId());
+    if (finding == null) {
+      return false;
+    }
+    if (grant.task() instanceof Task.Reduce) {
+      return finding.cause == null;
+    }
+    return grant.task() instanceof Task.Publish
+        ? finding.publishedCase == null
+        : finding.confirmation == null;
+  }
+
+  static boolean isOpenRetest(FarmState state, CampaignRecord campaign, Task.Retest retest) {
+    return RetestRules.listOpenRetests(state, campaign).stream()
+        .anyMatch(open -> open.getJobId().equals(retest.getJobId()));
+  }
+
+  private static Task.Fuzz takeSeed(CampaignRecord campaign, Task.Fuzz task, boolean isNew) {
+    if (!isNew) {
+      campaign.seeds.pending.remove(task.seed());
+      campaign.seeds.reassignedCount++;
+      return task;
+    }
+    long seed = campaign.header.submission().baseSeed() + campaign.seeds.issuedCount++;
+    return new Task.Fuzz(
+        task.taskId(), task.campaignId(), seed, task.parameters(), task.timeLimit());
+  }
+
+  private static void removeLease(FarmState state, Lease lease) {
+    state.leases.remove(lease.getTask().taskId());
+    state.getHolder(lease).taskIds.remove(lease.getTask().taskId());
+    addCores(state, lease, -lease.grant.coreCount());
+  }
+
+  private static void addCores(FarmState state, Lease lease, int coreCount) {
+    CampaignRecord campaign = state.getCampaign(lease.getTask().campaignId());
+    Priority priority = lease.grant.priority();
+    campaign.usage.put(
+        priority,
+        campaign.usage.getOrDefault(priority, CoreUsage.ZERO).addCores(coreCount, state.getNow()));
+    if (lease.getTask() instanceof Task.FindingTask) {
+      campaign.backlog = null;
+    }
+  }
+
   /** Registers a worker or marks it live. */
-  static WorkerRecord markHeard(FarmState state, WorkerIdentity identity) {
+  private static WorkerRecord recordContact(FarmState state, WorkerIdentity identity) {
     WorkerRecord worker =
         state.workers.computeIfAbsent(identity.id(), unused -> new WorkerRecord(identity));
     setLive(state, worker, false);
@@ -38,195 +219,10 @@ final class LeaseRules {
     return worker;
   }
 
-  static Optional<Task> findGrantedTask(FarmState state, WorkerRecord worker, String requestId) {
-    return worker.taskIds.stream()
-        .map(state::getLease)
-        .filter(lease -> lease.grant.requestId().equals(requestId))
-        .map(Lease::getTask)
-        .findFirst();
-  }
-
-  static Optional<Task> leaseTask(FarmState state, Command.LeaseTask request) {
-    WorkerRecord worker = markHeard(state, request.worker());
-    Optional<Task> granted = findGrantedTask(state, worker, request.requestId());
-    if (granted.isPresent()) {
-      return granted;
-    }
-    CampaignRules.startCampaigns(state);
-    return TaskSelection.selectJob(
-            state, worker.identity.id(), request.slotIndex(), request.standby())
-        .flatMap(choice -> takeJob(choice, request.proposals()))
-        .map(job -> grantLease(state, worker, request.requestId(), job));
-  }
-
-  static void applyHeartbeat(FarmState state, Heartbeat heartbeat) {
-    WorkerRecord worker = markHeard(state, heartbeat.worker());
-    worker.spooledFindingCount = heartbeat.spooledFindingCount();
-    worker.diskBytes = heartbeat.diskBytes();
-    Map<Long, Long> progressByTask = new HashMap<>();
-    heartbeat.tasks().forEach(task -> progressByTask.put(task.taskId(), task.progress()));
-    for (long taskId : List.copyOf(worker.taskIds)) {
-      Lease lease = state.getLease(taskId);
-      Long progress = progressByTask.get(taskId);
-      if (progress == null) {
-        recordOmission(state, lease);
-      } else {
-        recordProgress(state, lease, progress);
-      }
-    }
-  }
-
-  static void expireWorkers(FarmState state) {
-    for (WorkerRecord worker : List.copyOf(state.workers.values())) {
-      long silentMillis = state.getNow() - worker.heardMillis;
-      if (worker.live && silentMillis >= state.timeouts.lease().toMillis()) {
-        setLive(state, worker, false);
-        String cause = "the worker on " + worker.identity.host() + " stopped responding";
-        for (long taskId : List.copyOf(worker.taskIds)) {
-          failLease(state, state.getLease(taskId), cause);
-        }
-      } else if (!worker.live && silentMillis >= LOST_WORKER_RETENTION_MILLIS) {
-        removeWorker(state, worker.identity.id());
-      }
-    }
-  }
-
-  static void removeWorker(FarmState state, String workerId) {
-    WorkerRecord worker = state.workers.get(workerId);
-    if (worker == null) {
-      return;
-    }
-    for (long taskId : List.copyOf(worker.taskIds)) {
-      releaseLease(state, state.getLease(taskId));
-    }
-    setLive(state, worker, false);
-    state.workers.remove(workerId);
-    state.listActiveCampaigns().forEach(campaign -> campaign.setupFailures.remove(workerId));
-  }
-
-  /** Ends a lease. The caller records or requeues its job. */
-  static void endLease(FarmState state, Lease lease) {
-    Task task = lease.getTask();
-    state.leases.remove(task.taskId());
-    requireNonNull(state.workers.get(lease.grant.workerId())).taskIds.remove(task.taskId());
-    state
-        .getCampaign(task.campaignId())
-        .jobs
-        .recordLeaseEnd(lease.grant.job().getKind(), state.getNow() - lease.grant.startMillis());
-  }
-
-  /** Ends a lease and requeues its job without counting a failure. */
-  static void releaseLease(FarmState state, Lease lease) {
-    endLease(state, lease);
-    requeueJob(state, lease.grant.job());
-  }
-
-  /** Ends a lease, and requeues its job or, after too many failures, records it as failed. */
-  static void failLease(FarmState state, Lease lease, String cause) {
-    endLease(state, lease);
-    // A shrink that advances outlasts any number of lost workers (P5). Checkpoints only shrink.
-    int earlierCount = lease.hasStoredCheckpoint ? 0 : lease.grant.job().failureCount();
-    Job job = new Job(lease.getTask(), earlierCount + 1);
-    if (job.failureCount() < Job.MAX_FAILURE_COUNT) {
-      requeueJob(state, job);
-    } else {
-      ResultRules.recordFailure(
-          state, job.task(), job.failureCount() + " attempts failed; the last: " + cause);
-    }
-  }
-
-  private static void requeueJob(FarmState state, Job job) {
-    state.getCampaign(job.task().campaignId()).jobs.addJob(job);
-    if (job.task() instanceof Task.Shrink shrink) {
-      state.getFinding(shrink.findingId()).state = FindingState.QUEUED;
-    }
-  }
-
   private static void setLive(FarmState state, WorkerRecord worker, boolean isLive) {
     if (worker.live != isLive) {
       worker.live = isLive;
       state.liveSlotCount += isLive ? worker.identity.slotCount() : -worker.identity.slotCount();
     }
-  }
-
-  /** One omission proves nothing: that heartbeat may have been built before the lease. */
-  private static void recordOmission(FarmState state, Lease lease) {
-    long timeoutMillis = Math.min(OMISSION_TIMEOUT_MILLIS, state.timeouts.lease().toMillis());
-    if (++lease.omissionCount >= 2 && state.getNow() - lease.listedMillis >= timeoutMillis) {
-      releaseLease(state, lease);
-    }
-  }
-
-  private static void recordProgress(FarmState state, Lease lease, long progress) {
-    lease.omissionCount = 0;
-    lease.listedMillis = state.getNow();
-    if (progress != lease.progress) {
-      lease.progress = progress;
-      lease.progressMillis = state.getNow();
-      return;
-    }
-    TargetSpec target = state.getCampaign(lease.getTask().campaignId()).getCampaign().target();
-    Duration timeout =
-        state.timeouts.progress().plus(target.startTimeout()).plus(target.statementTimeout());
-    if (state.getNow() - lease.progressMillis >= timeout.toMillis()) {
-      failLease(state, lease, "the task made no progress for " + Durations.formatDuration(timeout));
-    }
-  }
-
-  private static Optional<Job> takeJob(
-      TaskSelection.Choice choice, Map<String, RunParameters> proposals) {
-    CampaignRecord campaign = choice.campaign();
-    if (!choice.isNewSeed()) {
-      if (choice.kind() == TaskKind.FUZZ) {
-        campaign.seeds.reassignedCount++;
-      }
-      return Optional.of(campaign.jobs.getQueue(choice.kind()).remove(choice.queueIndex()));
-    }
-    RunParameters parameters = proposals.get(campaign.getId());
-    if (parameters == null) {
-      return Optional.empty();
-    }
-    long seed = campaign.header.submission().baseSeed() + campaign.seeds.issuedCount++;
-    return Optional.of(
-        new Job(new Task.Fuzz(0, campaign.getId(), seed, parameters, Duration.ZERO), 0));
-  }
-
-  private static Task grantLease(FarmState state, WorkerRecord worker, String requestId, Job job) {
-    CampaignRecord campaign = state.getCampaign(job.task().campaignId());
-    Task task = prepareTask(state, campaign, job.task(), state.nextTaskId++);
-    Lease.Grant grant =
-        new Lease.Grant(
-            new Job(task, job.failureCount()), worker.identity.id(), requestId, state.getNow());
-    state.leases.put(task.taskId(), new Lease(grant));
-    worker.taskIds.add(task.taskId());
-    campaign.lastTaskId = task.taskId();
-    campaign.jobs.recordLeaseStart(job.getKind());
-    return task;
-  }
-
-  private static Task prepareTask(
-      FarmState state, CampaignRecord campaign, Task task, long taskId) {
-    String campaignId = campaign.getId();
-    if (task instanceof Task.Fuzz fuzz) {
-      long limitMillis =
-          campaign.state == CampaignState.FUZZING
-              ? campaign.fuzzEndMillis - state.getNow()
-              : Math.min(DRAINING_RUN_MILLIS, (campaign.drainEndMillis - state.getNow()) / 2);
-      return new Task.Fuzz(
-          taskId, campaignId, fuzz.seed(), fuzz.parameters(), Duration.ofMillis(limitMillis));
-    }
-    if (task instanceof Task.Shrink shrink) {
-      FindingRecord finding = state.getFinding(shrink.findingId());
-      finding.state = FindingState.SHRINKING;
-      finding.checkpointTaskId = taskId;
-      if (shrink.taskId() == 0) {
-        ShrinkOrder.countStartedShrink(campaign, finding);
-      }
-      return new Task.Shrink(taskId, campaignId, finding.id, finding.checkpoint != null);
-    }
-    if (task instanceof Task.Retest retest) {
-      return new Task.Retest(taskId, campaignId, retest.caseId(), retest.controlCampaignId());
-    }
-    return new Task.Confirm(taskId, campaignId, ((Task.Confirm) task).findingId());
   }
 }

@@ -2,18 +2,15 @@ package isofarm.coordinator.state;
 
 import isofarm.api.ApiException;
 import isofarm.api.ErrorCode;
-import isofarm.api.report.FindingState;
-import isofarm.api.work.CaseVerdict;
+import isofarm.api.work.FailureKind;
 import isofarm.api.work.ResultStatus;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
-import isofarm.history.finding.Label;
-import isofarm.history.finding.ReplayCounts;
 import org.jspecify.annotations.Nullable;
 
-/** Recording each lease's result at most once. */
+/** Records each lease's result at most once. */
 final class ResultRules {
   private ResultRules() {}
 
@@ -26,11 +23,12 @@ final class ResultRules {
     Lease lease = state.getLease(report.taskId());
     TaskResult plain = report.outcome() instanceof Outcome.Plain wrapper ? wrapper.result() : null;
     if (plain instanceof TaskResult.Released) {
-      LeaseRules.releaseLease(state, lease);
-    } else if (plain instanceof TaskResult.Failed failed) {
-      SetupRules.recordFailure(state, lease, failed);
+      LeaseRules.revokeLease(state, lease, null);
+    } else if (report.outcome() instanceof Outcome.Failed failed) {
+      recordFailure(state, lease, failed);
     } else {
-      recordSuccess(state, worker, lease, report.outcome(), plain);
+      recordAttempt(state, lease, report.outcome(), plain);
+      state.getCampaign(lease.getTask().campaignId()).setupFailures.remove(report.workerId());
     }
     worker.markRecorded(report.taskId());
     return ResultStatus.RECORDED;
@@ -41,67 +39,79 @@ final class ResultRules {
     RangeSet counted =
         campaign.seeds.offlineNumbers.computeIfAbsent(result.workerId(), unused -> new RangeSet());
     if (counted.addValue(result.sequenceNumber())) {
-      countSeed(campaign, state.workers.get(result.workerId()), result.seed(), result.outcome());
+      countSeed(campaign, state.workers.get(result.workerId()), result.outcome());
     }
     return ResultStatus.RECORDED;
   }
 
-  /** Records that a job will not be attempted again. */
-  static void recordFailure(FarmState state, Task task, String cause) {
-    CampaignRecord campaign = state.getCampaign(task.campaignId());
-    ReplayCounts noReplays = new ReplayCounts(0, 0);
-    if (task instanceof Task.Fuzz fuzz) {
+  static void abandonJob(FarmState state, Command.AbandonJob abandon) {
+    CampaignRecord campaign = state.getCampaign(abandon.task().campaignId());
+    if (abandon.task() instanceof Task.Fuzz fuzz
+        && campaign.seeds.pending.remove(fuzz.seed()) != null) {
       long number = fuzz.seed() - campaign.header.submission().baseSeed();
-      campaign.seeds.recordFailure(number, fuzz.seed(), cause);
-    } else if (task instanceof Task.Shrink shrink) {
-      FindingRecord finding = state.getFinding(shrink.findingId());
-      finding.failureCause = cause;
-      FindingRules.endShrink(state, finding, FindingState.FAILED);
-    } else if (task instanceof Task.Confirm confirm) {
-      state.getFinding(confirm.findingId()).confirmation =
-          new TaskResult.Replayed(Label.FLAKY, noReplays);
-    } else if (task instanceof Task.Retest retest) {
-      RetestRules.recordRetest(
-          state, retest, new TaskResult.Retested(CaseVerdict.INCONCLUSIVE, cause, noReplays, null));
+      campaign.seeds.recordFailure(number, fuzz.seed(), abandon.cause());
+      LeaseRules.completeJob(state, fuzz);
+    } else if (abandon.task() instanceof Task.Retest retest
+        && LeaseRules.isOpenRetest(state, campaign, retest)) {
+      RetestRules.recordFailure(state, retest, abandon.cause());
+      LeaseRules.completeJob(state, retest);
     }
   }
 
-  private static void recordSuccess(
-      FarmState state,
-      WorkerRecord worker,
-      Lease lease,
-      Outcome outcome,
-      @Nullable TaskResult plain) {
+  private static void recordFailure(FarmState state, Lease lease, Outcome.Failed failed) {
+    if (failed.failure().kind() != FailureKind.ERROR) {
+      CampaignRecord campaign = state.getCampaign(lease.getTask().campaignId());
+      CampaignRecord.SetupFailure previous = campaign.setupFailures.get(lease.getWorkerId());
+      int count = previous == null ? 1 : previous.count() + 1;
+      campaign.setupFailures.put(
+          lease.getWorkerId(),
+          new CampaignRecord.SetupFailure(failed.failure(), count, state.getNow()));
+    }
+    LeaseRules.revokeLease(
+        state, lease, failed.countsAsAttempt() ? failed.failure().cause() : null);
+  }
+
+  private static void recordAttempt(
+      FarmState state, Lease lease, Outcome outcome, @Nullable TaskResult plain) {
     Task task = lease.getTask();
-    CampaignRecord campaign = state.getCampaign(task.campaignId());
-    if (task instanceof Task.Fuzz fuzz && outcome instanceof Outcome.Seed seed) {
+    if (plain instanceof TaskResult.NotReproduced
+        && (task instanceof Task.Reduce || task instanceof Task.Publish)) {
+      LeaseRules.recordMiss(state, lease, false);
+    } else if (task instanceof Task.Publish && outcome instanceof Outcome.Shrunk shrunk) {
+      FindingRules.recordCase(state, lease, shrunk);
+    } else {
+      recordCompletion(state, lease, outcome, plain);
+      LeaseRules.completeJob(state, task);
+    }
+  }
+
+  private static void recordCompletion(
+      FarmState state, Lease lease, Outcome outcome, @Nullable TaskResult plain) {
+    Task task = lease.getTask();
+    if (task instanceof Task.Fuzz && outcome instanceof Outcome.Seed seed) {
+      CampaignRecord campaign = state.getCampaign(task.campaignId());
+      WorkerRecord worker = state.getHolder(lease);
       campaign.seeds.completedCount++;
-      worker.fuzzMillis += state.getNow() - lease.grant.startMillis();
-      countSeed(campaign, worker, fuzz.seed(), seed);
-    } else if (task instanceof Task.Shrink shrink && outcome instanceof Outcome.Shrunk shrunk) {
-      campaign.shrinkMillis += state.getNow() - lease.grant.startMillis();
-      campaign.completedShrinkCount++;
-      FindingRules.recordCase(state, shrink, shrunk);
-    } else if (task instanceof Task.Shrink shrink && plain instanceof TaskResult.NotReproduced) {
-      FindingRules.endShrink(
-          state, state.getFinding(shrink.findingId()), FindingState.NOT_REPRODUCED);
+      worker.fuzzMillis += state.getNow() - lease.startMillis;
+      countSeed(campaign, worker, seed);
+    } else if (task instanceof Task.Reduce reduce && outcome instanceof Outcome.Reduced reduced) {
+      FindingRules.recordReduction(state, reduce, reduced);
     } else if (task instanceof Task.Confirm confirm
         && plain instanceof TaskResult.Replayed replayed) {
       state.getFinding(confirm.findingId()).confirmation = replayed;
     } else if (task instanceof Task.Retest retest
         && plain instanceof TaskResult.Retested retested) {
       RetestRules.recordRetest(state, retest, retested);
-    } else {
+    } else if (!(task instanceof Task.Replay && plain instanceof TaskResult.ReplayOutput)) {
       throw new ApiException(
           ErrorCode.INVALID, "the result's type does not match task " + task.taskId());
     }
-    LeaseRules.endLease(state, lease);
-    campaign.setupFailures.remove(worker.identity.id());
   }
 
   private static void countSeed(
-      CampaignRecord campaign, @Nullable WorkerRecord worker, long seed, Outcome.Seed outcome) {
-    campaign.counters.addSeed(outcome, seed, worker == null ? "" : worker.identity.host());
+      CampaignRecord campaign, @Nullable WorkerRecord worker, Outcome.Seed outcome) {
+    campaign.counters.addSeed(outcome);
+    outcome.sightingCounts().forEach(campaign.sightings::addSightings);
     if (worker != null) {
       worker.seedCount++;
       worker.transactionCount += outcome.statistics().transactionCount();

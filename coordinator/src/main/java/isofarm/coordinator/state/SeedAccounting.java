@@ -15,12 +15,12 @@ final class SeedAccounting {
   private SeedAccounting() {}
 
   static SeedCounts countSeeds(CampaignRecord campaign) {
-    long queuedCount = campaign.jobs.getQueue(TaskKind.FUZZ).size();
+    long queuedCount = campaign.seeds.pending.size();
     boolean hasEnded = campaign.state.hasEnded();
     return new SeedCounts(
         campaign.seeds.issuedCount,
         hasEnded ? 0 : queuedCount,
-        campaign.jobs.countLeased(TaskKind.FUZZ),
+        campaign.seeds.countLeased(),
         campaign.seeds.completedCount,
         campaign.seeds.failedNumbers.countValues(),
         hasEnded ? queuedCount : 0,
@@ -48,8 +48,8 @@ final class SeedAccounting {
       FarmState state, CampaignRecord campaign, long baseSeed) {
     List<SeedRange> ranges = new ArrayList<>();
     SeedState queuedState = campaign.state.hasEnded() ? SeedState.ABANDONED : SeedState.PENDING;
-    for (Job job : campaign.jobs.getQueue(TaskKind.FUZZ)) {
-      ranges.add(new SeedRange(((Task.Fuzz) job.task()).seed(), 1, queuedState));
+    for (long seed : campaign.seeds.pending.keySet()) {
+      ranges.add(new SeedRange(seed, 1, queuedState));
     }
     for (Lease lease : state.listLeases(campaign)) {
       if (lease.getTask() instanceof Task.Fuzz fuzz) {

@@ -1,11 +1,12 @@
 package isofarm.coordinator.state;
 
+import isofarm.history.run.RunParameters;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * The seeds of a campaign that are neither queued nor leased. Seed number {@code i} is the base
- * seed plus {@code i}; an issued seed that is not queued, leased or failed is completed.
+ * The seeds of a campaign that are not leased. Seed number {@code i} is the base seed plus {@code
+ * i}; an issued seed that is not pending, leased or failed is completed.
  */
 @Stored
 final class SeedLedger {
@@ -14,11 +15,19 @@ final class SeedLedger {
   long issuedCount;
   long completedCount;
   long reassignedCount;
+
+  /** By seed, the parameters of the seeds whose lease ended without a result. */
+  final NavigableMap<Long, RunParameters> pending = new TreeMap<>();
+
   final RangeSet failedNumbers = new RangeSet();
   final NavigableMap<Long, String> failureCauses = new TreeMap<>();
 
   /** By worker id, the sequence numbers of the counted offline results. */
   final NavigableMap<String, RangeSet> offlineNumbers = new TreeMap<>();
+
+  long countLeased() {
+    return issuedCount - completedCount - failedNumbers.countValues() - pending.size();
+  }
 
   void recordFailure(long number, long seed, String cause) {
     failedNumbers.addValue(number);

@@ -5,7 +5,6 @@ import isofarm.api.ApiException;
 import isofarm.api.ErrorCode;
 import isofarm.api.campaign.Identifier;
 import isofarm.api.work.LeaseReply;
-import isofarm.api.work.ResultStatus;
 import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
 import isofarm.coordinator.command.Command;
@@ -20,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -47,8 +47,7 @@ public final class StateMachine implements Application {
 
   /** Applies a parsed command. A refused command changes only the clock. */
   public synchronized CommandResult<Object> applyEntry(LogEntry entry) {
-    state.clock.advanceClock(
-        entry.time(), entry.command() instanceof Command.Tick, state.timeouts.lease());
+    state.clock.advanceClock(entry);
     try {
       return new CommandResult<>(dispatchCommand(entry.command()), null);
     } catch (ApiException e) {
@@ -81,11 +80,11 @@ public final class StateMachine implements Application {
   }
 
   private Object dispatchCommand(Command command) {
-    if (command instanceof Command.LeaseTask request) {
-      ResultStatus status =
-          request.previous() == null ? null : ResultRules.recordResult(state, request.previous());
-      return new LeaseReply(
-          status, LeaseRules.leaseTask(state, request).orElse(null), null, Duration.ZERO);
+    if (command instanceof Command.GrantLease grant) {
+      return new LeaseReply(null, LeaseRules.grantLease(state, grant).orElse(null), Duration.ZERO);
+    } else if (command instanceof Command.Tick tick) {
+      applyTick(tick);
+      return true;
     } else if (command instanceof Command.RecordResult report) {
       return ResultRules.recordResult(state, report);
     } else if (command instanceof Command.RecordOffline result) {
@@ -94,8 +93,11 @@ public final class StateMachine implements Application {
       return FindingRules.saveCheckpoint(state, checkpoint);
     } else if (command instanceof Command.AddFinding upload) {
       return new Identifier(FindingRules.addFinding(state, upload));
-    } else if (command instanceof Command.Submit submit) {
-      return new Identifier(CampaignRules.submitCampaign(state, submit.submission()));
+    }
+    // The frequent commands above invalidate only the backlogs that they change.
+    state.campaigns.forEach(campaign -> campaign.backlog = null);
+    if (command instanceof Command.Submit submit) {
+      return new Identifier(CampaignRules.submitCampaign(state, submit));
     } else if (command instanceof Command.Cancel cancel) {
       return new Identifier(CampaignRules.cancelCampaign(state, cancel.campaignId()));
     } else if (command instanceof Command.EditGroup edit) {
@@ -106,8 +108,19 @@ public final class StateMachine implements Application {
   }
 
   private void applyWithoutResult(Command command) {
-    if (command instanceof Command.Tick tick) {
-      applyTick(tick);
+    if (command instanceof Command.RevokeLease revoke) {
+      Optional.ofNullable(state.leases.get(revoke.taskId()))
+          .ifPresent(lease -> LeaseRules.revokeLease(state, lease, revoke.failureCause()));
+    } else if (command instanceof Command.AbandonJob abandon) {
+      ResultRules.abandonJob(state, abandon);
+    } else if (command instanceof Command.StartCampaign start) {
+      CampaignRules.startCampaign(state, start);
+    } else if (command instanceof Command.ChangePhase change) {
+      CampaignRules.changePhase(state, change);
+    } else if (command instanceof Command.RemoveBundles remove) {
+      CampaignRules.removeBundles(state, remove.hashes());
+    } else if (command instanceof Command.ExpireWorker expire) {
+      LeaseRules.expireWorker(state, expire.workerId(), expire.cause());
     } else if (command instanceof Command.RemoveWorker remove) {
       LeaseRules.removeWorker(state, remove.workerId());
     } else if (command instanceof Command.DeleteFinding delete) {
@@ -124,22 +137,15 @@ public final class StateMachine implements Application {
   }
 
   private void applyTick(Command.Tick tick) {
-    state.timeouts = tick.timeouts();
-    tick.heartbeats().forEach(heartbeat -> LeaseRules.applyHeartbeat(state, heartbeat));
-    for (Command.OfferCount offers : tick.offerCounts()) {
-      ShapeRecord shape = state.getCampaign(offers.campaignId()).shapes.get(offers.shapeKey());
-      if (shape != null) {
-        shape.offerCount += offers.count();
-      }
-    }
+    tick.heartbeats().forEach(heartbeat -> LeaseRules.recordHeartbeat(state, heartbeat));
+    tick.offeredKeys()
+        .forEach(
+            (campaignId, keys) ->
+                keys.forEach(key -> state.getCampaign(campaignId).sightings.addSightings(key, 0)));
     for (CampaignRecord campaign : state.listActiveCampaigns()) {
       int patternCount = tick.patternCounts().getOrDefault(campaign.getId(), 0);
       campaign.counters.patternCount = Math.max(campaign.counters.patternCount, patternCount);
     }
-    LeaseRules.expireWorkers(state);
-    CampaignRules.updateCampaigns(state);
-    PreemptionRules.preemptForStarvedCampaigns(state);
-    RetentionRules.removeOldBundles(state);
   }
 
   private void applyRestorePart(Command.RestorePart part) {

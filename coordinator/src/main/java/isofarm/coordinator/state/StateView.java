@@ -2,17 +2,17 @@ package isofarm.coordinator.state;
 
 import isofarm.api.campaign.CampaignDefinition;
 import isofarm.api.campaign.CampaignState;
-import isofarm.api.finding.Shape;
-import isofarm.api.work.Heartbeat;
-import isofarm.api.work.HeartbeatReply;
-import isofarm.api.work.LeaseRequest;
+import isofarm.api.work.FailureKind;
 import isofarm.api.work.Task;
 import isofarm.coordinator.command.CaseRef;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.ScheduleRef;
+import isofarm.coordinator.command.Timeouts;
+import isofarm.coordinator.queue.SampleAdmission;
+import isofarm.history.finding.Fingerprint;
+import isofarm.history.run.KnownGroup;
 import java.net.URI;
-import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,23 +23,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Queries of the state. Every result is immutable; an unknown id throws {@link ApiException}. */
 public final class StateView {
-  private static final long MIN_HEARTBEAT_MILLIS = 500;
-  private static final long HEARTBEAT_MILLIS_PER_WORKER = 5;
-  private static final int HEARTBEATS_PER_LEASE_TIMEOUT = 12;
-
-  private final FarmState state;
+  final FarmState state;
 
   StateView(FarmState state) {
     this.state = state;
   }
 
-  /** The work that a lease request would receive. */
-  public enum Work {
-    NONE,
-    FUZZ,
-    /** A shrink, confirmation or retest, or a task that was granted to this request already. */
-    OTHER
-  }
+  /**
+   * What the admission of a campaign's offers depends on.
+   *
+   * @param findingCounts the stored findings of each offered fingerprint key
+   */
+  public record AdmissionState(
+      String campaignId,
+      Map<String, Integer> findingCounts,
+      SampleAdmission.Load load,
+      List<KnownGroup> knownGroups) {}
 
   /**
    * A finding with the references to its schedules.
@@ -48,6 +47,7 @@ public final class StateView {
    */
   public record StoredFinding(
       Command.AddFinding upload,
+      @Nullable ScheduleRef reduced,
       @Nullable ScheduleRef checkpoint,
       @Nullable CaseRef publishedCase,
       @Nullable CaseRef smallestConfirmed,
@@ -64,16 +64,24 @@ public final class StateView {
         campaign.getId(), campaign.getCampaign(), campaign.header.submission().bundleHash());
   }
 
-  /** Returns, by id, the next seed of each campaign that can issue one. */
-  public Map<String, Long> listNextSeeds() {
-    Map<String, Long> seeds = new TreeMap<>();
-    for (CampaignRecord campaign : CampaignRules.listRunnableCampaigns(state)) {
-      if (campaign.state != CampaignState.DRAINING) {
-        seeds.put(
-            campaign.getId(), campaign.header.submission().baseSeed() + campaign.seeds.issuedCount);
-      }
-    }
-    return seeds;
+  public SchedulingPolicy getScheduling(Timeouts timeouts) {
+    return new SchedulingPolicy(state, timeouts);
+  }
+
+  public long getClusterMillis() {
+    return state.getNow();
+  }
+
+  public long getNextSeed(String campaignId) {
+    CampaignRecord campaign = state.getCampaign(campaignId);
+    return campaign.header.submission().baseSeed() + campaign.seeds.issuedCount;
+  }
+
+  /** Returns what this campaign and earlier ones of its name have learned about their groups. */
+  public List<KnownGroup> listKnownGroups(String campaignId) {
+    String name = state.getCampaign(campaignId).getCampaign().name();
+    return List.copyOf(
+        state.knownGroups.getOrDefault(name, Collections.emptyNavigableMap()).values());
   }
 
   public Set<String> listActiveCampaignIds() {
@@ -82,40 +90,31 @@ public final class StateView {
         .collect(Collectors.toSet());
   }
 
-  public Work findWork(LeaseRequest request) {
-    String workerId = request.worker().id();
-    WorkerRecord worker = state.workers.get(workerId);
-    if (worker != null
-        && LeaseRules.findGrantedTask(state, worker, request.requestId()).isPresent()) {
-      return Work.OTHER;
-    }
-    return TaskSelection.selectJob(state, workerId, request.slotIndex(), request.standby())
-        .map(choice -> choice.kind() == TaskKind.FUZZ ? Work.FUZZ : Work.OTHER)
-        .orElse(Work.NONE);
+  /** Returns whether resuming the campaign with {@code idempotencyKey} would give it work. */
+  public boolean hasUnfinishedWork(String idempotencyKey) {
+    return state.campaigns.stream()
+        .filter(campaign -> campaign.header.submission().idempotencyKey().equals(idempotencyKey))
+        .anyMatch(
+            campaign ->
+                PhasePolicy.hasRequiredWork(state, campaign)
+                    || campaign.jobs.values().stream().anyMatch(Backlog::hasFailed));
   }
 
-  /** Returns an upper bound on the number of lease requests that would receive a task now. */
-  public int countAvailableTasks() {
-    return listNextSeeds().isEmpty()
-        ? state.listActiveCampaigns().stream()
-            .mapToInt(campaign -> campaign.jobs.countQueued())
-            .sum()
-        : Integer.MAX_VALUE;
+  /** Returns whether a failure of {@code task} on a worker uses up one of its job's attempts. */
+  public boolean countsAsAttempt(String workerId, Task task, FailureKind kind) {
+    return SetupPolicy.countsAsAttempt(state, workerId, task, kind);
   }
 
-  /** Returns whether some standby slot would receive a shrink now. */
-  public boolean hasStandbyTask() {
-    return TaskSelection.hasStartableShrink(state);
+  public boolean isRegistered(String workerId) {
+    return state.workers.containsKey(workerId);
   }
 
-  /** Returns how many slots may replay trials without taking the share of fuzzing. */
-  public int countHelperSlots() {
-    int busyCount =
-        state.listActiveCampaigns().stream()
-            .mapToInt(campaign -> campaign.jobs.countLeasedReplays())
-            .sum();
-    double share = listNextSeeds().isEmpty() ? 1 : TaskSelection.computeReplayShare(state);
-    return Math.max(0, (int) (share * state.liveSlotCount) - busyCount);
+  public Optional<Task> findGrantedTask(String workerId, String requestId) {
+    return LeaseRules.findGrantedTask(state, workerId, requestId);
+  }
+
+  public boolean isLeased(long taskId) {
+    return state.leases.containsKey(taskId);
   }
 
   public Optional<Task> findLeasedTask(String workerId, long taskId) {
@@ -124,70 +123,41 @@ public final class StateView {
         .map(Lease::getTask);
   }
 
-  /** Answers a heartbeat. A lease never restarts, so stale state cannot drop a valid task. */
-  public HeartbeatReply answerHeartbeat(Heartbeat heartbeat, int waitingTrialCount) {
-    List<Long> droppedIds = new ArrayList<>();
-    List<Long> expiringIds = new ArrayList<>();
-    for (Heartbeat.HeldTask held : heartbeat.tasks()) {
-      Lease lease = state.leases.get(held.taskId());
-      if (lease == null && held.taskId() < state.nextTaskId) {
-        droppedIds.add(held.taskId());
-      } else if (lease != null
-          && (hasFuzzingEnded(lease)
-              || PreemptionRules.shouldYield(state, lease, waitingTrialCount))) {
-        expiringIds.add(held.taskId());
-      }
-    }
-    List<String> fuzzingIds =
-        state.listActiveCampaigns().stream()
-            .filter(campaign -> campaign.state == CampaignState.FUZZING)
-            .map(CampaignRecord::getId)
-            .toList();
-    int slotLimit =
-        state.listActiveCampaigns().stream()
-            .mapToInt(campaign -> campaign.getCampaign().target().getMaxInstanceCount())
-            .max()
-            .orElse(Integer.MAX_VALUE);
-    long intervalMillis =
-        Math.min(
-            Math.max(MIN_HEARTBEAT_MILLIS, HEARTBEAT_MILLIS_PER_WORKER * state.workers.size()),
-            state.timeouts.lease().toMillis() / HEARTBEATS_PER_LEASE_TIMEOUT);
-    return new HeartbeatReply(
-        droppedIds, expiringIds, fuzzingIds, slotLimit, Duration.ofMillis(intervalMillis));
-  }
-
-  /**
-   * Returns how many more findings of {@code shape} its quota admits; positive if none is durable.
-   */
-  public int countMissingFindings(String campaignId, Shape shape) {
+  public AdmissionState getAdmissionState(String campaignId, List<Fingerprint> fingerprints) {
     CampaignRecord campaign = state.getCampaign(campaignId);
-    return FindingRules.computeQuota(state, campaign, shape)
-        - FindingRules.listFindings(state, campaign, shape).size();
+    Backlog backlog = state.getBacklog(campaign);
+    Map<String, Integer> findingCounts = new TreeMap<>();
+    fingerprints.forEach(each -> findingCounts.put(each.key(), backlog.countFindings(each.key())));
+    SampleAdmission.Load load =
+        new SampleAdmission.Load(
+            campaign.findingIds.size(),
+            campaign.counters.uploadedBytes,
+            backlog.countRequiredReductions(),
+            SchedulingPolicy.countUsableSlots(state, campaign),
+            campaign.getElapsedSeconds(state.getNow()));
+    return new AdmissionState(campaign.getId(), findingCounts, load, listKnownGroups(campaignId));
   }
 
   public StoredFinding getFinding(String findingId) {
     FindingRecord finding = state.getFinding(findingId);
     return new StoredFinding(
         finding.upload,
+        finding.reduced,
         finding.checkpoint,
         finding.publishedCase,
         finding.smallestConfirmed,
-        finding.groupId,
+        GroupRules.getGroupId(state, finding),
         finding.publishedAfterSeconds);
   }
 
-  public boolean needsCrashExample(String campaignId, String cause) {
-    return state.getCampaign(campaignId).counters.crashes.needsExample(cause);
-  }
-
-  public String getCrashScheduleHash(String campaignId, int index) {
-    List<CrashLog.Entry> entries = state.getCampaign(campaignId).counters.crashes.entries;
-    String hash =
-        index >= 0 && index < entries.size() ? entries.get(index).example().scheduleHash() : null;
-    if (hash == null) {
+  /** Returns the id of the finding behind the target failure at {@code index} of a report. */
+  public String getTargetFailureId(String campaignId, int index) {
+    List<FindingRecord> examples =
+        TargetFailures.listExamples(state, state.getCampaign(campaignId));
+    if (index < 0 || index >= examples.size()) {
       throw FarmState.describeMissing("target failure", String.valueOf(index));
     }
-    return hash;
+    return examples.get(index).id;
   }
 
   public String requireBundle(String hash) {

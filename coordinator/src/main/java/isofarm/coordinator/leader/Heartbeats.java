@@ -1,0 +1,128 @@
+package isofarm.coordinator.leader;
+
+import isofarm.api.work.Heartbeat;
+import isofarm.api.work.HeartbeatReply;
+import isofarm.coordinator.queue.RunningJob;
+import isofarm.coordinator.state.StateView;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Keeps each worker's latest heartbeat until a tick carries it into the log, and holds its reply
+ * until there is a new instruction.
+ */
+public final class Heartbeats {
+  /** Bounds a tick's size: each heartbeat counts as ten tasks. */
+  private static final int MAX_TASKS_PER_TICK = 40_000;
+
+  private final ReplicatedState state;
+  private final WaitQueue<Heartbeat> polls;
+  private final Map<String, Heartbeat> pending = new LinkedHashMap<>();
+  private final Map<String, HeartbeatReply> lastReplies = new ConcurrentHashMap<>();
+
+  /** By task id, the cluster time at which a run was told to end early. */
+  private final Map<Long, Long> preemptionMillis = new ConcurrentHashMap<>();
+
+  Heartbeats(ReplicatedState state) {
+    this.state = state;
+    this.polls = new WaitQueue<>(state.getClock());
+  }
+
+  public CompletableFuture<HeartbeatReply> acceptHeartbeat(Heartbeat heartbeat) {
+    Inputs.validateWorker(heartbeat.worker());
+    synchronized (this) {
+      pending.put(heartbeat.worker().id(), heartbeat);
+    }
+    HeartbeatReply current = createReply(heartbeat);
+    Duration maxWait =
+        isNew(heartbeat, current)
+            ? Duration.ZERO
+            : Collections.min(List.of(heartbeat.maxWait(), current.interval()));
+    return polls
+        .addWaiter(heartbeat, maxWait)
+        .thenApply(
+            unused -> {
+              HeartbeatReply reply = createReply(heartbeat);
+              lastReplies.put(heartbeat.worker().id(), reply);
+              return reply;
+            });
+  }
+
+  /** Tells the workers of {@code runs} to end them, and answers the polls that have timed out. */
+  void preemptRuns(List<RunningJob> runs) {
+    long nowMillis = state.readLocal(StateView::getClusterMillis);
+    Set<String> workerIds = new HashSet<>();
+    for (RunningJob run : runs) {
+      preemptionMillis.put(run.task().taskId(), nowMillis);
+      workerIds.add(run.slot().worker().id());
+    }
+    polls.wakeWaiters(heartbeat -> workerIds.contains(heartbeat.worker().id()));
+  }
+
+  Map<Long, Long> getPreemptionMillis() {
+    return Collections.unmodifiableMap(preemptionMillis);
+  }
+
+  /** Answers the polls for which the state has a new instruction, and forgets what has ended. */
+  void deliverInstructions() {
+    preemptionMillis.keySet().removeIf(taskId -> !state.readLocal(view -> view.isLeased(taskId)));
+    lastReplies
+        .keySet()
+        .removeIf(
+            workerId ->
+                !state.readLocal(view -> view.isRegistered(workerId)) && !isPending(workerId));
+    polls.wakeWaiters(heartbeat -> isNew(heartbeat, createReply(heartbeat)));
+  }
+
+  void answerAllPolls() {
+    polls.wakeWaiters(heartbeat -> true);
+  }
+
+  synchronized void removeWorker(String workerId) {
+    pending.remove(workerId);
+  }
+
+  synchronized boolean isEmpty() {
+    return pending.isEmpty();
+  }
+
+  synchronized List<Heartbeat> drainHeartbeats() {
+    List<Heartbeat> batch = new ArrayList<>();
+    Iterator<Heartbeat> heartbeats = pending.values().iterator();
+    int taskCount = 0;
+    while (heartbeats.hasNext() && taskCount < MAX_TASKS_PER_TICK) {
+      Heartbeat heartbeat = heartbeats.next();
+      heartbeats.remove();
+      batch.add(heartbeat);
+      taskCount += 10 + heartbeat.tasks().size();
+    }
+    return batch;
+  }
+
+  private synchronized boolean isPending(String workerId) {
+    return pending.containsKey(workerId);
+  }
+
+  private HeartbeatReply createReply(Heartbeat heartbeat) {
+    return state.readScheduling(
+        policy -> policy.answerHeartbeat(heartbeat, preemptionMillis.keySet()));
+  }
+
+  private boolean isNew(Heartbeat heartbeat, HeartbeatReply reply) {
+    HeartbeatReply last = lastReplies.get(heartbeat.worker().id());
+    return last == null
+        || !last.droppedTaskIds().containsAll(reply.droppedTaskIds())
+        || !last.expiringTaskIds().containsAll(reply.expiringTaskIds())
+        || !last.fuzzingCampaignIds().equals(reply.fuzzingCampaignIds())
+        || last.slotLimit() != reply.slotLimit();
+  }
+}

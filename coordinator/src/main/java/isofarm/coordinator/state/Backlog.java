@@ -1,0 +1,255 @@
+package isofarm.coordinator.state;
+
+import isofarm.api.report.FindingState;
+import isofarm.api.work.Task;
+import isofarm.coordinator.command.ScheduleRef;
+import isofarm.coordinator.queue.Priority;
+import isofarm.history.finding.Cause;
+import isofarm.history.finding.Label;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unfinished jobs on a campaign's findings, derived from the stored facts. Each finding is
+ * reduced, and one finding of each cause and variant is published. An attempt without a result
+ * lowers a job's priority, but never ends it.
+ */
+final class Backlog {
+  /** A job is not leased again after this many failed leases. */
+  static final int MAX_FAILURE_COUNT = 5;
+
+  /** A drain waits for this many attempts at each reduction. */
+  private static final int REDUCE_ATTEMPT_COUNT = 2;
+
+  /** A drain waits for this many attempts at the first result of a fingerprint key or a group. */
+  private static final int FIRST_RESULT_ATTEMPT_COUNT = 3;
+
+  private static final long FIRST_RETRY_DELAY_MILLIS = 1_000;
+  private static final int MAX_RETRY_DOUBLINGS = 12;
+
+  private final CampaignRecord campaign;
+  private final List<Entry> entries = new ArrayList<>();
+  private final Map<Long, Priority> leasePriorities = new HashMap<>();
+  private final Set<String> duplicateIds = new HashSet<>();
+  private final Map<String, Integer> findingCounts = new HashMap<>();
+
+  /** One job, leased or not. */
+  record Entry(Task task, Priority priority, JobRecord job) {
+    /** Returns the cluster time before which the job is not leased. */
+    long getEarliestMillis() {
+      return priority != Priority.RETRY
+          ? 0
+          : job.lastMissMillis
+              + (FIRST_RETRY_DELAY_MILLIS << Math.min(job.missCount, MAX_RETRY_DOUBLINGS));
+    }
+  }
+
+  /** A reduced finding without a case. */
+  private record Candidate(FindingRecord finding, Cause cause, JobRecord job) {
+    static final Comparator<Candidate> ORDER =
+        Comparator.comparing((Candidate each) -> each.job.taskIds.isEmpty())
+            .thenComparingInt(each -> each.job.missCount)
+            .thenComparing(each -> !each.hasCheckpoint())
+            .thenComparing(each -> each.getSchedule().size());
+
+    boolean hasCheckpoint() {
+      return finding.checkpoint != null
+          && (finding.reduced == null || !finding.reduced.isSmallerThan(finding.checkpoint));
+    }
+
+    ScheduleRef getSchedule() {
+      return hasCheckpoint() || finding.reduced == null
+          ? finding.getBestSchedule()
+          : finding.reduced;
+    }
+  }
+
+  /** The findings of one cause key. */
+  private static final class CauseGroup {
+    final List<Candidate> candidates = new ArrayList<>();
+    final Set<String> reliableVariants = new HashSet<>();
+    int flakyCaseCount;
+
+    /** The publications that gave no case, or a case of another cause. */
+    int missCount;
+  }
+
+  Backlog(FarmState state, CampaignRecord campaign) {
+    this.campaign = campaign;
+    List<FindingRecord> findings = state.listFindings(campaign.findingIds);
+    findings.forEach(
+        finding -> findingCounts.merge(finding.upload.fingerprint().key(), 1, Integer::sum));
+    groupByCause(findings).forEach(this::addPublications);
+    addReductions(findings);
+    for (Task.Retest retest : RetestRules.listOpenRetests(state, campaign)) {
+      entries.add(new Entry(retest, Priority.RETEST, campaign.getJob(retest.getJobId())));
+    }
+    for (FindingRecord finding : state.listFindings(campaign.caseIds)) {
+      Task task = new Task.Confirm(0, campaign.getId(), finding.id);
+      JobRecord job = campaign.getJob(task.getJobId());
+      if (finding.confirmation == null && !hasFailed(job)) {
+        entries.add(new Entry(task, Priority.LABEL, job));
+      }
+    }
+    entries.forEach(
+        entry ->
+            entry.job().taskIds.forEach(taskId -> leasePriorities.put(taskId, entry.priority())));
+  }
+
+  /** Returns the jobs; those of one priority are in the order in which they start. */
+  List<Entry> listEntries() {
+    return entries;
+  }
+
+  /** Returns the number of jobs that a drain waits for. */
+  int countRequiredJobs() {
+    return (int) entries.stream().filter(entry -> entry.priority().isRequired()).count();
+  }
+
+  int countRequiredReductions() {
+    return (int)
+        entries.stream()
+            .filter(entry -> entry.priority().isRequired() && entry.task() instanceof Task.Reduce)
+            .count();
+  }
+
+  /** Returns the priority of a leased job. One that has become a duplicate counts as a variant. */
+  Priority getLeasePriority(long taskId) {
+    return leasePriorities.getOrDefault(taskId, Priority.VARIANT);
+  }
+
+  int countFindings(String fingerprintKey) {
+    return findingCounts.getOrDefault(fingerprintKey, 0);
+  }
+
+  FindingState getState(FindingRecord finding) {
+    JobRecord job = getJob(finding);
+    if (finding.publishedCase != null) {
+      return FindingState.PUBLISHED;
+    } else if (!job.taskIds.isEmpty()) {
+      return FindingState.SHRINKING;
+    } else if (duplicateIds.contains(finding.id)) {
+      return FindingState.DUPLICATE;
+    } else if (hasFailed(job)) {
+      return FindingState.FAILED;
+    } else if (job.missCount > 0) {
+      return job.wasReproduced ? FindingState.NOT_MINIMAL : FindingState.NOT_REPRODUCED;
+    }
+    return FindingState.QUEUED;
+  }
+
+  /** Returns why the state of {@code finding} is {@code FAILED}, or null if it is not. */
+  @Nullable String getFailureCause(FindingRecord finding) {
+    return getState(finding) == FindingState.FAILED ? getJob(finding).describeFailures() : null;
+  }
+
+  static boolean hasFailed(JobRecord job) {
+    return job.failureCount >= MAX_FAILURE_COUNT && job.taskIds.isEmpty();
+  }
+
+  private JobRecord getJob(FindingRecord finding) {
+    return campaign.getJob(
+        finding.cause == null
+            ? Task.Reduce.formatJobId(finding.id)
+            : Task.Publish.formatJobId(finding.id));
+  }
+
+  private Collection<CauseGroup> groupByCause(List<FindingRecord> findings) {
+    Map<String, CauseGroup> groups = new LinkedHashMap<>();
+    Function<Cause, CauseGroup> getGroup =
+        cause -> groups.computeIfAbsent(cause.key(), unused -> new CauseGroup());
+    for (FindingRecord finding : findings) {
+      Cause cause = finding.cause;
+      Cause caseCause = finding.caseCause;
+      if (caseCause != null) {
+        if (finding.getCase().label() == Label.FLAKY) {
+          getGroup.apply(caseCause).flakyCaseCount++;
+        } else {
+          getGroup.apply(caseCause).reliableVariants.add(caseCause.variant());
+        }
+        if (cause != null && !cause.key().equals(caseCause.key())) {
+          getGroup.apply(cause).missCount++;
+        } else if (cause != null && finding.getCase().label() != Label.FLAKY) {
+          getGroup.apply(cause).reliableVariants.add(cause.variant());
+        }
+      } else if (cause != null) {
+        JobRecord job = getJob(finding);
+        getGroup.apply(cause).candidates.add(new Candidate(finding, cause, job));
+        getGroup.apply(cause).missCount += job.missCount + (hasFailed(job) ? 1 : 0);
+      }
+    }
+    return groups.values();
+  }
+
+  /** Adds one job for each variant without a reliable case. The other findings are duplicates. */
+  private void addPublications(CauseGroup group) {
+    Set<String> servedVariants = new HashSet<>(group.reliableVariants);
+    // A flaky case is a result, so it leaves only one further attempt at a reliable one.
+    int attemptCount = group.missCount + (FIRST_RESULT_ATTEMPT_COUNT - 1) * group.flakyCaseCount;
+    group.candidates.sort(Candidate.ORDER);
+    for (Candidate candidate : group.candidates) {
+      boolean isFirst = servedVariants.isEmpty() && attemptCount < FIRST_RESULT_ATTEMPT_COUNT;
+      if (servedVariants.contains(candidate.cause().variant())) {
+        duplicateIds.add(candidate.finding().id);
+      } else if (!hasFailed(candidate.job())) {
+        servedVariants.add(candidate.cause().variant());
+        int missCount = candidate.job().missCount;
+        Task task =
+            new Task.Publish(
+                0,
+                campaign.getId(),
+                candidate.finding().id,
+                candidate.cause(),
+                candidate.hasCheckpoint(),
+                missCount);
+        boolean isRetry = missCount > 0 || (group.reliableVariants.isEmpty() && attemptCount > 0);
+        entries.add(
+            new Entry(
+                task,
+                isFirst ? Priority.FIRST_CASE : isRetry ? Priority.RETRY : Priority.VARIANT,
+                candidate.job()));
+      }
+    }
+  }
+
+  private void addReductions(List<FindingRecord> findings) {
+    Set<String> servedKeys = new HashSet<>();
+    List<FindingRecord> unreduced = new ArrayList<>();
+    for (FindingRecord finding : findings) {
+      if (finding.cause != null || finding.publishedCase != null) {
+        servedKeys.add(finding.upload.fingerprint().key());
+      } else if (!hasFailed(getJob(finding))) {
+        unreduced.add(finding);
+      }
+    }
+    boolean hasCause = !servedKeys.isEmpty();
+    Map<Entry, Double> novelties = new LinkedHashMap<>();
+    for (FindingRecord finding : unreduced) {
+      JobRecord job = getJob(finding);
+      Priority priority = job.missCount < REDUCE_ATTEMPT_COUNT ? Priority.SAMPLE : Priority.RETRY;
+      if (servedKeys.add(finding.upload.fingerprint().key())
+          && job.missCount < FIRST_RESULT_ATTEMPT_COUNT) {
+        priority = hasCause ? Priority.NEW_FINGERPRINT : Priority.FIRST_CASE;
+      }
+      Task task =
+          new Task.Reduce(
+              0, campaign.getId(), finding.id, finding.checkpoint != null, job.missCount);
+      novelties.put(new Entry(task, priority, job), finding.upload.novelty());
+    }
+    novelties.entrySet().stream()
+        .sorted(
+            Comparator.comparingInt(
+                    (Map.Entry<Entry, Double> each) -> each.getKey().job().missCount)
+                .thenComparingDouble(each -> -each.getValue()))
+        .forEachOrdered(each -> entries.add(each.getKey()));
+  }
+}

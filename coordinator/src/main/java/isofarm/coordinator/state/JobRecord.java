@@ -1,0 +1,28 @@
+package isofarm.coordinator.state;
+
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/** The leases and the earlier attempts of one job. */
+@Stored
+final class JobRecord {
+  /** The current leases. There are several while a holder is silent. */
+  final NavigableSet<Long> taskIds = new TreeSet<>();
+
+  /** The leases since the last checkpoint that ended in an error or with the loss of the worker. */
+  int failureCount;
+
+  String lastFailureCause = "";
+
+  /** The attempts that ran to their end without reproducing the finding or proving it minimal. */
+  int missCount;
+
+  long lastMissMillis;
+
+  /** Whether the last such attempt reproduced the finding. */
+  boolean wasReproduced;
+
+  String describeFailures() {
+    return failureCount + " attempts failed; the last: " + lastFailureCause;
+  }
+}

@@ -1,0 +1,64 @@
+package isofarm.coordinator.state;
+
+import isofarm.api.work.FailureKind;
+import isofarm.api.work.Task;
+import isofarm.api.work.TaskResult;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Tells a broken worker from a campaign whose target starts nowhere. */
+final class SetupPolicy {
+  private static final long MIN_BACKOFF_MILLIS = 250;
+  private static final int MAX_BACKOFF_DOUBLINGS = 8;
+
+  /** How long a campaign waits for a worker on which the target might start. */
+  private static final long GRACE_MILLIS = 2_000;
+
+  private SetupPolicy() {}
+
+  /**
+   * A worker's own fault must not use up a seed's attempts. Other jobs can depend on a control
+   * build that no worker can start, so their attempts are always limited.
+   */
+  static boolean countsAsAttempt(FarmState state, String workerId, Task task, FailureKind kind) {
+    CampaignRecord campaign = state.getCampaign(task.campaignId());
+    return kind == FailureKind.ERROR
+        || !(task instanceof Task.Fuzz)
+        || streamWorkingIds(state, campaign).allMatch(workerId::equals);
+  }
+
+  static boolean isBackingOff(FarmState state, CampaignRecord campaign, String workerId) {
+    CampaignRecord.SetupFailure failure = campaign.setupFailures.get(workerId);
+    return failure != null
+        && state.getNow() - failure.lastMillis()
+            < (MIN_BACKOFF_MILLIS << Math.min(failure.count() - 1, MAX_BACKOFF_DOUBLINGS));
+  }
+
+  /** One failure can be transient, such as a port conflict, unless the campaign is invalid. */
+  static boolean startsNowhere(FarmState state, CampaignRecord campaign) {
+    return findFailure(campaign).isPresent()
+        && state.getNow() - campaign.startMillis >= GRACE_MILLIS
+        && state.getBacklog(campaign).countRequiredJobs() == 0
+        && streamWorkingIds(state, campaign).findAny().isEmpty()
+        && campaign.setupFailures.values().stream()
+            .anyMatch(
+                failure ->
+                    failure.count() > 1 || failure.last().kind() == FailureKind.INVALID_SETUP);
+  }
+
+  /** Returns a setup failure of a campaign whose target has never run. */
+  static Optional<TaskResult.Failed> findFailure(CampaignRecord campaign) {
+    return campaign.setupFailures.values().stream()
+        .filter(unused -> campaign.counters.seedCount == 0 && campaign.findingIds.isEmpty())
+        .map(CampaignRecord.SetupFailure::last)
+        .findFirst();
+  }
+
+  /** Returns the ids of the live workers without a setup failure. */
+  private static Stream<String> streamWorkingIds(FarmState state, CampaignRecord campaign) {
+    return state.workers.values().stream()
+        .filter(worker -> worker.live)
+        .map(worker -> worker.identity.id())
+        .filter(id -> !campaign.setupFailures.containsKey(id));
+  }
+}

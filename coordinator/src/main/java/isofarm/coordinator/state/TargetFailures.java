@@ -1,0 +1,44 @@
+package isofarm.coordinator.state;
+
+import isofarm.api.report.TargetFailureSummary;
+import isofarm.coordinator.command.Command;
+import isofarm.history.proof.TargetFailure;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Lists a campaign's crashes and hangs by fingerprint key, with the first finding of each. */
+final class TargetFailures {
+  private static final Set<String> TYPES =
+      Set.of(TargetFailure.Crash.NAME, TargetFailure.Hang.NAME);
+
+  private TargetFailures() {}
+
+  static List<FindingRecord> listExamples(FarmState state, CampaignRecord campaign) {
+    Map<String, FindingRecord> examples = new LinkedHashMap<>();
+    for (FindingRecord finding : state.listFindings(campaign.findingIds)) {
+      if (TYPES.contains(finding.upload.anomaly())) {
+        examples.putIfAbsent(finding.upload.fingerprint().key(), finding);
+      }
+    }
+    return List.copyOf(examples.values());
+  }
+
+  static List<TargetFailureSummary> listSummaries(FarmState state, CampaignRecord campaign) {
+    List<TargetFailureSummary> summaries = new ArrayList<>();
+    for (FindingRecord example : listExamples(state, campaign)) {
+      Command.AddFinding upload = example.upload;
+      summaries.add(
+          new TargetFailureSummary(
+              summaries.size(),
+              upload.signature().substring(upload.anomaly().length() + 1),
+              campaign.sightings.countSightings(upload.fingerprint().key()),
+              upload.origin().seed(),
+              upload.host(),
+              upload.targetLog()));
+    }
+    return summaries;
+  }
+}

@@ -1,0 +1,73 @@
+package isofarm.coordinator.state;
+
+import isofarm.base.Durations;
+import isofarm.config.TargetSpec;
+import isofarm.coordinator.command.Command;
+import isofarm.coordinator.command.Timeouts;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** The decisions that the passage of time causes. An instance serves one leader's term. */
+public final class TimeoutPolicy {
+  private static final long OMISSION_TIMEOUT_MILLIS = 15_000;
+  private static final long LOST_WORKER_RETENTION_MILLIS = 3_600_000;
+
+  private final Timeouts timeouts;
+  private final PhasePolicy phases = new PhasePolicy();
+
+  public TimeoutPolicy(Timeouts timeouts) {
+    this.timeouts = timeouts;
+  }
+
+  /** Returns the commands that are due after a tick. They can be applied in any order. */
+  public List<Command> listDecisions(StateView view) {
+    FarmState state = view.state;
+    List<Command> decisions = new ArrayList<>();
+    for (WorkerRecord worker : state.workers.values()) {
+      long silentMillis = state.getNow() - worker.heardMillis;
+      if (worker.live && silentMillis >= timeouts.lease().toMillis()) {
+        decisions.add(
+            new Command.ExpireWorker(
+                worker.identity.id(),
+                "the worker on " + worker.identity.host() + " stopped responding"));
+      } else if (!worker.live && silentMillis >= LOST_WORKER_RETENTION_MILLIS) {
+        decisions.add(new Command.RemoveWorker(worker.identity.id()));
+      }
+    }
+    state.leases.values().forEach(lease -> findRevocation(state, lease).ifPresent(decisions::add));
+    for (CampaignRecord campaign : state.listActiveCampaigns()) {
+      for (Backlog.Entry entry : view.getScheduling(timeouts).listJobs(campaign, List.of())) {
+        if (Backlog.hasFailed(entry.job())) {
+          decisions.add(new Command.AbandonJob(entry.task(), entry.job().describeFailures()));
+        }
+      }
+    }
+    decisions.addAll(phases.listPhaseChanges(state));
+    List<String> expiredHashes =
+        RetentionRules.listExpiredBundles(state, timeouts.bundleRetention());
+    if (!expiredHashes.isEmpty()) {
+      decisions.add(new Command.RemoveBundles(expiredHashes));
+    }
+    return decisions;
+  }
+
+  private Optional<Command> findRevocation(FarmState state, Lease lease) {
+    long taskId = lease.getTask().taskId();
+    // One omission proves nothing: that heartbeat may have been built before the lease.
+    if (lease.omissionCount >= 2
+        && state.getHolder(lease).heardMillis - lease.listedMillis
+            >= Math.min(OMISSION_TIMEOUT_MILLIS, timeouts.lease().toMillis())) {
+      return Optional.of(new Command.RevokeLease(taskId, null));
+    }
+    TargetSpec target = state.getCampaign(lease.getTask().campaignId()).getCampaign().target();
+    Duration timeout =
+        timeouts.progress().plus(target.startTimeout()).plus(target.statementTimeout());
+    return lease.listedMillis - lease.progressMillis < timeout.toMillis()
+        ? Optional.empty()
+        : Optional.of(
+            new Command.RevokeLease(
+                taskId, "the task made no progress for " + Durations.formatDuration(timeout)));
+  }
+}
