@@ -36,4 +36,24 @@
       <version>1.18.0</version>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <!-- The worker's simulations run against this coordinator. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <includes>
+                <include>**/InMemory*</include>
+              </includes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

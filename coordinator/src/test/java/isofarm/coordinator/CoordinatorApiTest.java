@@ -14,27 +14,26 @@ import isofarm.api.finding.Checkpoint;
 import isofarm.api.finding.FindingUpload;
 import isofarm.api.finding.Offer;
 import isofarm.api.finding.OfferReply.Decision;
-import isofarm.api.finding.Shape;
 import isofarm.api.report.CampaignSummary;
 import isofarm.api.report.FindingState;
 import isofarm.api.report.FindingSummary;
 import isofarm.api.report.FindingTimes;
 import isofarm.api.report.TargetFailureSummary;
-import isofarm.api.trial.Trial;
-import isofarm.api.trial.TrialBatch;
-import isofarm.api.trial.TrialClaim;
-import isofarm.api.trial.TrialPoll;
-import isofarm.api.trial.TrialResult;
-import isofarm.api.work.LeaseRequest;
-import isofarm.api.work.TargetCrash;
+import isofarm.api.work.ReplayBatch;
+import isofarm.api.work.ReplayBatchReply;
 import isofarm.api.work.Task;
+import isofarm.api.work.TaskResult;
 import isofarm.base.Json;
 import isofarm.config.Campaign;
 import isofarm.coordinator.setup.ClusterDirectory;
 import isofarm.coordinator.setup.Role;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
-import isofarm.history.run.ReplayMode;
+import isofarm.history.finding.Fingerprint;
+import isofarm.history.format.StepCodec;
+import isofarm.history.proof.TargetFailure;
+import isofarm.history.run.KnownGroup;
+import isofarm.history.step.Step;
 import isofarm.replication.BlobHash;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -97,16 +96,19 @@ class CoordinatorApiTest {
   @Test
   void findingIsOfferedUploadedShrunkAndPublished() throws Exception {
     FindingUpload upload = Samples.createUpload("shape", 7, Samples.createLostUpdate(20));
-    Offer offer = new Offer(List.of(upload.shape()));
-    assertThat(cluster.worker.offerShapes(campaignId, offer).decisions())
+    Offer offer = new Offer(List.of(upload.fingerprint()), 0);
+    assertThat(cluster.worker.offerFingerprints(campaignId, offer).decisions())
         .containsExactly(Decision.UPLOAD);
     String id = cluster.worker.uploadFinding(campaignId, upload);
     assertThat(cluster.worker.uploadFinding(campaignId, upload)).isEqualTo(id);
-    assertThat(cluster.worker.offerShapes(campaignId, offer).decisions())
-        .containsExactly(Decision.DUPLICATE);
+
     assertThat(cluster.worker.downloadFinding(id)).isEqualTo(upload.finding());
 
-    Task task = cluster.leaseTask();
+    Task task = cluster.reduceFinding();
+    assertThat(cluster.worker.getReducedSchedule(id)).isEqualTo(Samples.createLostUpdate(2));
+    assertThat(cluster.worker.offerFingerprints(campaignId, offer).knownGroups())
+        .extracting(KnownGroup::causeKey)
+        .containsExactly(Samples.CAUSE.key());
     cluster.worker.saveCheckpoint(
         id, new Checkpoint(task.taskId(), Samples.createLostUpdate(5), null));
     assertThat(cluster.worker.getBestSchedule(id)).isEqualTo(Samples.createLostUpdate(5));
@@ -122,7 +124,7 @@ class CoordinatorApiTest {
   void proofThatTheHistoryDoesNotSupportIsRefused() throws Exception {
     Counterexample valid = Samples.createLostUpdate(0);
     Counterexample uncommitted =
-        new Counterexample(valid.steps().subList(0, valid.steps().size() - 1), valid.anomaly());
+        new Counterexample(valid.steps().subList(0, valid.steps().size() - 1), valid.failure());
     assertThatThrownBy(
             () ->
                 cluster.worker.uploadFinding(
@@ -131,7 +133,9 @@ class CoordinatorApiTest {
     assertThatThrownBy(
             () ->
                 cluster.worker.uploadFinding(
-                    campaignId, new FindingUpload(new Shape("s", true), new byte[] {1, 2})))
+                    campaignId,
+                    new FindingUpload(
+                        new Fingerprint("s", List.of()), new byte[] {1, 2}, "host", "", null)))
         .isInstanceOf(ApiException.class);
     assertThat(cluster.admin.listFindings(campaignId)).isEmpty();
 
@@ -142,7 +146,7 @@ class CoordinatorApiTest {
             () -> cluster.worker.saveCheckpoint(id, new Checkpoint(0, uncommitted, null)))
         .hasMessageContaining("the proof is rejected");
     assertThatThrownBy(
-            () -> cluster.reportResult(cluster.leaseTask(), Samples.createShrunk(valid, 19)))
+            () -> cluster.reportResult(cluster.reduceFinding(), Samples.createShrunk(valid, 19)))
         .hasMessageContaining("20 of 20");
     assertThat(cluster.admin.listFindings(campaignId).get(0).state())
         .isEqualTo(FindingState.QUEUED);
@@ -150,16 +154,21 @@ class CoordinatorApiTest {
 
   @Test
   void targetFailureKeepsItsFirstLogAndSchedule() throws Exception {
-    for (byte number = 0; number < 2; number++) {
-      cluster.reportResult(
-          cluster.leaseTask(),
-          Samples.createSeedResult(
-              new TargetCrash("hang at step " + number, "log", new byte[] {number})));
+    List<Step> steps = Samples.createLostUpdate(0).steps();
+    for (int seed = 1; seed <= 2; seed++) {
+      cluster.worker.uploadFinding(
+          campaignId,
+          Samples.createUpload(
+              "hang",
+              seed,
+              new Counterexample(steps.subList(0, seed), new TargetFailure.Hang("no reply"))));
     }
 
     assertThat(cluster.admin.getReport(campaignId).targetFailures())
-        .containsExactly(new TargetFailureSummary(0, "hang at step 0", 2, 1, "host-1", "log"));
-    assertThat(cluster.admin.downloadTargetFailure(campaignId, 0)).containsExactly(0);
+        .containsExactly(new TargetFailureSummary(0, "no reply", 2, 1, "host-1", "log"));
+    assertThat(StepCodec.decodeSteps(cluster.admin.downloadTargetFailure(campaignId, 0)))
+        .isEqualTo(steps.subList(0, 1));
+    assertThat(cluster.leaseTask()).isInstanceOf(Task.Reduce.class);
   }
 
   @Test
@@ -188,35 +197,26 @@ class CoordinatorApiTest {
   }
 
   @Test
-  void trialGoesToAnotherSlotAheadOfFuzzing() throws Exception {
-    cluster.leaseTask();
-    Trial trial = new Trial("t1", campaignId, new byte[] {1}, ReplayMode.FRESH);
-    assertThat(
-            cluster
-                .worker
-                .postTrials(new TrialBatch("owner", List.of(trial), List.of()))
-                .helperCount())
-        .isEqualTo(1);
+  void replayGoesToAnotherSlotAheadOfFuzzing() throws Exception {
+    cluster.worker.uploadFinding(
+        campaignId, Samples.createUpload("key", 1, Samples.createLostUpdate(3)));
+    long ownerId = cluster.reduceFinding().taskId();
+    String workerId = TestCluster.WORKER.id();
+    List<ReplayBatch.Entry> added = List.of(new ReplayBatch.Entry(7, new byte[] {1}));
 
-    assertThat(
-            cluster
-                .worker
-                .leaseTask(new LeaseRequest(TestCluster.WORKER, 0, false, "r", null, Duration.ZERO))
-                .trial()
-                .id())
-        .isEqualTo("t1");
-    assertThat(
-            cluster.worker.claimTrial(
-                new TrialClaim("w", new TrialResult("t1", new byte[] {2}), Duration.ZERO)))
-        .isEmpty();
-    assertThat(
-            cluster
-                .worker
-                .pollTrials(new TrialPoll("owner", List.of("t1"), Duration.ZERO))
-                .results()
-                .get(0)
-                .content())
-        .containsExactly(2);
+    ReplayBatchReply posted =
+        cluster.worker.exchangeReplays(
+            new ReplayBatch(workerId, ownerId, added, List.of(), List.of(), Duration.ZERO));
+    Task.Replay replay = (Task.Replay) cluster.leaseTask();
+    cluster.reportResult(replay, new TaskResult.ReplayOutput(new byte[] {2}));
+    ReplayBatchReply polled =
+        cluster.worker.exchangeReplays(
+            new ReplayBatch(
+                workerId, ownerId, List.of(), List.of(), List.of(7L), Duration.ofSeconds(30)));
+
+    assertThat(posted.helperCount()).isEqualTo(3);
+    assertThat(replay.content()).containsExactly(1);
+    assertThat(polled.results().get(0).content()).containsExactly(2);
   }
 
   @Test
@@ -278,8 +278,8 @@ class CoordinatorApiTest {
         "null",
         "{",
         "{}",
-        "{\"worker\": {\"id\": \"a\", \"host\": \"h\", \"slot_count\": 1}, \"tasks\": [null], \"trial_ids\": []}",
-        "{\"worker\": {\"id\": \"a\", \"host\": \"h\", \"slot_count\": -1}, \"tasks\": [], \"trial_ids\": []}"
+        "{\"worker\": {\"id\": \"a\", \"host\": \"h\", \"slot_count\": 1}, \"tasks\": [null], \"max_wait\": \"PT0S\"}",
+        "{\"worker\": {\"id\": \"a\", \"host\": \"h\", \"slot_count\": -1}, \"tasks\": [], \"max_wait\": \"PT0S\"}"
       })
   void malformedBodyIsRefused(String body) throws Exception {
     HttpResponse<String> response = sendRequest("POST", "/v1/heartbeats", Role.WORKER, body);
@@ -307,7 +307,7 @@ class CoordinatorApiTest {
 
   @Test
   void metricsCountTheCampaignsResults() throws Exception {
-    cluster.reportResult(cluster.leaseTask(), Samples.createSeedResult(null));
+    cluster.reportResult(cluster.leaseTask(), Samples.createSeedResult());
 
     assertThat(sendRequest("GET", "/metrics", Role.READ, "").body())
         .contains("isofarm_replica_leader 1.0")
@@ -324,10 +324,11 @@ class CoordinatorApiTest {
     Instant sightedAt = Instant.now().minus(Duration.ofHours(1));
     FindingUpload upload = Samples.createUpload("shape", 1, Samples.createLostUpdate(3));
     cluster.worker.uploadFinding(
-        campaignId, new FindingUpload(upload.shape(), upload.finding(), sightedAt));
+        campaignId,
+        new FindingUpload(upload.fingerprint(), upload.finding(), "host", "", sightedAt));
     assertThat(cluster.admin.listFindings(campaignId).get(0).times().publishedAt()).isNull();
     cluster.reportResult(
-        cluster.leaseTask(), Samples.createShrunk(Samples.createLostUpdate(0), 20));
+        cluster.reduceFinding(), Samples.createShrunk(Samples.createLostUpdate(0), 20));
 
     FindingTimes times = cluster.admin.listFindings(campaignId).get(0).times();
     assertThat(times.sightedAt()).isEqualTo(sightedAt);

@@ -46,7 +46,7 @@ class CoordinatorClusterTest {
       cluster.stopReplica(deadId);
 
       assertThat(cluster.worker.downloadFinding(findingId)).isEqualTo(upload.finding());
-      assertThat(cluster.reportResult(task, Samples.createSeedResult(null)))
+      assertThat(cluster.reportResult(task, Samples.createSeedResult()))
           .isEqualTo(ResultStatus.RECORDED);
       assertThat(cluster.admin.getStatus().replicas())
           .filteredOn(replica -> replica.id().equals(deadId))

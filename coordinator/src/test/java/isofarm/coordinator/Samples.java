@@ -1,9 +1,7 @@
 package isofarm.coordinator;
 
 import isofarm.api.finding.FindingUpload;
-import isofarm.api.finding.Shape;
 import isofarm.api.work.ShrunkCase;
-import isofarm.api.work.TargetCrash;
 import isofarm.api.work.TaskResult;
 import isofarm.base.Json;
 import isofarm.checker.Checker;
@@ -11,8 +9,10 @@ import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.IsolationLevel;
 import isofarm.config.TargetSpec;
+import isofarm.history.finding.Cause;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
+import isofarm.history.finding.Fingerprint;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.Minimality;
 import isofarm.history.finding.ReplayCounts;
@@ -37,6 +37,8 @@ public final class Samples {
   public static final TargetSpec TARGET = TargetSpec.forCommand(List.of("server", "{port}"));
   public static final RunStatistics STATISTICS =
       new RunStatistics(60, 40, 10, 9, 1, 0, 0, 0, Map.of(Verb.GET, 40L), RunEvidence.NONE);
+
+  public static final Cause CAUSE = new Cause("lost update", "", "lost update", "Description.");
 
   private Samples() {}
 
@@ -69,8 +71,8 @@ public final class Samples {
         MODEL);
   }
 
-  public static TaskResult.Fuzzed createSeedResult(TargetCrash crash) {
-    return new TaskResult.Fuzzed("build-1", STATISTICS, RunFeedback.EMPTY, 0, 0, crash);
+  public static TaskResult.Fuzzed createSeedResult() {
+    return new TaskResult.Fuzzed("build-1", STATISTICS, RunFeedback.EMPTY, Map.of(), false);
   }
 
   /** Returns a lost update of 4 operations after {@code paddingCount} unrelated writes. */
@@ -94,10 +96,13 @@ public final class Samples {
   }
 
   public static FindingUpload createUpload(
-      String shapeKey, long seed, Counterexample counterexample) {
+      String fingerprintKey, long seed, Counterexample counterexample) {
     return new FindingUpload(
-        new Shape(shapeKey, true),
-        FindingFormat.encodeFinding(new Finding(createOrigin(seed), counterexample)));
+        new Fingerprint(fingerprintKey, List.of("feature")),
+        FindingFormat.encodeFinding(new Finding(createOrigin(seed), counterexample)),
+        "host-1",
+        "log",
+        null);
   }
 
   public static TaskResult.Shrunk createShrunk(Counterexample counterexample, int hitCount) {
@@ -108,7 +113,8 @@ public final class Samples {
             new ReplayCounts(20, hitCount),
             new Minimality(0.5, 1e-6),
             "log"),
-        "lost update",
+        CAUSE,
+        null,
         null);
   }
 }

@@ -99,8 +99,7 @@ final class TestCluster implements AutoCloseable {
 
   Task leaseTask() throws InterruptedException {
     return worker
-        .leaseTask(
-            new LeaseRequest(WORKER, 0, false, UUID.randomUUID().toString(), null, Duration.ZERO))
+        .leaseTask(new LeaseRequest(WORKER, 0, UUID.randomUUID().toString(), null, Duration.ZERO))
         .task();
   }
 
@@ -108,12 +107,18 @@ final class TestCluster implements AutoCloseable {
     return worker.reportResult(new TaskReport(WORKER.id(), task.taskId(), result));
   }
 
-  /** Uploads a lost update and shrinks it. The campaign must have no other shrink queued. */
+  /** Reduces the campaign's only unfinished finding, and returns its publish task. */
+  Task reduceFinding() throws InterruptedException {
+    reportResult(leaseTask(), new TaskResult.Reduced(Samples.createLostUpdate(2), Samples.CAUSE));
+    return leaseTask();
+  }
+
+  /** Uploads a lost update and publishes it. The campaign must have no other unfinished finding. */
   String publishCase(String campaignId) throws InterruptedException {
     String id =
         worker.uploadFinding(
             campaignId, Samples.createUpload("shape", 1, Samples.createLostUpdate(20)));
-    reportResult(leaseTask(), Samples.createShrunk(Samples.createLostUpdate(0), 20));
+    reportResult(reduceFinding(), Samples.createShrunk(Samples.createLostUpdate(0), 20));
     return id;
   }
 

@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.campaign.Submission;
 import isofarm.api.work.FailureKind;
-import isofarm.api.work.HeartbeatReply;
 import isofarm.api.work.ResultStatus;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
@@ -16,14 +15,10 @@ import isofarm.base.Json;
 import isofarm.config.Campaign;
 import isofarm.config.TargetSpec;
 import isofarm.coordinator.Samples;
-import isofarm.coordinator.command.Outcome;
-import isofarm.history.finding.Label;
-import isofarm.history.run.RunEvidence;
-import isofarm.history.run.RunStatistics;
+import isofarm.coordinator.command.Command;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,31 +40,25 @@ class CampaignRulesTest {
   }
 
   @Test
-  void oldestRunsOfAOneInstanceTargetYieldToWaitingReplays() {
-    String id = submitOneInstanceCampaign();
-    long older = farm.leaseTask("a").taskId();
-    long newer = farm.leaseTask("a").taskId();
-    farm.advanceSeconds(119, "a");
-    assertThat(listExpiringIds(2)).isEmpty();
-    farm.advanceSeconds(2, "a");
-    assertThat(listExpiringIds(0)).isEmpty();
+  void workersOfOneHostShareMaxInstancesUntilOneIsLost() {
+    submitOneInstanceCampaign();
+    farm.host = "shared";
+    farm.reportOutcome("a", farm.leaseTask("a"), SEED_OUTCOME);
+    assertThat(farm.leaseTask("b")).isNull();
 
-    farm.addFinding(id, "shape");
-    assertThat(listExpiringIds(0)).containsExactly(older);
-    assertThat(listExpiringIds(1)).containsExactly(older, newer);
-  }
+    farm.advanceSeconds(60, "b");
+    assertThat(farm.leaseTask("b")).isNotNull();
+    assertThat(farm.leaseTask("a")).isNull();
 
-  private List<Long> listExpiringIds(int trialCount) {
-    return farm.machine
-        .readState(view -> view.answerHeartbeat(farm.createHeartbeat("a", 0), trialCount))
-        .expiringTaskIds();
+    farm.host = "other";
+    assertThat(farm.leaseTask("c")).isNotNull();
   }
 
   @Test
   void slotBeyondMaxInstancesGetsOnlyOtherCampaigns() {
     String limited = submitOneInstanceCampaign();
     assertThat(farm.leaseTask("a").campaignId()).isEqualTo(limited);
-    farm.slotIndex = 1;
+
     assertThat(farm.leaseTask("a")).isNull();
     assertThat(readSlotLimit()).isEqualTo(1);
 
@@ -78,24 +67,8 @@ class CampaignRulesTest {
     assertThat(readSlotLimit()).isEqualTo(Integer.MAX_VALUE);
   }
 
-  @Test
-  void standbySlotGetsShrinksButNoSeeds() {
-    String id = farm.submitCampaign(Duration.ofHours(1));
-    farm.leaseTask("a");
-    farm.isStandby = true;
-    assertThat(farm.leaseTask("a")).isNull();
-    assertThat(farm.machine.<Boolean>readState(StateView::hasStandbyTask)).isFalse();
-
-    String findingId = farm.addFinding(id, "shape");
-    assertThat(farm.machine.<Boolean>readState(StateView::hasStandbyTask)).isTrue();
-    assertThat(((Task.Shrink) farm.leaseTask("a")).findingId()).isEqualTo(findingId);
-    assertThat(farm.leaseTask("a")).isNull();
-  }
-
   private int readSlotLimit() {
-    return farm.machine
-        .readState(view -> view.answerHeartbeat(farm.createHeartbeat("a", 0), 0))
-        .slotLimit();
+    return farm.sendHeartbeat("a").slotLimit();
   }
 
   @Test
@@ -107,12 +80,7 @@ class CampaignRulesTest {
 
     assertThat(getState(id)).isEqualTo(CampaignState.DRAINING);
     assertThat(farm.leaseTask("a")).isNull();
-    assertThat(
-            farm.machine
-                .<HeartbeatReply>readState(
-                    view -> view.answerHeartbeat(farm.createHeartbeat("a", 0), 0))
-                .expiringTaskIds())
-        .containsExactly(task.taskId());
+    assertThat(farm.sendHeartbeat("a").expiringTaskIds()).containsExactly(task.taskId());
     farm.reportOutcome("a", task, SEED_OUTCOME);
     farm.advanceSeconds(1, "a");
     assertThat(getState(id)).isEqualTo(CampaignState.FINISHED);
@@ -150,9 +118,12 @@ class CampaignRulesTest {
     Submission submission = new Submission("key", campaign, 1, null, false, false);
     Campaign other = campaign.withTarget(TargetSpec.forCommand(List.of("other")));
 
-    assertThat(farm.submitCampaign(submission)).isEqualTo(farm.submitCampaign(submission));
+    assertThat(farm.coordinator.submitCampaign(submission))
+        .isEqualTo(farm.coordinator.submitCampaign(submission));
     assertThatThrownBy(
-            () -> farm.submitCampaign(new Submission("key", other, 1, null, false, false)))
+            () ->
+                farm.coordinator.submitCampaign(
+                    new Submission("key", other, 1, null, false, false)))
         .hasMessageContaining("different target");
   }
 
@@ -160,7 +131,7 @@ class CampaignRulesTest {
   void resumedCampaignContinuesUnfinishedShrinkFromItsCheckpoint() {
     Submission submission =
         new Submission("key", Samples.createCampaign(Duration.ZERO), 1, null, false, true);
-    String id = farm.submitCampaign(submission);
+    String id = farm.coordinator.submitCampaign(submission);
     String findingId = farm.addFinding(id, "shape");
     farm.saveCheckpoint(findingId, farm.leaseTask("a").taskId(), 50, null);
     farm.advanceSeconds(1800, "a");
@@ -168,19 +139,20 @@ class CampaignRulesTest {
     assertThat(farm.getReport(id).pending().get(0).bestSize().operationCount()).isEqualTo(50);
     assertThat(farm.leaseTask("b")).isNull();
 
-    farm.submitCampaign(submission);
-    assertThat(((Task.Shrink) farm.leaseTask("b")).hasCheckpoint()).isTrue();
+    farm.coordinator.submitCampaign(submission);
+    assertThat(((Task.Reduce) farm.leaseTask("b")).hasCheckpoint()).isTrue();
   }
 
   @Test
   void lateFindingReopensCampaignThatDrainedEarly() {
     String id = farm.submitCampaign(Duration.ZERO);
     farm.leaseTask("a");
-    farm.advanceSeconds(1, "a");
+    farm.advanceSeconds(2, "a");
     assertThat(getState(id)).isEqualTo(CampaignState.FINISHED);
 
     farm.addFinding(id, "shape");
-    assertThat(farm.leaseTask("a")).isInstanceOf(Task.Shrink.class);
+    farm.advanceSeconds(1, "a");
+    assertThat(farm.leaseTask("a")).isInstanceOf(Task.Reduce.class);
   }
 
   @Test
@@ -201,19 +173,59 @@ class CampaignRulesTest {
     assertThat(farm.getReport(id).pending()).hasSize(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, false", "100, false", "100, true"})
+  void briefClockJumpPastTheDeadlineDoesNotInterruptFuzzing(
+      int startSeconds, boolean changesLeader) {
+    String id = startCampaignWithDeadlineInTwoHours();
+    farm.advanceSeconds(startSeconds, "a");
+
+    farm.coordinator.shiftWallClock(Duration.ofHours(3));
+    if (changesLeader) {
+      farm.coordinator.changeLeader();
+    }
+    for (int second = 0; second < 60; second++) {
+      farm.coordinator.shiftWallClock(Duration.ofHours(second == 5 ? -3 : 0));
+      farm.advanceSeconds(1, "a");
+      assertThat(getState(id)).isEqualTo(CampaignState.FUZZING);
+    }
+  }
+
   @Test
-  void slowShrinkBacklogEndsFuzzingEarlier() {
+  void fuzzingContinuesOnceALongClockJumpIsCorrected() {
+    String id = startCampaignWithDeadlineInTwoHours();
+    farm.coordinator.shiftWallClock(Duration.ofHours(3));
+    farm.advanceSeconds(60, "a");
+    assertThat(getState(id)).isEqualTo(CampaignState.FINISHED);
+
+    farm.coordinator.shiftWallClock(Duration.ofHours(-3));
+    farm.advanceSeconds(20, "a");
+
+    assertThat(getState(id)).isEqualTo(CampaignState.FUZZING);
+    assertThat(((Task.Fuzz) farm.leaseTask("a")).seed()).isEqualTo(FarmDriver.BASE_SEED);
+  }
+
+  private String startCampaignWithDeadlineInTwoHours() {
     String id =
         farm.submitCampaign(
-            Samples.createCampaign(Duration.ofHours(8), FarmDriver.START.plusSeconds(1000), null),
+            Samples.createCampaign(
+                Duration.ofHours(1), FarmDriver.START.plus(Duration.ofHours(2)), null),
             null,
             false);
-    farm.addFinding(id, "first");
-    Task shrink = farm.leaseTask("a");
-    farm.advanceSeconds(200, "a");
-    farm.reportOutcome("a", shrink, farm.createCase(4, Label.CONFIRMED, "g"));
-    farm.addFinding(id, "second");
-    farm.advanceSeconds(401, "a");
+    farm.leaseTask("a");
+    return id;
+  }
+
+  @Test
+  void findingThatIsCommittedAfterTheDecisionToFinishKeepsTheCampaignDraining() {
+    String id = farm.submitCampaign(Duration.ZERO);
+    farm.leaseTask("a");
+    farm.advanceSeconds(1, "a");
+
+    farm.addFinding(id, "key");
+    farm.apply(
+        new Command.ChangePhase(id, CampaignState.DRAINING, CampaignState.FINISHED, 0, null),
+        Boolean.class);
 
     assertThat(getState(id)).isEqualTo(CampaignState.DRAINING);
   }
@@ -244,26 +256,6 @@ class CampaignRulesTest {
 
     assertThat(getState(id)).isEqualTo(CampaignState.FAILED);
     assertThat(farm.getSummary(id).failure()).isEqualTo(SETUP_FAILURE);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1, FAILED", "500, FUZZING"})
-  void targetThatCrashesInEveryRunFailsTheCampaignUnlessItsRunsAreUseful(
-      long commitCount, CampaignState expected) {
-    String id = farm.submitCampaign(Duration.ofHours(8));
-    RunStatistics statistics =
-        new RunStatistics(0, 0, commitCount, commitCount, 0, 0, 0, 0, Map.of(), RunEvidence.NONE);
-    for (int run = 0; run < 20; run++) {
-      farm.advanceSeconds(1, "a");
-      assertThat(getState(id).hasEnded()).isFalse();
-      farm.reportOutcome(
-          "a",
-          farm.leaseTask("a"),
-          new Outcome.Seed("b", statistics, 0, 0, new Outcome.Crash("exited", "", null)));
-    }
-    farm.advanceSeconds(1, "a");
-
-    assertThat(getState(id)).isEqualTo(expected);
   }
 
   @Test
@@ -299,14 +291,16 @@ class CampaignRulesTest {
   @Test
   void campaignWithoutSlotTakesOneFromAnotherAfterThirtySeconds() {
     String first = farm.submitCampaign(Duration.ofHours(1));
-    farm.leaseTasks("a", 2);
+    List<Task> runs = farm.leaseTasks("a", 2);
     String second = farm.submitCampaign(Duration.ofHours(1));
 
-    farm.advanceSeconds(30, "a");
-    assertThat(farm.getSeeds(first).counts().leased()).isEqualTo(2);
-    farm.advanceSeconds(100, "a");
+    farm.advanceSeconds(29, "a");
+    assertThat(farm.sendHeartbeat("a").expiringTaskIds()).isEmpty();
+    farm.advanceSeconds(2, "a");
+    assertThat(farm.sendHeartbeat("a").expiringTaskIds()).containsExactly(runs.get(0).taskId());
+
+    farm.reportOutcome("a", runs.get(0), SEED_OUTCOME);
     assertThat(farm.getSeeds(first).counts().leased()).isEqualTo(1);
-    assertThat(farm.getSeeds(first).counts().pending()).isEqualTo(1);
     assertThat(farm.leaseTask("a").campaignId()).isEqualTo(second);
   }
 }

@@ -1,77 +1,71 @@
 package isofarm.coordinator.state;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import isofarm.api.campaign.Identifier;
 import isofarm.api.campaign.Submission;
 import isofarm.api.finding.ScheduleSize;
-import isofarm.api.finding.Shape;
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.CampaignSummary;
 import isofarm.api.report.SeedLedgerReport;
 import isofarm.api.work.Heartbeat;
+import isofarm.api.work.HeartbeatReply;
 import isofarm.api.work.LeaseReply;
+import isofarm.api.work.LeaseRequest;
 import isofarm.api.work.ResultStatus;
 import isofarm.api.work.Task;
+import isofarm.api.work.TaskReport;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.WorkerIdentity;
-import isofarm.base.Json;
 import isofarm.config.Campaign;
+import isofarm.coordinator.InMemoryCoordinator;
 import isofarm.coordinator.Samples;
 import isofarm.coordinator.command.CaseRef;
 import isofarm.coordinator.command.Command;
-import isofarm.coordinator.command.CommandResult;
-import isofarm.coordinator.command.LogEntry;
 import isofarm.coordinator.command.Outcome;
 import isofarm.coordinator.command.ScheduleRef;
 import isofarm.coordinator.command.Timeouts;
+import isofarm.coordinator.queue.Priority;
+import isofarm.coordinator.queue.Slot;
+import isofarm.history.finding.Cause;
+import isofarm.history.finding.Fingerprint;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
-import isofarm.history.run.RunParameters;
 import isofarm.replication.BlobHash;
-import isofarm.search.SearchGuide;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 
-/** Drives a state machine through its serialized commands, in virtual time. */
+/** Drives an {@link InMemoryCoordinator} with references to schedules that do not exist. */
 final class FarmDriver {
   static final long BASE_SEED = 1000;
-  static final Instant START = Instant.parse("2027-01-01T00:00:00Z");
+  static final Instant START = InMemoryCoordinator.START;
   static final Outcome.Seed SEED_OUTCOME =
-      new Outcome.Seed("build-1", Samples.STATISTICS, 0, 0, null);
-  static final RunParameters PARAMETERS =
-      new SearchGuide(Samples.createCampaign(Duration.ZERO)).chooseParameters(0);
+      new Outcome.Seed("build-1", Samples.STATISTICS, Map.of(), false);
+  static final TaskResult NOT_REPRODUCED = new TaskResult.NotReproduced(new ReplayCounts(3, 0));
 
-  final StateMachine machine = new StateMachine();
-  final List<byte[]> log = new ArrayList<>();
-  Instant time = START;
+  final InMemoryCoordinator coordinator = new InMemoryCoordinator(null);
+  final StateMachine machine = coordinator.getMachine();
   int slotCount = 8;
-  private final Map<String, Set<Long>> heldTaskIds = new TreeMap<>();
-  int slotIndex;
-  boolean isStandby;
+
+  /** The host of every worker; null gives each its own. */
+  String host;
+
+  /** By worker id and task id, the slot that holds the task. */
+  private final Map<String, Map<Long, Integer>> heldSlots = new TreeMap<>();
+
   private long counter;
 
   <T> T apply(Command command, Class<T> type) {
     try {
-      byte[] entry = Json.MAPPER.writeValueAsBytes(new LogEntry(LogEntry.FORMAT, time, command));
-      log.add(entry);
-      CommandResult<T> result =
-          Json.MAPPER.readValue(
-              machine.applyCommand(entry),
-              Json.MAPPER.getTypeFactory().constructParametricType(CommandResult.class, type));
-      return result.getOrThrow();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      return coordinator.getServices().state().submitCommand(command, type).join();
+    } catch (CompletionException e) {
+      throw (RuntimeException) e.getCause();
     }
   }
 
@@ -83,36 +77,32 @@ final class FarmDriver {
     if (bundleHash != null) {
       apply(new Command.AddBundle(bundleHash), Boolean.class);
     }
-    return submitCampaign(
+    return coordinator.submitCampaign(
         new Submission("key" + counter++, campaign, BASE_SEED, bundleHash, queued, false));
-  }
-
-  String submitCampaign(Submission submission) {
-    return apply(new Command.Submit(submission), Identifier.class).id();
   }
 
   void cancelCampaign(String campaignId) {
     apply(new Command.Cancel(campaignId), Identifier.class);
   }
 
+  /** Leases a task for the worker's lowest free slot. */
   Task leaseTask(String workerId) {
     return leaseTask(workerId, "request" + counter++);
   }
 
   Task leaseTask(String workerId, String requestId) {
-    Map<String, RunParameters> proposals = new TreeMap<>();
-    machine
-        .readState(StateView::listNextSeeds)
-        .keySet()
-        .forEach(id -> proposals.put(id, PARAMETERS));
+    int slotIndex = 0;
+    while (getHeldSlots(workerId).containsValue(slotIndex)) {
+      slotIndex++;
+    }
     Task task =
-        apply(
-                new Command.LeaseTask(
-                    createIdentity(workerId), slotIndex, isStandby, requestId, null, proposals),
-                LeaseReply.class)
+        coordinator
+            .leaseTask(
+                new LeaseRequest(
+                    createIdentity(workerId), slotIndex, requestId, null, Duration.ZERO))
             .task();
     if (task != null) {
-      getHeldIds(workerId).add(task.taskId());
+      getHeldSlots(workerId).putIfAbsent(task.taskId(), slotIndex);
     }
     return task;
   }
@@ -121,53 +111,73 @@ final class FarmDriver {
     return Stream.generate(() -> leaseTask(workerId)).limit(count).toList();
   }
 
+  /** Leases {@code task} regardless of the leader's policy, and records {@code outcome}. */
+  void runTask(Task task, Outcome outcome) {
+    String workerId = "worker" + counter++;
+    Slot slot = new Slot(createIdentity(workerId), 0);
+    reportOutcome(
+        workerId,
+        apply(
+                new Command.GrantLease(slot, workerId, task, false, Priority.FIRST_CASE, 1),
+                LeaseReply.class)
+            .task(),
+        outcome);
+    coordinator.deregisterWorker(workerId);
+  }
+
   ResultStatus reportOutcome(String workerId, Task task, Outcome outcome) {
     forgetTask(workerId, task);
     return apply(new Command.RecordResult(workerId, task.taskId(), outcome), ResultStatus.class);
   }
 
   ResultStatus reportResult(String workerId, Task task, TaskResult result) {
-    return reportOutcome(workerId, task, new Outcome.Plain(result));
+    forgetTask(workerId, task);
+    return coordinator.reportResult(new TaskReport(workerId, task.taskId(), result));
   }
 
   void forgetTask(String workerId, Task task) {
-    getHeldIds(workerId).remove(task.taskId());
+    getHeldSlots(workerId).remove(task.taskId());
   }
 
   /** Ticks once a second, with heartbeats that show progress from {@code liveWorkerIds}. */
   void advanceSeconds(int seconds, String... liveWorkerIds) {
     for (int second = 0; second < seconds; second++) {
-      applyTick(Stream.of(liveWorkerIds).map(id -> createHeartbeat(id, ++counter)).toList());
+      Stream.of(liveWorkerIds).forEach(this::sendHeartbeat);
+      coordinator.advanceTime(Duration.ofSeconds(1));
     }
   }
 
-  void applyTick(List<Heartbeat> heartbeats) {
-    time = time.plusSeconds(1);
-    apply(new Command.Tick(Timeouts.DEFAULT, heartbeats, List.of(), Map.of()), Boolean.class);
+  HeartbeatReply sendHeartbeat(String workerId) {
+    return coordinator.sendHeartbeat(createHeartbeat(workerId, ++counter));
   }
 
   Heartbeat createHeartbeat(String workerId, long progress) {
     List<Heartbeat.HeldTask> tasks =
-        getHeldIds(workerId).stream().map(id -> new Heartbeat.HeldTask(id, progress)).toList();
-    return new Heartbeat(createIdentity(workerId), tasks, List.of(), 0, 0);
+        getHeldSlots(workerId).keySet().stream()
+            .map(id -> new Heartbeat.HeldTask(id, progress, 0))
+            .toList();
+    return new Heartbeat(createIdentity(workerId), tasks, 0, 0, Duration.ofSeconds(5));
   }
 
-  String addFinding(String campaignId, String shapeKey) {
-    return addFinding(campaignId, new Shape(shapeKey, true), "signature");
+  String addFinding(String campaignId, String fingerprintKey) {
+    return addFinding(campaignId, new Fingerprint(fingerprintKey, List.of()), 1);
   }
 
-  String addFinding(String campaignId, Shape shape, String signature) {
+  String addFinding(String campaignId, Fingerprint fingerprint, double novelty) {
     return apply(
             new Command.AddFinding(
                 campaignId,
-                shape,
+                fingerprint,
+                novelty,
                 createSchedule(1000),
                 1,
                 Samples.createOrigin(1),
                 "lost-update",
-                signature,
+                "signature",
                 true,
-                time.minusSeconds(2)),
+                "host",
+                "",
+                coordinator.getWallTime()),
             Identifier.class)
         .id();
   }
@@ -180,28 +190,51 @@ final class FarmDriver {
         .operationCount();
   }
 
-  Outcome createCase(int operationCount, Label label, String groupKey) {
+  static Cause createCause(String causeKey, String variant) {
+    return new Cause(causeKey, variant, "title of " + causeKey, "Description.");
+  }
+
+  Outcome.Reduced createReduction(Cause cause) {
+    return new Outcome.Reduced(createSchedule(100), cause);
+  }
+
+  Outcome.Shrunk createCase(int operationCount, Label label, Cause cause) {
     return new Outcome.Shrunk(
         new CaseRef(createSchedule(operationCount), label, new ReplayCounts(20, 20), true),
         "signature",
-        groupKey,
+        cause,
+        null,
         null);
   }
 
-  /** Adds a finding and shrinks it. The campaign must have no other shrink or retest queued. */
-  String publishCase(String campaignId, String shapeKey, String groupKey) {
-    String findingId = addFinding(campaignId, shapeKey);
-    reportOutcome(
-        "shrinker", (Task.Shrink) leaseTask("shrinker"), createCase(4, Label.CONFIRMED, groupKey));
+  /** Starts the campaign if necessary, adds a finding, and records its reduction. */
+  String addReducedFinding(String campaignId, String variant, String causeKey) {
+    machine
+        .readState(view -> view.getScheduling(Timeouts.DEFAULT).planStarts())
+        .forEach(start -> apply(start, Boolean.class));
+    String findingId = addFinding(campaignId, variant);
+    runTask(
+        new Task.Reduce(0, campaignId, findingId, false, 0),
+        createReduction(createCause(causeKey, variant)));
+    return findingId;
+  }
+
+  /** Adds a finding whose fingerprint key is {@code variant}, and records its confirmed case. */
+  String publishCase(String campaignId, String variant, String causeKey) {
+    String findingId = addReducedFinding(campaignId, variant, causeKey);
+    Cause cause = createCause(causeKey, variant);
+    runTask(
+        new Task.Publish(0, campaignId, findingId, cause, false, 0),
+        createCase(4, Label.CONFIRMED, cause));
     return findingId;
   }
 
   String createHash() {
-    return BlobHash.computeHash(String.valueOf(counter++).getBytes(UTF_8)).hex();
+    return BlobHash.computeHash(String.valueOf(counter++).getBytes(StandardCharsets.UTF_8)).hex();
   }
 
   CampaignReport getReport(String campaignId) {
-    return machine.readState(view -> view.getReports().getReport(campaignId));
+    return coordinator.getReport(campaignId);
   }
 
   CampaignSummary getSummary(String campaignId) {
@@ -218,15 +251,15 @@ final class FarmDriver {
     return output.toByteArray();
   }
 
-  private ScheduleRef createSchedule(int operationCount) {
+  ScheduleRef createSchedule(int operationCount) {
     return new ScheduleRef(createHash(), new ScheduleSize(operationCount, 2, 0));
   }
 
-  private WorkerIdentity createIdentity(String workerId) {
-    return new WorkerIdentity(workerId, "host-" + workerId, slotCount);
+  WorkerIdentity createIdentity(String workerId) {
+    return new WorkerIdentity(workerId, host == null ? "host-" + workerId : host, slotCount);
   }
 
-  private Set<Long> getHeldIds(String workerId) {
-    return heldTaskIds.computeIfAbsent(workerId, unused -> new TreeSet<>());
+  private Map<Long, Integer> getHeldSlots(String workerId) {
+    return heldSlots.computeIfAbsent(workerId, unused -> new TreeMap<>());
   }
 }

@@ -9,8 +9,6 @@ import isofarm.api.report.SeedCounts;
 import isofarm.api.report.SeedLedgerReport;
 import isofarm.api.report.SeedLedgerReport.SeedRange;
 import isofarm.api.report.SeedLedgerReport.SeedState;
-import isofarm.api.report.TargetFailureSummary;
-import isofarm.api.work.HeartbeatReply;
 import isofarm.api.work.ResultStatus;
 import isofarm.api.work.Task;
 import isofarm.coordinator.Samples;
@@ -20,6 +18,7 @@ import isofarm.history.finding.Label;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** P4: no seed is silently dropped, and each result is recorded once. */
@@ -54,12 +53,7 @@ class LeaseRulesTest {
     Task.Fuzz second = (Task.Fuzz) farm.leaseTask("b");
     assertThat(second.seed()).isEqualTo(first.seed());
     assertThat(second.parameters()).isEqualTo(first.parameters());
-    assertThat(
-            farm.machine
-                .<HeartbeatReply>readState(
-                    view -> view.answerHeartbeat(farm.createHeartbeat("a", 0), 0))
-                .droppedTaskIds())
-        .containsExactly(first.taskId());
+    assertThat(farm.sendHeartbeat("a").droppedTaskIds()).containsExactly(first.taskId());
     assertThat(farm.reportOutcome("a", first, SEED_OUTCOME)).isEqualTo(ResultStatus.FENCED);
     assertThat(farm.reportOutcome("a", second, SEED_OUTCOME)).isEqualTo(ResultStatus.FENCED);
     assertThat(farm.reportOutcome("b", second, SEED_OUTCOME)).isEqualTo(ResultStatus.RECORDED);
@@ -71,7 +65,8 @@ class LeaseRulesTest {
     farm.leaseTask("live");
     farm.leaseTask("dead");
     for (int change = 0; change < 10; change++) {
-      farm.time = farm.time.plus(Duration.ofHours(change % 2 == 0 ? 5 : -9));
+      farm.coordinator.changeLeader();
+      farm.coordinator.shiftWallClock(Duration.ofHours(change % 2 == 0 ? 5 : -9));
       farm.advanceSeconds(5);
       farm.advanceSeconds(2, "live");
     }
@@ -86,9 +81,9 @@ class LeaseRulesTest {
   void uploadsThatCommitLateDoNotAdvanceTheClock() {
     farm.leaseTask("a");
     for (int upload = 0; upload < 20; upload++) {
-      farm.time = farm.time.minusSeconds(8);
+      farm.coordinator.shiftWallClock(Duration.ofSeconds(-8));
       farm.addFinding(campaignId, "shape");
-      farm.time = farm.time.plusSeconds(8);
+      farm.coordinator.shiftWallClock(Duration.ofSeconds(8));
       farm.advanceSeconds(1);
     }
 
@@ -109,7 +104,8 @@ class LeaseRulesTest {
     farm.leaseTask("a");
     for (int second = 0; second < 700; second++) {
       assertThat(countSeeds().pending()).isEqualTo(second > 670 ? 1 : 0);
-      farm.applyTick(List.of(farm.createHeartbeat("a", 7)));
+      farm.coordinator.sendHeartbeat(farm.createHeartbeat("a", 7));
+      farm.advanceSeconds(1);
     }
   }
 
@@ -134,7 +130,8 @@ class LeaseRulesTest {
   void resultOfTheWrongTypeIsRefusedAndKeepsTheLease() {
     Task task = farm.leaseTask("a");
 
-    assertThatThrownBy(() -> farm.reportOutcome("a", task, farm.createCase(4, Label.FLAKY, "g")))
+    assertThatThrownBy(
+            () -> farm.reportOutcome("a", task, farm.createCase(4, Label.FLAKY, Samples.CAUSE)))
         .hasMessageContaining("does not match");
     assertThat(countSeeds().leased()).isEqualTo(1);
   }
@@ -151,22 +148,21 @@ class LeaseRulesTest {
   }
 
   @Test
-  void stateDoesNotGrowWithResultsOrCrashes() throws IOException {
+  void stateDoesNotGrowWithResultsOrSightings() throws IOException {
     int[] sizes = new int[2];
     for (int round = 0; round < 2; round++) {
       for (int index = 0; index < 2000; index++) {
-        Outcome.Crash crash =
-            new Outcome.Crash("process " + index + " exited with status 139", "", null);
+
         farm.reportOutcome(
-            "a", farm.leaseTask("a"), new Outcome.Seed("b", Samples.STATISTICS, 1, 0, crash));
+            "a",
+            farm.leaseTask("a"),
+            new Outcome.Seed("b", Samples.STATISTICS, Map.of("crash", 1), true));
       }
       sizes[round] = FarmDriver.writeSnapshot(farm.machine).length;
     }
 
     assertThat(sizes[1]).isLessThan(sizes[0] + 20);
-    assertThat(farm.getReport(campaignId).targetFailures())
-        .extracting(TargetFailureSummary::count)
-        .containsExactly(4000L);
+    assertThat(farm.getSummary(campaignId).totals().targetFailureCount()).isEqualTo(4000);
   }
 
   private SeedCounts countSeeds() {

@@ -8,14 +8,15 @@ import isofarm.api.report.CampaignReport;
 import isofarm.api.report.FindingState;
 import isofarm.api.report.SeedCounts;
 import isofarm.api.report.SeedLedgerReport;
-import isofarm.api.work.CaseVerdict;
 import isofarm.api.work.FailureKind;
 import isofarm.api.work.ResultStatus;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
+import isofarm.api.work.Verdict;
 import isofarm.config.Campaign;
 import isofarm.coordinator.Samples;
 import isofarm.coordinator.command.Outcome;
+import isofarm.history.finding.Cause;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
 import java.io.ByteArrayInputStream;
@@ -55,6 +56,8 @@ class StateSimulationTest {
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
   void promisesHoldAndReplicaRestoredFromSnapshotsAgrees(long seed) throws IOException {
     random = new Random(seed);
+    // Tasks that are never reported keep their slots.
+    farm.slotCount = 256;
     submitCampaign();
     for (int step = 0; step < STEP_COUNT; step++) {
       takeRandomStep();
@@ -67,7 +70,7 @@ class StateSimulationTest {
         .allSatisfy((unused, taskIds) -> assertThat(taskIds).hasSize(1));
 
     StateMachine replica = new StateMachine();
-    for (byte[] entry : farm.log) {
+    for (byte[] entry : farm.coordinator.getLog()) {
       replica.applyCommand(entry);
       if (random.nextInt(200) == 0) {
         replica.readSnapshot(new ByteArrayInputStream(FarmDriver.writeSnapshot(replica)));
@@ -78,10 +81,10 @@ class StateSimulationTest {
 
   @Test
   void unknownSnapshotFormatIsRefused() {
-    byte[] snapshot = "{\"format\": 2, \"state\": {\"other\": 1}}".getBytes(UTF_8);
+    byte[] snapshot = "{\"format\": 3, \"state\": {\"other\": 1}}".getBytes(UTF_8);
 
     assertThatThrownBy(() -> farm.machine.readSnapshot(new ByteArrayInputStream(snapshot)))
-        .hasMessage("the snapshot has format 2; this version reads format 1");
+        .hasMessageStartingWith("the snapshot has format 3; this version reads format");
   }
 
   private void takeRandomStep() {
@@ -91,6 +94,8 @@ class StateSimulationTest {
       submitCampaign();
     } else if (roll < 4) {
       farm.cancelCampaign(pickElement(campaignIds));
+    } else if (roll < 7) {
+      farm.coordinator.changeLeader();
     } else if (roll < 24) {
       farm.advanceSeconds(random.nextInt(70), workerId, "w0", "w1");
     } else if (roll < 60) {
@@ -115,7 +120,17 @@ class StateSimulationTest {
 
   private void reportGrant(Grant grant) {
     Task task = grant.task();
-    ResultStatus status = farm.reportOutcome(grant.workerId(), task, createOutcome(grant));
+    ResultStatus status =
+        grant.succeeds()
+            ? farm.reportOutcome(grant.workerId(), task, createOutcome(task))
+            : farm.reportResult(
+                grant.workerId(),
+                task,
+                pickElement(
+                    List.of(
+                        new TaskResult.Released(),
+                        new TaskResult.Failed(
+                            pickElement(List.of(FailureKind.values())), "cause"))));
     if (status == ResultStatus.RECORDED && grant.succeeds() && task instanceof Task.Fuzz fuzz) {
       recordingTasksBySeed
           .computeIfAbsent(task.campaignId() + " " + fuzz.seed(), unused -> new HashSet<>())
@@ -123,25 +138,22 @@ class StateSimulationTest {
     }
   }
 
-  private Outcome createOutcome(Grant grant) {
+  private Outcome createOutcome(Task task) {
     ReplayCounts replays = new ReplayCounts(10, 10);
-    if (!grant.succeeds()) {
+    Cause cause = FarmDriver.createCause("key" + random.nextInt(3), "variant" + random.nextInt(3));
+    if (task instanceof Task.Fuzz) {
+      return FarmDriver.SEED_OUTCOME;
+    } else if (task instanceof Task.Confirm) {
+      return new Outcome.Plain(new TaskResult.Replayed(Label.CONFIRMED, replays));
+    } else if (task instanceof Task.Retest) {
       return new Outcome.Plain(
-          pickElement(
-              List.of(
-                  new TaskResult.Released(),
-                  new TaskResult.Failed(pickElement(List.of(FailureKind.values())), "cause"))));
+          new TaskResult.Retested(pickElement(List.of(Verdict.values())), "", replays, null, null));
+    } else if (random.nextInt(4) == 0) {
+      return new Outcome.Plain(FarmDriver.NOT_REPRODUCED);
     }
-    return switch (TaskKind.classifyTask(grant.task())) {
-      case FUZZ -> FarmDriver.SEED_OUTCOME;
-      case SHRINK ->
-          farm.createCase(4, pickElement(List.of(Label.values())), "key" + random.nextInt(3));
-      case CONFIRM -> new Outcome.Plain(new TaskResult.Replayed(Label.CONFIRMED, replays));
-      case RETEST ->
-          new Outcome.Plain(
-              new TaskResult.Retested(
-                  pickElement(List.of(CaseVerdict.values())), "", replays, null));
-    };
+    return task instanceof Task.Reduce
+        ? farm.createReduction(cause)
+        : farm.createCase(4, pickElement(List.of(Label.values())), cause);
   }
 
   private void checkCampaign(String campaignId) {

@@ -1,0 +1,236 @@
+package isofarm.coordinator;
+
+import isofarm.api.ApiException;
+import isofarm.api.WorkerApi;
+import isofarm.api.campaign.CampaignDefinition;
+import isofarm.api.campaign.Submission;
+import isofarm.api.finding.Checkpoint;
+import isofarm.api.finding.FindingUpload;
+import isofarm.api.finding.Offer;
+import isofarm.api.finding.OfferReply;
+import isofarm.api.finding.ScheduleSize;
+import isofarm.api.report.CampaignReport;
+import isofarm.api.report.FindingSummary;
+import isofarm.api.work.Heartbeat;
+import isofarm.api.work.HeartbeatReply;
+import isofarm.api.work.LeaseReply;
+import isofarm.api.work.LeaseRequest;
+import isofarm.api.work.OfflineResult;
+import isofarm.api.work.ReplayBatch;
+import isofarm.api.work.ReplayBatchReply;
+import isofarm.api.work.ResultStatus;
+import isofarm.api.work.TaskReport;
+import isofarm.coordinator.command.Timeouts;
+import isofarm.coordinator.leader.LeaderClock;
+import isofarm.coordinator.leader.LeaderLoop;
+import isofarm.coordinator.leader.ReplicatedState;
+import isofarm.coordinator.leader.Services;
+import isofarm.coordinator.setup.ClusterConfig;
+import isofarm.coordinator.state.StateMachine;
+import isofarm.history.finding.Case;
+import isofarm.history.finding.Counterexample;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+
+/**
+ * The leader's services and the state machine in virtual time, without Raft, HTTP or threads. No
+ * call waits: each {@code maxWait} is replaced by zero. {@link #getServices} has the long polls as
+ * futures.
+ */
+public final class InMemoryCoordinator implements WorkerApi, LeaderClock {
+  public static final Instant START = Instant.parse("2027-01-01T00:00:00Z");
+
+  private final StateMachine machine = new StateMachine();
+  private final InMemoryReplica replica;
+  private volatile Services services;
+  private volatile long nanos;
+  private volatile Duration wallClockSkew = Duration.ZERO;
+  private LeaderLoop loop;
+
+  public InMemoryCoordinator(Path blobDirectory) {
+    replica = new InMemoryReplica(machine, blobDirectory);
+    changeLeader();
+  }
+
+  /** Starts a new term, which loses everything but the log and the blobs. */
+  public synchronized void changeLeader() {
+    replica.term++;
+    ClusterConfig config = ClusterConfig.forMembers(List.of(InMemoryReplica.MEMBER), false);
+    // A single replica asks no peer, so it needs no client.
+    services =
+        Services.createServices(
+            new ReplicatedState(replica, machine, config, this, Timeouts.DEFAULT), config, null);
+    loop = new LeaderLoop(services);
+    loop.runIteration();
+  }
+
+  /** Advances the clocks, and runs the leader's loop at the end and at least once a second. */
+  public synchronized void advanceTime(Duration duration) {
+    long endNanos = nanos + duration.toNanos();
+    do {
+      nanos = Math.min(endNanos, getNanos() + 1_000_000_000);
+      loop.runIteration();
+    } while (nanos < endNanos);
+  }
+
+  /** Moves the wall clock by {@code offset}, without the passage of time. */
+  public synchronized void shiftWallClock(Duration offset) {
+    wallClockSkew = wallClockSkew.plus(offset);
+  }
+
+  public Services getServices() {
+    return services;
+  }
+
+  public StateMachine getMachine() {
+    return machine;
+  }
+
+  public List<byte[]> getLog() {
+    return replica.log;
+  }
+
+  public String submitCampaign(Submission submission) {
+    return callService(() -> services.administration().submitCampaign(submission)).id();
+  }
+
+  public CampaignReport getReport(String campaignId) {
+    return machine.readState(view -> view.getReports().getReport(campaignId));
+  }
+
+  public List<FindingSummary> listFindings(String campaignId) {
+    return machine.readState(view -> view.getReports().listFindings(campaignId));
+  }
+
+  @Override
+  public long getNanos() {
+    return nanos;
+  }
+
+  @Override
+  public Instant getWallTime() {
+    return START.plusNanos(nanos).plus(wallClockSkew);
+  }
+
+  @Override
+  public HeartbeatReply sendHeartbeat(Heartbeat heartbeat) {
+    Heartbeat immediate =
+        new Heartbeat(
+            heartbeat.worker(),
+            heartbeat.tasks(),
+            heartbeat.spooledFindingCount(),
+            heartbeat.diskBytes(),
+            Duration.ZERO);
+    return callService(() -> services.heartbeats().acceptHeartbeat(immediate).join());
+  }
+
+  @Override
+  public LeaseReply leaseTask(LeaseRequest request) {
+    LeaseRequest immediate =
+        new LeaseRequest(
+            request.worker(),
+            request.slotIndex(),
+            request.requestId(),
+            request.previous(),
+            Duration.ZERO);
+    return callService(() -> services.dispatcher().leaseTask(immediate).join());
+  }
+
+  @Override
+  public ResultStatus reportResult(TaskReport report) {
+    return callService(() -> services.dispatcher().reportResult(report).join());
+  }
+
+  @Override
+  public void reportOfflineResult(String campaignId, OfflineResult result) {
+    callService(() -> services.results().recordOffline(campaignId, result).join());
+  }
+
+  @Override
+  public void deregisterWorker(String workerId) {
+    callService(() -> services.dispatcher().removeWorker(workerId).join());
+  }
+
+  @Override
+  public CampaignDefinition getDefinition(String campaignId) {
+    return machine.readState(view -> view.getDefinition(campaignId));
+  }
+
+  @Override
+  public void downloadBundle(String hash, Path file) {
+    callService(() -> Files.write(file, Files.readAllBytes(services.schedules().fetchBlob(hash))));
+  }
+
+  @Override
+  public OfferReply offerFingerprints(String campaignId, Offer offer) {
+    return services.offers().answerOffer(campaignId, offer);
+  }
+
+  @Override
+  public String uploadFinding(String campaignId, FindingUpload upload) {
+    return callService(() -> services.findings().saveFinding(campaignId, upload)).id();
+  }
+
+  @Override
+  public ScheduleSize saveCheckpoint(String findingId, Checkpoint checkpoint) {
+    return callService(() -> services.findings().saveCheckpoint(findingId, checkpoint));
+  }
+
+  @Override
+  public ReplayBatchReply exchangeReplays(ReplayBatch batch) {
+    ReplayBatch immediate =
+        new ReplayBatch(
+            batch.workerId(),
+            batch.taskId(),
+            batch.added(),
+            batch.cancelledIds(),
+            batch.awaitedIds(),
+            Duration.ZERO);
+    return callService(() -> services.dispatcher().exchangeReplays(immediate).join());
+  }
+
+  @Override
+  public byte[] downloadFinding(String findingId) {
+    return callService(() -> Files.readAllBytes(services.schedules().fetchHistory(findingId)));
+  }
+
+  @Override
+  public Counterexample getBestSchedule(String findingId) {
+    return callService(() -> services.schedules().readBestSchedule(findingId));
+  }
+
+  @Override
+  public Counterexample getReducedSchedule(String findingId) {
+    return callService(() -> services.schedules().readReducedSchedule(findingId));
+  }
+
+  @Override
+  public Case getCase(String caseId) {
+    return callService(() -> services.schedules().readCase(caseId));
+  }
+
+  @Override
+  public Case getConfirmedCase(String caseId) {
+    return callService(() -> services.schedules().readConfirmedCase(caseId));
+  }
+
+  private interface ServiceCall<T> {
+    T runCall() throws IOException;
+  }
+
+  private static <T> T callService(ServiceCall<T> call) {
+    try {
+      return call.runCall();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof ApiException refusal ? refusal : e;
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package isofarm.coordinator;
+
+import isofarm.api.status.Member;
+import isofarm.coordinator.setup.ClusterConfig;
+import isofarm.replication.Application;
+import isofarm.replication.BlobHash;
+import isofarm.replication.Peer;
+import isofarm.replication.Replica;
+import isofarm.replication.ReplicaStatus;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A replica that always leads and applies each command at once. Only its blobs are files. */
+final class InMemoryReplica implements Replica {
+  static final Member MEMBER = new Member("r1", "localhost", 1, 2);
+
+  final List<byte[]> log = new ArrayList<>();
+  long term = 1;
+
+  private final Application application;
+  private final Path blobDirectory;
+
+  InMemoryReplica(Application application, Path blobDirectory) {
+    this.application = application;
+    this.blobDirectory = blobDirectory;
+  }
+
+  @Override
+  public synchronized CompletableFuture<byte[]> submitCommand(byte[] command) {
+    log.add(command);
+    return CompletableFuture.completedFuture(application.applyCommand(command));
+  }
+
+  @Override
+  public CompletableFuture<byte[]> submitCommand(byte[] command, List<BlobHash> blobs) {
+    return submitCommand(command);
+  }
+
+  @Override
+  public CompletableFuture<Void> submitReadBarrier() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public synchronized BlobHash stageBlob(InputStream content) throws IOException {
+    byte[] bytes = content.readAllBytes();
+    BlobHash hash = BlobHash.computeHash(bytes);
+    if (!Files.exists(fetchBlob(hash))) {
+      Files.createDirectories(blobDirectory);
+      Files.write(fetchBlob(hash), bytes);
+    }
+    return hash;
+  }
+
+  @Override
+  public Path fetchBlob(BlobHash hash) {
+    return blobDirectory.resolve(hash.hex());
+  }
+
+  @Override
+  public synchronized ReplicaStatus getStatus() {
+    return new ReplicaStatus(
+        MEMBER.id(),
+        ReplicaStatus.Role.LEADER,
+        term,
+        MEMBER.id(),
+        null,
+        log.size(),
+        List.of(ClusterConfig.convertToPeer(MEMBER)),
+        0,
+        new ReplicaStatus.DiskUsage(0, 0, 0, 0, 0));
+  }
+
+  @Override
+  public CompletableFuture<Void> changeMembership(List<Peer> members) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void forceColdStart() {}
+
+  @Override
+  public void close() {}
+}
