@@ -24,12 +24,24 @@ class ArchitectureTest {
     "isofarm.search.strategy..",
     "isofarm.search.swarm..",
     "isofarm.search.workload..",
+    "isofarm.coordinator.queue..",
     "isofarm.coordinator.state.."
   };
 
   @Test
   void modulesHaveNoCycle() {
     slices().matching("isofarm.(*)..").should().beFreeOfCycles().check(PRODUCT);
+  }
+
+  @Test
+  void applyingALogEntryRunsNoPolicy() {
+    noClasses()
+        .that()
+        .haveNameMatching("isofarm\\.coordinator\\.state\\.(\\w+Rules|StateMachine)")
+        .should()
+        .accessClassesThat()
+        .haveNameMatching("isofarm\\.coordinator\\..*(Policy|Backlog|Queue|Admission)")
+        .check(PRODUCT);
   }
 
   @Test

@@ -146,8 +146,8 @@ class CoordinatorApiTest {
             () -> cluster.worker.saveCheckpoint(id, new Checkpoint(0, uncommitted, null)))
         .hasMessageContaining("the proof is rejected");
     assertThatThrownBy(
-            () -> cluster.reportResult(cluster.reduceFinding(), Samples.createShrunk(valid, 19)))
-        .hasMessageContaining("20 of 20");
+            () -> cluster.reportResult(cluster.reduceFinding(), Samples.createShrunk(valid, 17)))
+        .hasMessageContaining("9 hits in 10");
     assertThat(cluster.admin.listFindings(campaignId).get(0).state())
         .isEqualTo(FindingState.QUEUED);
   }

@@ -64,9 +64,9 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
   private long seed = 1;
 
   @Option(
-      names = "--shapes",
-      description = "flood: the shapes of the common bug (default: ${DEFAULT-VALUE}).")
-  private int shapeCount = 24;
+      names = "--keys",
+      description = "flood: the fingerprint keys of the common bug (default: ${DEFAULT-VALUE}).")
+  private int keyCount = 24;
 
   @Option(
       names = "--warm-up",
@@ -110,7 +110,7 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
 
   private long runFleet(CoordinatorProcesses cluster, String campaignId)
       throws IOException, InterruptedException, ExecutionException {
-    FloodScenario flood = scenario == Scenario.FLOOD ? new FloodScenario(shapeCount, seed) : null;
+    FloodScenario flood = scenario == Scenario.FLOOD ? new FloodScenario(keyCount, seed) : null;
     WorkerFleet.RunAction action =
         (client, task) -> {
           Thread.sleep(ThreadLocalRandom.current().nextLong(2 * runTime.toMillis() + 1));

@@ -5,10 +5,10 @@ import isofarm.api.finding.FindingUpload;
 import isofarm.api.finding.Offer;
 import isofarm.api.finding.OfferReply;
 import isofarm.api.finding.OfferReply.Decision;
-import isofarm.api.finding.Shape;
 import isofarm.api.work.Task;
 import isofarm.base.InconclusiveException;
 import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Fingerprint;
 import isofarm.target.CpuAffinity;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -24,13 +24,14 @@ final class FloodScenario {
 
   private final Counterexample commonHistory = SyntheticData.createHistory(COMMON_OPERATION_COUNT);
   private final Counterexample rareHistory;
-  private final int shapeCount;
+  private final int keyCount;
   private final LongAdder sightingCount = new LongAdder();
   private final LongAdder uploadCount = new LongAdder();
   private final LongAdder uploadedBytes = new LongAdder();
+  private volatile long knownGroupsVersion;
 
-  FloodScenario(int shapeCount, long seed) throws InterruptedException, ExecutionException {
-    this.shapeCount = shapeCount;
+  FloodScenario(int keyCount, long seed) throws InterruptedException, ExecutionException {
+    this.keyCount = keyCount;
     // A run is several times faster when it shares one core with its target. Threads inherit the
     // affinity of their creator, so the pinned thread must not be the one that starts the workers.
     FutureTask<Counterexample> recording =
@@ -43,13 +44,13 @@ final class FloodScenario {
     rareHistory = recording.get();
   }
 
-  /** Settles one sighting whose shape follows a skewed distribution. */
+  /** Settles one sighting whose key follows a skewed distribution. */
   void reportCommonSighting(CoordinatorClient client, Task.Fuzz task) throws InterruptedException {
-    int variant = (int) (shapeCount * Math.pow(ThreadLocalRandom.current().nextDouble(), 4));
-    Shape shape = new Shape("common|" + variant, true);
+    int variant = (int) (keyCount * Math.pow(ThreadLocalRandom.current().nextDouble(), 4));
+    Fingerprint fingerprint = SyntheticData.createFingerprint("common|" + variant, task.seed());
     sightingCount.increment();
-    if (settleOffer(client, task.campaignId(), shape) == Decision.UPLOAD) {
-      FindingUpload upload = SyntheticData.createUpload(shape, task.seed(), commonHistory);
+    if (settleOffer(client, task.campaignId(), fingerprint) == Decision.UPLOAD) {
+      FindingUpload upload = SyntheticData.createUpload(fingerprint, task.seed(), commonHistory);
       client.uploadFinding(task.campaignId(), upload);
       uploadCount.increment();
       uploadedBytes.add(upload.finding().length);
@@ -62,11 +63,12 @@ final class FloodScenario {
     int byteCount = 0;
     for (int number = 0; number < count; number++) {
       FindingUpload upload =
-          SyntheticData.createUpload(new Shape("rare|" + number, true), number, rareHistory);
+          SyntheticData.createUpload(
+              SyntheticData.createFingerprint("rare|" + number, number), number, rareHistory);
       byteCount = upload.finding().length;
       long startNanos = System.nanoTime();
-      if (settleOffer(client, campaignId, upload.shape()) != Decision.UPLOAD) {
-        throw new InconclusiveException("a new shape was answered as a duplicate");
+      if (settleOffer(client, campaignId, upload.fingerprint()) != Decision.UPLOAD) {
+        throw new InconclusiveException("a new key was answered as a duplicate");
       }
       client.uploadFinding(campaignId, upload);
       latencies.addSince(startNanos);
@@ -75,14 +77,16 @@ final class FloodScenario {
         "rare finding of %d bytes, offer to acknowledgement: %s%n",
         byteCount, latencies.formatQuantiles());
     System.out.printf(
-        "common bug: %d sightings of %d shapes, %d uploads, %d bytes%n",
-        sightingCount.sum(), shapeCount, uploadCount.sum(), uploadedBytes.sum());
+        "common bug: %d sightings of %d keys, %d uploads, %d bytes%n",
+        sightingCount.sum(), keyCount, uploadCount.sum(), uploadedBytes.sum());
   }
 
-  private static Decision settleOffer(CoordinatorClient client, String campaignId, Shape shape)
+  private Decision settleOffer(CoordinatorClient client, String campaignId, Fingerprint fingerprint)
       throws InterruptedException {
     while (true) {
-      OfferReply reply = client.offerShapes(campaignId, new Offer(List.of(shape)));
+      OfferReply reply =
+          client.offerFingerprints(campaignId, new Offer(List.of(fingerprint), knownGroupsVersion));
+      knownGroupsVersion = reply.knownGroupsVersion();
       if (reply.decisions().get(0) != Decision.ASK_AGAIN) {
         return reply.decisions().get(0);
       }

@@ -99,8 +99,7 @@ final class NightScenario {
     TaskReport previous = null;
     while (remainingCount.getAndDecrement() > 0) {
       LeaseRequest request =
-          new LeaseRequest(
-              identity, 0, false, Long.toString(System.nanoTime()), previous, Duration.ZERO);
+          new LeaseRequest(identity, 0, Long.toString(System.nanoTime()), previous, Duration.ZERO);
       LeaseReply reply = leaseTask(request);
       countStatus(reply.previousStatus());
       previous =

@@ -1,7 +1,6 @@
 package isofarm.benchmarks.coordinator;
 
 import isofarm.api.finding.FindingUpload;
-import isofarm.api.finding.Shape;
 import isofarm.api.work.TaskResult;
 import isofarm.base.Json;
 import isofarm.checker.Checker;
@@ -9,8 +8,10 @@ import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.IsolationLevel;
 import isofarm.config.TargetSpec;
+import isofarm.history.finding.Cause;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
+import isofarm.history.finding.Fingerprint;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.format.FindingFormat;
 import isofarm.history.run.RunEvidence;
@@ -36,6 +37,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 
 /** Valid campaigns, results and findings that need no target. */
 final class SyntheticData {
@@ -62,9 +64,12 @@ final class SyntheticData {
               Map.of(Verb.GET, 1000L, Verb.APPEND, 1000L),
               RunEvidence.NONE),
           createFeedback(),
-          0,
-          0,
-          null);
+          Map.of(),
+          false);
+
+  static final Cause CAUSE = new Cause("lost update", "", "lost update", "");
+
+  private static final int FEATURE_COUNT = 40;
 
   private static final Request BEGIN = new Request(Verb.BEGIN, "serializable", "");
   private static final int OPERATIONS_PER_TRANSACTION = 4;
@@ -72,7 +77,7 @@ final class SyntheticData {
 
   private SyntheticData() {}
 
-  /** Returns feedback with coverage, so that the leader steers and stores swarm weights. */
+  /** Returns feedback with coverage of a realistic size. */
   private static RunFeedback createFeedback() {
     byte[] patterns = new byte[1024];
     new Random(1).nextBytes(patterns);
@@ -125,7 +130,17 @@ final class SyntheticData {
     }
   }
 
-  static FindingUpload createUpload(Shape shape, long seed, Counterexample history) {
+  static Fingerprint createFingerprint(String key, long seed) {
+    Random random = new Random(seed);
+    return new Fingerprint(
+        key,
+        IntStream.range(0, FEATURE_COUNT)
+            .mapToObj(index -> "setting" + index + "=" + random.nextInt(3))
+            .sorted()
+            .toList());
+  }
+
+  static FindingUpload createUpload(Fingerprint fingerprint, long seed, Counterexample history) {
     RunOrigin origin =
         new RunOrigin(
             seed,
@@ -134,7 +149,8 @@ final class SyntheticData {
             CAMPAIGN.target(),
             CAMPAIGN.isolation(),
             CAMPAIGN.model());
-    return new FindingUpload(shape, FindingFormat.encodeFinding(new Finding(origin, history)));
+    return new FindingUpload(
+        fingerprint, FindingFormat.encodeFinding(new Finding(origin, history)), "host", "", null);
   }
 
   private static Counterexample appendLostUpdate(List<Step> steps) {

@@ -2,7 +2,6 @@ package isofarm.benchmarks.coordinator;
 
 import isofarm.api.CoordinatorClient;
 import isofarm.api.work.Heartbeat;
-import isofarm.api.work.HeartbeatReply;
 import isofarm.api.work.LeaseReply;
 import isofarm.api.work.LeaseRequest;
 import isofarm.api.work.ResultStatus;
@@ -25,7 +24,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +32,8 @@ final class WorkerFleet implements AutoCloseable {
   /** The long poll of a real slot. */
   private static final Duration LEASE_WAIT = Duration.ofSeconds(5);
 
-  private static final Duration SHRINK_TIME = Duration.ofSeconds(3);
+  private static final Duration REDUCE_TIME = Duration.ofMillis(100);
+  private static final Duration PUBLISH_TIME = Duration.ofSeconds(3);
 
   final Latencies leaseLatencies = new Latencies();
   final LongAdder recordedCount = new LongAdder();
@@ -125,7 +124,7 @@ final class WorkerFleet implements AutoCloseable {
         long startNanos = System.nanoTime();
         LeaseReply reply =
             client.leaseTask(
-                new LeaseRequest(identity, 0, false, String.valueOf(number), previous, LEASE_WAIT));
+                new LeaseRequest(identity, 0, String.valueOf(number), previous, LEASE_WAIT));
         recordReply(startNanos, previous, reply.previousStatus());
         previous = reply.task() == null ? null : runTask(reply.task());
       }
@@ -137,25 +136,27 @@ final class WorkerFleet implements AutoCloseable {
 
     boolean sendHeartbeats() throws InterruptedException {
       startSignal.await();
+      Duration maxWait = Duration.ZERO;
       while (!isStopping) {
-        HeartbeatReply reply =
-            client.sendHeartbeat(new Heartbeat(identity, heldTasks, List.of(), 0, 0));
+        maxWait =
+            client.sendHeartbeat(new Heartbeat(identity, heldTasks, 0, 0, maxWait)).interval();
         callCount.increment();
-        long intervalMillis = reply.interval().toMillis();
-        Thread.sleep(ThreadLocalRandom.current().nextLong(intervalMillis / 2, intervalMillis));
       }
       return true;
     }
 
     private TaskReport runTask(Task task) throws InterruptedException {
-      heldTasks = List.of(new Heartbeat.HeldTask(task.taskId(), task.taskId()));
+      heldTasks = List.of(new Heartbeat.HeldTask(task.taskId(), task.taskId(), 0));
       ReplayCounts replays = new ReplayCounts(10, 10);
       TaskResult result = new TaskResult.Replayed(Label.CONFIRMED, replays);
       if (task instanceof Task.Fuzz fuzz) {
         action.runSeed(client, fuzz);
         result = SyntheticData.SEED_RESULT;
-      } else if (task instanceof Task.Shrink) {
-        Thread.sleep(SHRINK_TIME.toMillis());
+      } else if (task instanceof Task.Reduce) {
+        Thread.sleep(REDUCE_TIME.toMillis());
+        result = new TaskResult.Reduced(SyntheticData.createHistory(0), SyntheticData.CAUSE);
+      } else if (task instanceof Task.Publish) {
+        Thread.sleep(PUBLISH_TIME.toMillis());
         ShrunkCase shrunk =
             new ShrunkCase(
                 SyntheticData.createHistory(0),
@@ -163,7 +164,7 @@ final class WorkerFleet implements AutoCloseable {
                 new ReplayCounts(20, 20),
                 new Minimality(0.5, 1e-6),
                 "");
-        result = new TaskResult.Shrunk(shrunk, "lost update", null);
+        result = new TaskResult.Shrunk(shrunk, SyntheticData.CAUSE, null, null);
       }
       return new TaskReport(identity.id(), task.taskId(), result);
     }

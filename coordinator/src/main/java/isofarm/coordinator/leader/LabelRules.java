@@ -3,7 +3,7 @@ package isofarm.coordinator.leader;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
 
-/** Refuses the label {@code confirmed} without a cycle (P2) or without enough hits (P3). */
+/** Refuses the label {@code confirmed} without a cycle (P2) or without 9 hits in 10 (P3). */
 final class LabelRules {
   private static final int FINDING_RUN_COUNT = 10;
   private static final int CASE_RUN_COUNT = 20;
@@ -11,39 +11,23 @@ final class LabelRules {
   private LabelRules() {}
 
   static void validateFindingLabel(Label label, ReplayCounts replays, boolean isConfirmable) {
-    validateLabel(
-        label, replays, isConfirmable, hasNineInTen(replays, FINDING_RUN_COUNT), "9 of 10");
+    validateLabel(label, replays, isConfirmable, FINDING_RUN_COUNT);
   }
 
   static void validateCaseLabel(Label label, ReplayCounts replays, boolean isConfirmable) {
-    boolean hasEnoughHits =
-        (replays.runs() >= CASE_RUN_COUNT && replays.hits() == replays.runs())
-            || hasNineInTen(replays, 2 * CASE_RUN_COUNT);
-    validateLabel(label, replays, isConfirmable, hasEnoughHits, "20 of 20 or 36 of 40");
-  }
-
-  private static boolean hasNineInTen(ReplayCounts replays, int minRunCount) {
-    return replays.runs() >= minRunCount && 10L * replays.hits() >= 9L * replays.runs();
+    validateLabel(label, replays, isConfirmable, CASE_RUN_COUNT);
   }
 
   private static void validateLabel(
-      Label label,
-      ReplayCounts replays,
-      boolean isConfirmable,
-      boolean hasEnoughHits,
-      String rule) {
+      Label label, ReplayCounts replays, boolean isConfirmable, int minRunCount) {
     Inputs.require(
         replays.hits() >= 0 && replays.hits() <= replays.runs(), "hits must be 0 to runs");
     if (label == Label.CONFIRMED) {
       Inputs.require(isConfirmable, "the label confirmed needs a cycle of read and write edges");
       Inputs.require(
-          hasEnoughHits,
-          "the label confirmed needs "
-              + rule
-              + " hits, got "
-              + replays.hits()
-              + " of "
-              + replays.runs());
+          replays.runs() >= minRunCount && 10L * replays.hits() >= 9L * replays.runs(),
+          "the label confirmed needs 9 hits in 10 over at least %d runs, got %d of %d"
+              .formatted(minRunCount, replays.hits(), replays.runs()));
     }
   }
 }

@@ -15,6 +15,9 @@ public final class SampleAdmission {
 
   private static final int WINDOW_SIZE = 1024;
 
+  /** Below this pressure every sighting is admitted, so that similarity never excludes one. */
+  private static final double LOW_PRESSURE = 0.25;
+
   /** The backlog limit is one reduction per slot, and at least this. */
   private static final int MIN_BACKLOG_LIMIT = 16;
 
@@ -53,6 +56,6 @@ public final class SampleAdmission {
     long rank =
         Arrays.stream(recentScores, 0, scoreCount).filter(score -> score >= novelty).count();
     // Each equal step of the pressure divides the admitted ranks by the same factor.
-    return pressure < 1 && rank <= Math.pow(WINDOW_SIZE, 1 - pressure);
+    return pressure < 1 && rank <= Math.pow(WINDOW_SIZE, (1 - pressure) / (1 - LOW_PRESSURE));
   }
 }

@@ -73,13 +73,19 @@ final class Backlog {
     }
   }
 
+  /**
+   * Findings of which the first is reduced promptly. One that the first attempt missed probably
+   * needs accumulated state, and so has another cause than the others of its fingerprint key.
+   */
+  private record SampleClass(String fingerprintKey, boolean wasMissed) {}
+
   /** The findings of one cause key. */
   private static final class CauseGroup {
     final List<Candidate> candidates = new ArrayList<>();
     final Set<String> reliableVariants = new HashSet<>();
     int flakyCaseCount;
 
-    /** The publications that gave no case, or a case of another cause. */
+    /** The publications that gave no case, or one that 1-minimality moved to another cause. */
     int missCount;
   }
 
@@ -156,6 +162,10 @@ final class Backlog {
     return job.failureCount >= MAX_FAILURE_COUNT && job.taskIds.isEmpty();
   }
 
+  private static boolean isClassified(FindingRecord finding) {
+    return finding.cause != null || finding.publishedCase != null;
+  }
+
   private JobRecord getJob(FindingRecord finding) {
     return campaign.getJob(
         finding.cause == null
@@ -176,7 +186,7 @@ final class Backlog {
         } else {
           getGroup.apply(caseCause).reliableVariants.add(caseCause.variant());
         }
-        if (cause != null && !cause.key().equals(caseCause.key())) {
+        if (cause != null && finding.retained != null) {
           getGroup.apply(cause).missCount++;
         } else if (cause != null && finding.getCase().label() != Label.FLAKY) {
           getGroup.apply(cause).reliableVariants.add(cause.variant());
@@ -222,21 +232,23 @@ final class Backlog {
   }
 
   private void addReductions(List<FindingRecord> findings) {
-    Set<String> servedKeys = new HashSet<>();
-    List<FindingRecord> unreduced = new ArrayList<>();
-    for (FindingRecord finding : findings) {
-      if (finding.cause != null || finding.publishedCase != null) {
-        servedKeys.add(finding.upload.fingerprint().key());
-      } else if (!hasFailed(getJob(finding))) {
-        unreduced.add(finding);
-      }
-    }
-    boolean hasCause = !servedKeys.isEmpty();
+    boolean hasCause = findings.stream().anyMatch(Backlog::isClassified);
+    Set<SampleClass> servedClasses = new HashSet<>();
+    findings.stream()
+        .filter(Backlog::isClassified)
+        .forEach(
+            finding ->
+                servedClasses.add(
+                    new SampleClass(
+                        finding.upload.fingerprint().key(), finding.reduceMissCount > 0)));
     Map<Entry, Double> novelties = new LinkedHashMap<>();
-    for (FindingRecord finding : unreduced) {
+    for (FindingRecord finding : findings) {
+      if (isClassified(finding) || hasFailed(getJob(finding))) {
+        continue;
+      }
       JobRecord job = getJob(finding);
       Priority priority = job.missCount < REDUCE_ATTEMPT_COUNT ? Priority.SAMPLE : Priority.RETRY;
-      if (servedKeys.add(finding.upload.fingerprint().key())
+      if (servedClasses.add(new SampleClass(finding.upload.fingerprint().key(), job.missCount > 0))
           && job.missCount < FIRST_RESULT_ATTEMPT_COUNT) {
         priority = hasCause ? Priority.NEW_FINGERPRINT : Priority.FIRST_CASE;
       }

@@ -30,6 +30,9 @@ final class FindingRecord {
   /** The cause of {@link #reduced}. */
   @Nullable Cause cause;
 
+  /** The attempts that missed before the one that gave {@link #reduced}. */
+  int reduceMissCount;
+
   /** The smallest verified schedule so far. It only ever gets smaller. */
   @Nullable ScheduleRef checkpoint;
 

@@ -61,6 +61,7 @@ final class FindingRules {
     CampaignRecord campaign = state.getCampaign(task.campaignId());
     finding.reduced = result.schedule();
     finding.cause = result.cause();
+    finding.reduceMissCount = task.missCount();
     String key = result.cause().key();
     Map<String, KnownGroup> groups =
         state.knownGroups.computeIfAbsent(campaign.getCampaign().name(), unused -> new TreeMap<>());

@@ -1,0 +1,192 @@
+package isofarm.coordinator.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.api.finding.Offer;
+import isofarm.api.finding.OfferReply;
+import isofarm.api.report.CampaignReport;
+import isofarm.api.work.HeartbeatReply;
+import isofarm.api.work.ReplayBatch;
+import isofarm.api.work.Task;
+import isofarm.api.work.TaskResult;
+import isofarm.coordinator.command.Outcome;
+import isofarm.history.finding.Cause;
+import isofarm.history.finding.Fingerprint;
+import isofarm.history.finding.Label;
+import isofarm.history.finding.ReplayCounts;
+import isofarm.search.Novelty;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Random;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * The priority function over a whole campaign in virtual time: a flood of one bug with many
+ * variants, and three rarer bugs with the same fingerprint key.
+ */
+class QueueSimulationTest {
+  private static final int STEP_MILLIS = 100;
+  private static final int FUZZ_SECONDS = 120;
+  private static final int REPLAYS_PER_CASE = 40;
+  private static final int STEPS_PER_REPLAY = 3;
+
+  /** By bug, the probability of a sighting in one step of one run. */
+  private static final double[] SIGHTING_RATES = {0.9, 0.05, 0.01, 0.005};
+
+  private final FarmDriver farm = new FarmDriver();
+  private final String campaignId = farm.submitCampaign(Duration.ofSeconds(FUZZ_SECONDS));
+  private final Map<String, Integer> bugsByFinding = new HashMap<>();
+  private Random random;
+  private int fuzzStepCount;
+
+  @ParameterizedTest(name = "{0} workers, seed {1}")
+  @CsvSource({"2, 1, 0.6, 10", "8, 1, 0.75, 5", "8, 2, 0.75, 5", "8, 3, 0.75, 5", "48, 1, 0.85, 5"})
+  void everyBugIsPublishedWhileFuzzingKeepsMostOfTheCores(
+      int workerCount, long seed, double minFuzzShare, double maxFirstCaseSeconds) {
+    random = new Random(seed);
+    farm.slotCount = 1;
+    List<SimulatedWorker> workers =
+        IntStream.range(0, workerCount)
+            .mapToObj(index -> new SimulatedWorker("w" + index))
+            .toList();
+
+    while (!farm.machine.readState(StateView::listActiveCampaignIds).isEmpty()) {
+      workers.forEach(SimulatedWorker::takeStep);
+      farm.coordinator.advanceTime(Duration.ofMillis(STEP_MILLIS));
+      if (random.nextInt(500) == 0) {
+        farm.coordinator.changeLeader();
+      }
+    }
+
+    CampaignReport report = farm.getReport(campaignId);
+    assertThat(report.groups())
+        .hasSize(SIGHTING_RATES.length)
+        .noneMatch(group -> group.caseIds().isEmpty());
+    assertThat(report.cases().get(0).publishedAfterSeconds()).isLessThan(maxFirstCaseSeconds);
+    assertThat(fuzzStepCount * (STEP_MILLIS / 1000.0) / FUZZ_SECONDS / workerCount)
+        .isGreaterThan(minFuzzShare);
+    assertThat(report.summary().elapsedSeconds()).isLessThan(FUZZ_SECONDS + 5);
+    assertThat(report.summary().totals().lostSightingCount()).isZero();
+  }
+
+  private final class SimulatedWorker {
+    private final String id;
+    private final NavigableSet<Long> openReplayIds = new TreeSet<>();
+    private Task task;
+    private int remainingStepCount;
+
+    SimulatedWorker(String id) {
+      this.id = id;
+    }
+
+    void takeStep() {
+      HeartbeatReply reply = farm.sendHeartbeat(id);
+      if (task != null && reply.expiringTaskIds().contains(task.taskId())) {
+        reportOutcome(FarmDriver.SEED_OUTCOME);
+      } else if (task != null && reply.droppedTaskIds().contains(task.taskId())) {
+        farm.forgetTask(id, task);
+        task = null;
+      }
+      if (task == null) {
+        leaseTask();
+      }
+      if (task instanceof Task.Fuzz) {
+        fuzzStepCount++;
+        offerSightings();
+      }
+      if (task != null && --remainingStepCount == 0) {
+        completeWork();
+      }
+    }
+
+    private void leaseTask() {
+      task = farm.leaseTask(id);
+      remainingStepCount = STEPS_PER_REPLAY;
+      if (task instanceof Task.Fuzz) {
+        remainingStepCount = 50 + random.nextInt(100);
+      } else if (task instanceof Task.Publish) {
+        openReplayIds.clear();
+        LongStream.range(0, REPLAYS_PER_CASE).forEach(openReplayIds::add);
+        exchangeReplays(
+            openReplayIds.stream()
+                .map(replayId -> new ReplayBatch.Entry(replayId, new byte[0]))
+                .toList(),
+            List.of());
+      }
+    }
+
+    private void offerSightings() {
+      for (int bug = 0; bug < SIGHTING_RATES.length; bug++) {
+        if (random.nextDouble() < SIGHTING_RATES[bug]) {
+          Fingerprint fingerprint =
+              new Fingerprint("key", List.of("noise" + random.nextInt(8), "trigger" + bug));
+          OfferReply reply =
+              farm.coordinator.offerFingerprints(campaignId, new Offer(List.of(fingerprint), -1));
+          if (reply.decisions().get(0) == OfferReply.Decision.UPLOAD) {
+            bugsByFinding.put(
+                farm.addFinding(
+                    campaignId,
+                    fingerprint,
+                    Novelty.scoreFingerprint(fingerprint, reply.knownGroups())),
+                bug);
+          }
+        }
+      }
+    }
+
+    private void completeWork() {
+      if (task instanceof Task.Fuzz) {
+        reportOutcome(FarmDriver.SEED_OUTCOME);
+      } else if (task instanceof Task.Reduce reduce) {
+        Cause cause =
+            FarmDriver.createCause(
+                "bug" + bugsByFinding.get(reduce.findingId()), "variant" + random.nextInt(50));
+        reportOutcome(
+            random.nextInt(10) == 0
+                ? new Outcome.Plain(FarmDriver.NOT_REPRODUCED)
+                : farm.createReduction(cause));
+      } else if (task instanceof Task.Publish publish) {
+        // The owner has run the last replay itself.
+        exchangeReplays(List.of(), List.of(openReplayIds.pollLast()));
+        remainingStepCount = STEPS_PER_REPLAY;
+        if (openReplayIds.isEmpty()) {
+          reportOutcome(farm.createCase(4, Label.CONFIRMED, publish.cause()));
+        }
+      } else {
+        farm.reportResult(
+            id,
+            task,
+            task instanceof Task.Replay
+                ? new TaskResult.ReplayOutput(new byte[0])
+                : new TaskResult.Replayed(Label.CONFIRMED, new ReplayCounts(10, 10)));
+        task = null;
+      }
+    }
+
+    private void exchangeReplays(List<ReplayBatch.Entry> added, List<Long> cancelledIds) {
+      farm.coordinator
+          .exchangeReplays(
+              new ReplayBatch(
+                  id,
+                  task.taskId(),
+                  added,
+                  cancelledIds,
+                  List.copyOf(openReplayIds),
+                  Duration.ZERO))
+          .results()
+          .forEach(result -> openReplayIds.remove(result.id()));
+    }
+
+    private void reportOutcome(Outcome outcome) {
+      farm.reportOutcome(id, task, outcome);
+      task = null;
+    }
+  }
+}

@@ -1,0 +1,233 @@
+package isofarm.coordinator.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.api.campaign.CampaignState;
+import isofarm.api.work.FailureKind;
+import isofarm.api.work.HeartbeatReply;
+import isofarm.api.work.LeaseReply;
+import isofarm.api.work.LeaseRequest;
+import isofarm.api.work.ReplayBatch;
+import isofarm.api.work.ReplayBatchReply;
+import isofarm.api.work.ResultStatus;
+import isofarm.api.work.Task;
+import isofarm.api.work.TaskReport;
+import isofarm.api.work.TaskResult;
+import isofarm.coordinator.Samples;
+import isofarm.coordinator.command.Outcome;
+import isofarm.coordinator.leader.LeaderLoop;
+import isofarm.history.finding.Fingerprint;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The leader's priorities, preemption, backup leases and replay jobs. */
+class SchedulingTest {
+  private final FarmDriver farm = new FarmDriver();
+  private final String campaignId = farm.submitCampaign(Duration.ofSeconds(600));
+
+  @Test
+  void firstFindingPreemptsTheOldestRunWithoutWaitingForAHeartbeat() {
+    Task oldest = farm.leaseTask("a");
+    farm.advanceSeconds(1, "a");
+    farm.leaseTasks("a", 7);
+    CompletableFuture<HeartbeatReply> poll =
+        farm.coordinator.getServices().heartbeats().acceptHeartbeat(farm.createHeartbeat("a", 0));
+    assertThat(poll).isNotDone();
+
+    farm.addFinding(campaignId, "key");
+    farm.coordinator.advanceTime(LeaderLoop.PERIOD);
+
+    assertThat(poll.getNow(null).expiringTaskIds()).containsExactly(oldest.taskId());
+    farm.advanceSeconds(3, "a");
+    assertThat(farm.sendHeartbeat("a").expiringTaskIds()).containsExactly(oldest.taskId());
+  }
+
+  @Test
+  void idleSlotIsWokenInsteadOfPreemptingARun() throws IOException {
+    Task owner = leasePublishTask();
+    addReplays(owner, 1);
+    Task replay = farm.leaseTask("a");
+    farm.leaseTasks("a", 6);
+    TaskReport report =
+        new TaskReport("a", replay.taskId(), new TaskResult.ReplayOutput(new byte[0]));
+    CompletableFuture<LeaseReply> poll =
+        farm.coordinator
+            .getServices()
+            .dispatcher()
+            .leaseTask(
+                new LeaseRequest(
+                    farm.createIdentity("a"), 1, "poll", report, Duration.ofSeconds(5)));
+    assertThat(poll).isNotDone();
+
+    addReplays(owner, 2);
+
+    assertThat(poll).isDone();
+    assertThat(farm.sendHeartbeat("a").expiringTaskIds()).isEmpty();
+  }
+
+  @Test
+  void replaysOfAFirstCasePreemptOneRunEach() {
+    Task owner = leasePublishTask();
+    farm.leaseTasks("a", 7);
+
+    assertThat(addReplays(owner, 1, 2, 3).helperCount()).isEqualTo(7);
+    assertThat(farm.sendHeartbeat("a").expiringTaskIds()).hasSize(3);
+  }
+
+  @Test
+  void floodLeavesMostSlotsFuzzingAndTheMostNovelFindingGoesFirst() {
+    farm.publishCase(campaignId, "common", "g");
+    List<String> ids =
+        IntStream.range(0, 50)
+            .mapToObj(
+                index ->
+                    farm.addFinding(
+                        campaignId, new Fingerprint("common", List.of()), index == 30 ? 0.5 : 0.1))
+            .toList();
+    String rare = farm.addFinding(campaignId, new Fingerprint("rare", List.of()), 0.01);
+
+    List<Task> tasks = farm.leaseTasks("a", 8);
+
+    assertThat(tasks)
+        .filteredOn(Task.Reduce.class::isInstance)
+        .extracting(task -> ((Task.Reduce) task).findingId())
+        .containsExactly(rare, ids.get(30), ids.get(0));
+    assertThat(tasks).filteredOn(Task.Fuzz.class::isInstance).hasSize(4);
+  }
+
+  @Test
+  void furtherVariantDoesNotHoldUpTheDrain() {
+    farm.publishCase(campaignId, "first", "g");
+    farm.addReducedFinding(campaignId, "second", "g");
+    Task.Publish variant = (Task.Publish) farm.leaseTask("a");
+
+    farm.advanceSeconds(601, "a");
+
+    assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.FINISHED);
+    assertThat(farm.sendHeartbeat("a").droppedTaskIds()).containsExactly(variant.taskId());
+  }
+
+  @Test
+  void drainGivesEverySlotToRequiredJobsAndRevokesOptionalOnes() {
+    farm.publishCase(campaignId, "first", "g");
+    farm.addReducedFinding(campaignId, "second", "g");
+    Task variant = farm.leaseTask("a");
+    farm.advanceSeconds(600, "a");
+    IntStream.range(0, 8).forEach(index -> farm.addFinding(campaignId, "first"));
+
+    assertThat(farm.leaseTasks("a", 7)).hasOnlyElementsOfType(Task.Reduce.class);
+    farm.advanceSeconds(1, "a");
+
+    assertThat(farm.sendHeartbeat("a").droppedTaskIds()).containsExactly(variant.taskId());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void jobOfASilentWorkerGetsASecondOneAndTheFirstResultCounts(boolean backupWins) {
+    farm.addFinding(campaignId, "key");
+    Task original = farm.leaseTask("silent");
+    farm.advanceSeconds(3, "b");
+    assertThat(farm.leaseTask("b")).isInstanceOf(Task.Fuzz.class);
+
+    farm.advanceSeconds(1, "b");
+    Task backup = farm.leaseTask("b");
+    assertThat(backup.getJobId()).isEqualTo(original.getJobId());
+    assertThat(farm.leaseTask("c")).isInstanceOf(Task.Fuzz.class);
+
+    Outcome result = farm.createReduction(Samples.CAUSE);
+    assertThat(
+            backupWins
+                ? farm.reportOutcome("b", backup, result)
+                : farm.reportOutcome("silent", original, result))
+        .isEqualTo(ResultStatus.RECORDED);
+    assertThat(
+            backupWins
+                ? farm.reportOutcome("silent", original, result)
+                : farm.reportOutcome("b", backup, result))
+        .isEqualTo(ResultStatus.FENCED);
+  }
+
+  @Test
+  void replayOfASilentHelperGoesToAnotherWithItsContent() {
+    addReplays(leasePublishTask(), 5);
+    farm.leaseTask("silent");
+    farm.advanceSeconds(4, "a", "b");
+
+    assertThat(((Task.Replay) farm.leaseTask("b")).content()).containsExactly(5);
+  }
+
+  @Test
+  void replayIsReportedLostAfterAFailureOrALeaderChange() {
+    Task owner = leasePublishTask();
+    addReplays(owner, 1, 2);
+    ReplayBatch poll =
+        new ReplayBatch("a", owner.taskId(), List.of(), List.of(), List.of(1L, 2L), Duration.ZERO);
+
+    farm.reportResult("b", farm.leaseTask("b"), new TaskResult.Failed(FailureKind.ERROR, "cause"));
+    assertThat(farm.coordinator.exchangeReplays(poll).lostIds()).containsExactly(1L);
+
+    farm.coordinator.changeLeader();
+    assertThat(farm.coordinator.exchangeReplays(poll).lostIds()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void replaysEndWithTheirCancellationOrTheirOwnersLease() {
+    Task owner = leasePublishTask();
+    addReplays(owner, 1, 2, 3);
+
+    farm.coordinator.exchangeReplays(
+        new ReplayBatch("a", owner.taskId(), List.of(), List.of(1L), List.of(), Duration.ZERO));
+    assertThat(((Task.Replay) farm.leaseTask("b")).replayId()).isEqualTo(2);
+
+    farm.reportResult("a", owner, new TaskResult.Released());
+    assertThat(farm.leaseTasks("b", 3)).noneMatch(Task.Replay.class::isInstance);
+  }
+
+  @Test
+  void replayBeyondTheMemoryLimitIsRefusedUntilMemoryIsFree() {
+    long ownerId = leasePublishTask().taskId();
+    byte[] content = new byte[1 << 20];
+    List<ReplayBatch.Entry> added =
+        LongStream.range(0, 128).mapToObj(id -> new ReplayBatch.Entry(id, content)).toList();
+
+    assertThat(
+            farm.coordinator
+                .exchangeReplays(
+                    new ReplayBatch("a", ownerId, added, List.of(), List.of(), Duration.ZERO))
+                .lostIds())
+        .containsExactly(127L);
+    assertThat(
+            farm.coordinator
+                .exchangeReplays(
+                    new ReplayBatch(
+                        "a",
+                        ownerId,
+                        added.subList(127, 128),
+                        List.of(0L),
+                        List.of(),
+                        Duration.ZERO))
+                .lostIds())
+        .isEmpty();
+  }
+
+  private Task leasePublishTask() {
+    farm.addReducedFinding(campaignId, "v", "g");
+    return farm.leaseTask("a");
+  }
+
+  private ReplayBatchReply addReplays(Task owner, long... ids) {
+    List<ReplayBatch.Entry> added =
+        LongStream.of(ids)
+            .mapToObj(id -> new ReplayBatch.Entry(id, new byte[] {(byte) id}))
+            .toList();
+    return farm.coordinator.exchangeReplays(
+        new ReplayBatch("a", owner.taskId(), added, List.of(), List.of(), Duration.ZERO));
+  }
+}
