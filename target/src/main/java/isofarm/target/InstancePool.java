@@ -1,5 +1,6 @@
 package isofarm.target;
 
+import java.util.List;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -34,7 +35,8 @@ public final class InstancePool implements AutoCloseable {
 
   private final Deque<Instance> usedInstances = new ArrayDeque<>();
   private final Set<Thread> startingThreads = new HashSet<>();
-  private boolean isClosed;
+  private int stoppingCount;
+ private boolean isClosed;
 
   /** Creates a pool that keeps {@code spareCount} fresh instances ready after its first use. */
   public InstancePool(Target target, int spareCount) {
@@ -64,20 +66,45 @@ public final class InstancePool implements AutoCloseable {
     CompletableFuture<Instance> spare = pollSpare();
     if (spare == null) {
       limit.acquirePermit();
-      startSpares();
+      startSpares(spareCount);
       return startInstance();
     }
-    startSpares();
+    startSpares(spareCount);
     try {
-      return spare.get();
-    } catch (InterruptedException e) {
-      discardWhenStarted(spare);
-      throw e;
-    } catch (ExecutionException e) {
+      return awaitStart(spare); } catch (InterruptedException e) { discardWhenStarted(spare); throw e; } }
+
+private static Instance awaitStart(CompletableFuture<Instance> spare) throws InterruptedException { try { return spare.get(); } catch (ExecutionException e) {
       if (e.getCause() instanceof RuntimeException cause) {
         throw cause;
       }
       throw new InterruptedException("the instance pool is closed");
+    }
+  }
+
+  /**
+   * Unless a fresh instance is ready, replaces the used instances with up to {@code count} fresh
+   * ones and waits for their starts. Returns how many it started.
+   */
+  public int prepareFreshInstances(int count) throws InterruptedException {
+    List<CompletableFuture<Instance>> started;
+    synchronized (this) {
+      if (!spares.isEmpty()) {
+        return 0;
+      }
+      evictIdleInstances();
+      startSpares(count);
+      started = List.copyOf(spares);
+    }
+    for (CompletableFuture<Instance> spare : started) {
+      awaitStart(spare);
+    }
+    return started.size();
+  }
+
+  /** Waits until no discarded instance is still stopping. */
+  public synchronized void awaitStops() throws InterruptedException {
+    while (stoppingCount > 0) {
+      wait();
     }
   }
 
@@ -119,7 +146,7 @@ public final class InstancePool implements AutoCloseable {
   }
 
   /** Stops {@code instance} in the background. */
-  public synchronized void discardInstance(Instance instance) {
+  public synchronized void discardInstance(Instance instance) { stoppingCount++;
     if (isClosed) {
       stopInstance(instance);
     } else {
@@ -139,7 +166,11 @@ public final class InstancePool implements AutoCloseable {
     return true;
   }
 
-  private synchronized @Nullable CompletableFuture<Instance> pollSpare() {
+  private void evictIdleInstances() { while (evictIdleInstance()) {
+// Each call hands one instance to a background thread.
+} }
+
+private synchronized @Nullable CompletableFuture<Instance> pollSpare() {
     return spares.poll();
   }
 
@@ -147,8 +178,7 @@ public final class InstancePool implements AutoCloseable {
     return usedInstances.poll();
   }
 
-  private synchronized void startSpares() {
-    while (!isClosed && spares.size() < spareCount && limit.tryAcquirePermit()) {
+  private synchronized void startSpares(int count) { while (!isClosed && spares.size() < count && limit.tryAcquirePermit()) {
       CompletableFuture<Instance> spare = new CompletableFuture<>();
       spares.add(spare);
       background.execute(() -> startSpare(spare));
@@ -195,9 +225,7 @@ public final class InstancePool implements AutoCloseable {
 
   private void stopInstance(Instance instance) {
     try {
-      instance.close();
-    } finally {
-      limit.releasePermit();
+      instance.close(); } finally { limit.releasePermit(); synchronized (this) { stoppingCount--; notifyAll(); }
     }
   }
 
@@ -206,9 +234,7 @@ public final class InstancePool implements AutoCloseable {
   public void close() {
     limit.removePool(this);
     synchronized (this) {
-      while (evictIdleInstance()) {
-        // Each call hands one instance to a background thread.
-      }
+      evictIdleInstances();
       isClosed = true;
       startingThreads.forEach(Thread::interrupt);
       background.shutdown();

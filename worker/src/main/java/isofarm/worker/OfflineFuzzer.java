@@ -1,17 +1,14 @@
 package isofarm.worker;
 
-import isofarm.api.work.OfflineResult;
-import isofarm.api.work.Task;
-import isofarm.api.work.TaskResult;
-import isofarm.worker.build.SlotBuilds;
-import isofarm.worker.build.SlotInstances;
-import isofarm.worker.outbox.Outbox;
+import java.time.Duration;
+import isofarm.worker.task.HeldTask;
 import java.io.IOException;
-import java.util.concurrent.ThreadLocalRandom;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
+import org.jspecify.annotations.Nullable;
+import isofarm.worker.build.SlotBuilds;
+import isofarm.api.work.Task;
+import isofarm.worker.task.TaskRunner;
 /**
  * Keeps one slot fuzzing during a coordinator outage, with random seeds and the parameters of its
  * last leased seed.
@@ -19,65 +16,47 @@ import org.slf4j.LoggerFactory;
 final class OfflineFuzzer {
   private static final Logger LOGGER = LoggerFactory.getLogger(OfflineFuzzer.class);
 
-  private final WorkerState state;
-  private final Outbox outbox;
+  /** Every JSON reader keeps smaller integers exact. */
+  private static final long SEED_BOUND = 1L << 53;
+
+  private final WorkerContext context;
   private final SlotBuilds builds;
+  private final TaskRunner runner;
   private Task.@Nullable Fuzz lastTask;
   private long lastLeaseNanos;
 
-  OfflineFuzzer(WorkerState state, Outbox outbox, SlotBuilds builds) {
-    this.state = state;
-    this.outbox = outbox;
+  OfflineFuzzer(WorkerContext context, SlotBuilds builds, TaskRunner runner) {
+    this.context = context;
     this.builds = builds;
+    this.runner = runner;
   }
 
   void rememberTask(Task.Fuzz task) {
     lastTask = task;
-    lastLeaseNanos = System.nanoTime();
+    lastLeaseNanos = context.environment().clock().getNanos();
   }
 
   /** Runs one seed, or returns false if the slot has no campaign that is still fuzzing. */
   boolean runOwnSeed() throws InterruptedException {
     Task.Fuzz template = lastTask;
-    if (template == null || !state.isFuzzing(template.campaignId())) {
+    if (template == null || !context.state().isFuzzing(template.campaignId())) {
       return false;
     }
+    String campaignId = template.campaignId();
     try {
-      SlotInstances instances = builds.getInstances(template.campaignId());
-      if (System.nanoTime() - lastLeaseNanos > instances.getCampaign().duration().toNanos()) {
+      Duration duration = builds.getInstances(campaignId).getCampaign().duration();
+      if (context.environment().clock().hasElapsed(lastLeaseNanos, duration)) {
         return false;
       }
+      long seed = context.environment().random().nextLong(SEED_BOUND);
       Task.Fuzz task =
-          new Task.Fuzz(
-              0,
-              template.campaignId(),
-              ThreadLocalRandom.current().nextLong(1L << 53),
-              template.parameters(),
-              template.timeLimit());
-      var unused =
-          new FuzzRun(instances, outbox, new HeldTask(task), task)
-              .runSeed()
-              .thenAccept(result -> queueResult(task, (TaskResult.Fuzzed) result));
+          new Task.Fuzz(0, campaignId, seed, template.parameters(), template.timeLimit());
+      context.outbox().queueOfflineResult(campaignId, seed, runner.runSeed(task, new HeldTask(0)));
       return true;
     } catch (IOException | RuntimeException e) {
       LOGGER.warn("fuzzing pauses until the coordinator is available: {}", e.toString());
       lastTask = null;
       return false;
-    }
-  }
-
-  private void queueResult(Task.Fuzz task, TaskResult.Fuzzed result) {
-    // The lock keeps the worker's results in the order of their sequence numbers.
-    synchronized (state) {
-      OfflineResult offline =
-          new OfflineResult(
-              state.getIdentity().id(), state.takeOfflineSequenceNumber(), task.seed(), result);
-      outbox.queueResult(
-          client -> {
-            client.reportOfflineResult(task.campaignId(), offline);
-            return offline;
-          },
-          () -> {});
     }
   }
 }

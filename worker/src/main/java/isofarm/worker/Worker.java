@@ -1,71 +1,59 @@
 package isofarm.worker;
 
 import isofarm.api.ApiException;
-import isofarm.api.CoordinatorClient;
-import isofarm.api.CoordinatorUnavailableException;
-import isofarm.api.work.Heartbeat;
-import isofarm.api.work.HeartbeatReply;
-import isofarm.base.DirectoryLocks;
+import isofarm.worker.build.Builds;
+import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
+import isofarm.worker.load.CoreLoad;
 import isofarm.target.CpuAffinity;
 import isofarm.target.DaemonThreadFactory;
-import isofarm.worker.build.Builds;
-import isofarm.worker.outbox.CoordinatorLink;
-import isofarm.worker.outbox.Outbox;
-import java.io.IOException;
-import java.nio.channels.FileChannel;
+import isofarm.base.DirectoryLocks;
 import java.time.Duration;
-import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
+import java.nio.channels.FileChannel;
+import isofarm.api.work.Heartbeat;
+import java.io.IOException;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
+import isofarm.worker.load.MachineLoad;
+import isofarm.worker.load.SlotScaler;
+import isofarm.worker.load.StartConcurrency;
+import java.util.concurrent.TimeUnit;
 /** The threads of one worker process. */
 public final class Worker implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
-  private static final Duration FLUSH_INTERVAL = Duration.ofMillis(400);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final Duration LOAD_INTERVAL = Duration.ofSeconds(10);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
   private final WorkerConfig config;
-  private final CoordinatorClient client;
   private final FileChannel directoryLock;
+  private final WorkerContext context;
   private final WorkerState state;
-  private final CoordinatorLink link;
-  private final Outbox outbox;
-  private final Builds builds;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(new DaemonThreadFactory("worker"));
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
-  private volatile long diskBytes;
 
   private interface ThreadBody {
     void runThread() throws IOException, InterruptedException;
   }
 
-  private Worker(WorkerConfig config, CoordinatorClient client) throws IOException {
+  private Worker(WorkerConfig config, WorkerEnvironment environment) throws IOException {
     this.config = config;
-    this.client = client;
     directoryLock =
         DirectoryLocks.lockDirectory(
             config.directory(),
-            "another worker uses "
-                + config.directory()
-                + "; give each worker its own --data directory");
-    state = new WorkerState(config.host(), config.slotCount());
-    link = new CoordinatorLink(client);
-    outbox = new Outbox(link, config.directory().resolve("spool"), config.spoolLimit());
-    builds = new Builds(link, config.directory(), config.cacheLimit());
+            "another worker uses " + config.directory() + "; give each worker its own --data directory");
+    context = WorkerContext.openContext(config, environment);
+    state = context.state();
   }
 
-  public static Worker startWorker(WorkerConfig config, CoordinatorClient client)
+  public static Worker startWorker(WorkerConfig config, WorkerEnvironment environment)
       throws IOException {
-    Worker worker = new Worker(config, client);
+    Worker worker = new Worker(config, environment);
     LOGGER.info(
         "worker {} starts with {} slots", worker.state.getIdentity().id(), config.slotCount());
     worker.startThread(worker::sendHeartbeats);
@@ -94,67 +82,56 @@ public final class Worker implements AutoCloseable {
 
   private void sendHeartbeats() throws InterruptedException {
     while (!state.isStopping()) {
-      Optional<HeartbeatReply> reply =
-          link.probeWithCall(
-              coordinator ->
-                  coordinator.sendHeartbeat(
-                      state.buildHeartbeat(outbox.countSpooledFindings(), diskBytes)));
-      reply.ifPresent(state::applyReply);
-      sleepWithJitter(reply.map(HeartbeatReply::interval).orElse(FLUSH_INTERVAL));
+      if (!context.sendHeartbeat()) {
+        Thread.sleep(RETRY_DELAY.toMillis());
+      }
     }
   }
 
   private void flushOutbox() throws InterruptedException {
     while (!state.isStopping()) {
-      try {
-        outbox.flushOutbox();
-      } catch (IOException e) {
-        LOGGER.warn("cannot update the spool: {}", e.toString());
-      }
-      sleepWithJitter(FLUSH_INTERVAL);
+      context.flushOutbox();
+      context.outbox().awaitUrgentItem(Collections.max(List.of(RETRY_DELAY, state.getHeartbeatInterval())));
     }
   }
 
   private void superviseSlots() throws IOException, InterruptedException {
     SlotScaler scaler = new SlotScaler(config.slotCount(), config.maxSlotCount());
     CoreLoad allowedCores = new CoreLoad(CpuAffinity.listAllowedCores());
-    MachineLoad.measureCpuShare(allowedCores);
-    startSlot(Slot.STANDBY_INDEX);
     int startedCount = 0;
     while (!state.isStopping()) {
-      for (; startedCount < state.getSlotCount(); startedCount++) {
-        startSlot(startedCount);
+      while (startedCount < state.getSlotCount()) {
+        int index = startedCount++;
+        startThread(() -> runSlot(index));
       }
       List<Heartbeat.HeldTask> before = state.listProgress();
+      MachineLoad.measureCpuShare(allowedCores);
       Thread.sleep(LOAD_INTERVAL.toMillis());
-      int advancingCount =
-          (int)
-              state.listProgress().stream()
-                  .filter(task -> task.progress() > 0 && !before.contains(task))
-                  .count();
+      long advancingCount =
+          state.listProgress().stream()
+              .filter(task -> task.progress() > 0 && !before.contains(task))
+              .count();
       state.setSlotCount(
           scaler.chooseSlotCount(
               state.getSlotCount(),
-              advancingCount,
+              (int) advancingCount,
               MachineLoad.measureCpuShare(allowedCores),
               MachineLoad.measureMemoryShare()));
-      diskBytes = MachineLoad.measureDiskBytes(config.directory());
+      state.setDiskBytes(MachineLoad.measureDiskBytes(config.directory()));
     }
   }
 
-  private void startSlot(int index) {
-    startThread(
-        () -> {
-          int coreIndex = Math.max(0, index);
-          if (coreIndex < config.cores().size()) {
-            CpuAffinity.pinCurrentThread(config.cores().get(coreIndex));
-          }
-          new Slot(index, state, link, outbox, builds).runSlot();
-        });
-  }
-
-  private static void sleepWithJitter(Duration interval) throws InterruptedException {
-    Thread.sleep((long) (interval.toMillis() * ThreadLocalRandom.current().nextDouble(0.5, 1)));
+  private void runSlot(int index) throws InterruptedException {
+    List<Integer> cores = CpuAffinity.listAllowedCores();
+    if (index < config.cores().size()) {
+      cores = List.of(config.cores().get(index));
+      CpuAffinity.pinCurrentThread(cores.get(0));
+    }
+    try (Slot slot = new Slot(index, context, StartConcurrency.forCores(cores))) {
+      while (!state.isStopping()) {
+        Thread.sleep(slot.runNextTask().toMillis());
+      }
+    }
   }
 
   /** Stops the slots and their instances, and returns the leases. */
@@ -165,13 +142,11 @@ public final class Worker implements AutoCloseable {
     }
     state.beginStopping();
     threads.shutdownNow();
-    try (directoryLock;
-        builds) {
+    Builds builds = context.builds();
+    try (directoryLock; builds) {
       threads.awaitTermination(STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-      if (!link.isOffline()) {
-        client.withRetryTimeout(Duration.ZERO).deregisterWorker(state.getIdentity().id());
-      }
-    } catch (IOException | ApiException | CoordinatorUnavailableException e) {
+      context.link().tryCommand(api -> api.deregisterWorker(state.getIdentity().id()));
+    } catch (IOException | ApiException e) {
       LOGGER.info(
           "the worker's leases will expire, because it could not return them: {}", e.getMessage());
     } catch (InterruptedException e) {

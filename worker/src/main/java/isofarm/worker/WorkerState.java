@@ -1,37 +1,31 @@
 package isofarm.worker;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.time.Duration;
 import isofarm.api.work.Heartbeat;
 import isofarm.api.work.HeartbeatReply;
-import isofarm.api.work.Task;
-import isofarm.api.work.WorkerIdentity;
-import java.time.Duration;
+import isofarm.worker.task.HeldTask;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
-
-/** What the slots and the heartbeat thread of one worker share. */
+import isofarm.api.work.Task;
+import isofarm.api.work.WorkerIdentity;
+/** What a worker tells the leader in heartbeats, and the leader's latest instructions. Thread-safe. */
 final class WorkerState {
-  /** A run of this age will probably not end soon enough for a waiting shrink. */
-  private static final Duration LONG_RUN_AGE = Duration.ofSeconds(3);
-
-  private final String id = UUID.randomUUID().toString();
+  private final String id;
   private final String host;
-  private final Map<Long, HeldTask> tasks = new ConcurrentHashMap<>();
-  private final Set<String> trialIds = ConcurrentHashMap.newKeySet();
+  private final Map<Long, HeldTask> tasks = new ConcurrentSkipListMap<>();
   private final AtomicLong requestCount = new AtomicLong();
-  private final AtomicLong offlineResultCount = new AtomicLong();
-  private volatile List<String> fuzzingCampaignIds = List.of();
+  private volatile HeartbeatReply instructions =
+      new HeartbeatReply(List.of(), List.of(), List.of(), Integer.MAX_VALUE, Duration.ZERO);
   private volatile int slotCount;
-  private volatile int slotLimit = Integer.MAX_VALUE;
-  private volatile boolean isStandbyBusy;
+  private volatile long diskBytes;
   private volatile boolean isStopping;
 
-  WorkerState(String host, int slotCount) {
+  WorkerState(String id, String host, int slotCount) {
+    this.id = id;
     this.host = host;
     this.slotCount = slotCount;
   }
@@ -40,51 +34,25 @@ final class WorkerState {
     return new WorkerIdentity(id, host, countUsableSlots());
   }
 
-  /** Returns an identifier that is unique in the cluster. */
-  String createUniqueId() {
+  String createRequestId() {
     return id + "-" + requestCount.incrementAndGet();
-  }
-
-  long takeOfflineSequenceNumber() {
-    return offlineResultCount.getAndIncrement();
-  }
-
-  List<Heartbeat.HeldTask> listProgress() {
-    return tasks.values().stream().map(HeldTask::describeProgress).toList();
   }
 
   int getSlotCount() {
     return slotCount;
   }
 
-  /** Returns the number of slots that the campaigns' {@code max_instances} can keep busy. */
-  int countUsableSlots() {
-    return Math.min(slotCount, slotLimit);
-  }
-
-  /**
-   * Returns whether every slot is in a long run, and {@code max_instances} permits one more
-   * instance; see journal/farm-scale.md.
-   */
-  boolean needsStandbySlot() {
-    return slotCount < slotLimit
-        && tasks.values().stream().filter(task -> task.isRunLongerThan(LONG_RUN_AGE)).count()
-            >= slotCount;
-  }
-
-  /**
-   * Returns the slots that may take work. The last one pauses while the standby slot has a task.
-   */
-  int countLeasingSlots() {
-    return countUsableSlots() - (isStandbyBusy ? 1 : 0);
-  }
-
-  void setStandbyBusy(boolean isBusy) {
-    isStandbyBusy = isBusy;
-  }
-
   void setSlotCount(int count) {
     slotCount = count;
+  }
+
+  /** Returns the number of slots that the campaigns' {@code max_instances} can keep busy. */
+  int countUsableSlots() {
+    return Math.min(slotCount, instructions.slotLimit());
+  }
+
+  void setDiskBytes(long byteCount) {
+    diskBytes = byteCount;
   }
 
   boolean isStopping() {
@@ -95,9 +63,20 @@ final class WorkerState {
     isStopping = true;
   }
 
+  boolean isFuzzing(String campaignId) {
+    return instructions.fuzzingCampaignIds().contains(campaignId);
+  }
+
+  /** Returns the heartbeat interval, which the leader lengthens with the number of workers. */
+  Duration getHeartbeatInterval() {
+    return instructions.interval();
+  }
+
   HeldTask holdTask(Task task) {
-    HeldTask held = new HeldTask(task);
+    HeldTask held = new HeldTask(task.taskId());
     tasks.put(task.taskId(), held);
+    // An instruction can overtake the lease reply.
+    endTasks();
     return held;
   }
 
@@ -105,24 +84,22 @@ final class WorkerState {
     tasks.remove(taskId);
   }
 
-  /** Returns the mutable set of trials that slots are replaying for other workers. */
-  Set<String> getTrialIds() {
-    return trialIds;
+  List<Heartbeat.HeldTask> listProgress() {
+    return tasks.values().stream().map(HeldTask::describeProgress).toList();
   }
 
-  boolean isFuzzing(String campaignId) {
-    return fuzzingCampaignIds.contains(campaignId);
-  }
-
-  Heartbeat buildHeartbeat(int spooledFindingCount, long diskBytes) {
+  Heartbeat buildHeartbeat(int unsentSightingCount) {
     return new Heartbeat(
-        getIdentity(), listProgress(), List.copyOf(trialIds), spooledFindingCount, diskBytes);
+        getIdentity(), listProgress(), unsentSightingCount, diskBytes, getHeartbeatInterval());
   }
 
   void applyReply(HeartbeatReply reply) {
-    fuzzingCampaignIds = reply.fuzzingCampaignIds();
-    slotLimit = reply.slotLimit();
-    Stream.concat(reply.droppedTaskIds().stream(), reply.expiringTaskIds().stream())
+    instructions = reply;
+    endTasks();
+  }
+
+  private void endTasks() {
+    Stream.concat(instructions.droppedTaskIds().stream(), instructions.expiringTaskIds().stream())
         .map(tasks::get)
         .filter(Objects::nonNull)
         .forEach(HeldTask::requestEnd);

@@ -1,10 +1,10 @@
 /**
- * A worker process. Each {@link isofarm.worker.Slot} is a thread that leases one task at a time and
- * runs it on its own target instances. One thread sends heartbeats, and another, the {@link
- * isofarm.worker.outbox.Outbox}, delivers what the coordinator could not take at once.
+ * A worker process. Each {@link isofarm.worker.Slot} leases one task at a time and runs it on its
+ * own target instances. One thread sends heartbeats, and another flushes the {@link
+ * isofarm.worker.outbox.Outbox}.
  *
- * <p>A seed's result is reported only after each of its sightings is acknowledged or declared a
- * duplicate, so the death of a worker at any moment means that the seed runs again.
+ * <p>{@link isofarm.worker.Worker} only repeats these three steps on threads. A simulation calls
+ * them in a seeded order, with its own {@link isofarm.worker.WorkerEnvironment}.
  */
 @NullMarked
 package isofarm.worker;

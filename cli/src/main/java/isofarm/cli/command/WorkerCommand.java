@@ -1,5 +1,6 @@
 package isofarm.cli.command;
 
+import isofarm.worker.WorkerEnvironment;
 import static java.util.Objects.requireNonNullElse;
 
 import isofarm.api.TrafficLog;
@@ -93,7 +94,7 @@ public final class WorkerCommand implements Callable<Integer> {
             trafficLogFile == null ? TrafficLog.DISABLED : TrafficLog.openLog(trafficLogFile);
         Worker worker =
             Worker.startWorker(
-                buildConfig(), clusterOptions.openClient(Role.WORKER).withTrafficLog(trafficLog))) {
+                buildConfig(), WorkerEnvironment.forClient(clusterOptions.openClient(Role.WORKER).withTrafficLog(trafficLog)))) {
       Runtime.getRuntime().addShutdownHook(new Thread(worker::close, "worker-shutdown"));
       worker.awaitTermination();
     }

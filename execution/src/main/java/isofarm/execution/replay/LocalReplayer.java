@@ -72,7 +72,8 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
     }
   }
 
-  private Replay runReplay(List<Step> schedule, ReplayMode mode) throws InterruptedException {
+  /** Replays on the calling thread. */
+  public Replay runReplay(List<Step> schedule, ReplayMode mode) throws InterruptedException {
     if (mode == ReplayMode.FRESH && schedule.size() >= MIN_STEPS_ON_ONE_CORE) {
       pool.shareCoreWithFreshInstances();
     }

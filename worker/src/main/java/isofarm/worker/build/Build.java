@@ -1,7 +1,44 @@
 package isofarm.worker.build;
 
 import isofarm.api.campaign.CampaignDefinition;
+import isofarm.shrinker.cause.CauseClassifier;
+import org.jspecify.annotations.Nullable;
 import isofarm.target.Target;
+import isofarm.target.TargetInfo;
+/** A campaign, its opened target, and what the worker's slots have learned about it. Thread-safe. */
+public final class Build {
+  private final CampaignDefinition definition;
+  private final Target target;
+  private volatile @Nullable TargetInfo info;
+  private @Nullable CauseClassifier classifier;
 
-/** A campaign and its opened target. */
-public record Build(CampaignDefinition definition, Target target) {}
+  Build(CampaignDefinition definition, Target target) {
+    this.definition = definition;
+    this.target = target;
+  }
+
+  CampaignDefinition getDefinition() {
+    return definition;
+  }
+
+  Target getTarget() {
+    return target;
+  }
+
+  /** Returns null until an instance has reported it. */
+  @Nullable TargetInfo getInfo() {
+    return info;
+  }
+
+  void setInfo(TargetInfo reportedInfo) {
+    info = reportedInfo;
+  }
+
+  /** Returns the build's one classifier, which caches its experiments. */
+  public synchronized CauseClassifier getClassifier(TargetInfo reportedInfo) {
+    if (classifier == null) {
+      classifier = new CauseClassifier(definition.campaign().model(), reportedInfo.tasks());
+    }
+    return classifier;
+  }
+}

@@ -1,5 +1,7 @@
 package isofarm.worker.build;
 
+import java.util.function.BiFunction;
+import isofarm.target.Target;
 import isofarm.api.campaign.CampaignDefinition;
 import isofarm.config.TargetSpec;
 import isofarm.target.InstanceLimit;
@@ -19,7 +21,8 @@ import java.util.stream.Collectors;
  */
 public final class Builds implements AutoCloseable {
   private final CoordinatorLink link;
-  private final BundleCache bundles;
+  private final BiFunction<TargetSpec, Path, Target> targetOpener;
+private final BundleCache bundles;
   private final Path instanceDirectory;
   private final ReentrantLock lock = new ReentrantLock();
   private final Map<String, Build> builds = new ConcurrentHashMap<>();
@@ -30,8 +33,8 @@ public final class Builds implements AutoCloseable {
    */
   private final Map<Integer, InstanceLimit> instanceLimits = new ConcurrentHashMap<>();
 
-  public Builds(CoordinatorLink link, Path workerDirectory, long cacheLimit) {
-    this.link = link;
+  public Builds(CoordinatorLink link, BiFunction<TargetSpec, Path, Target> targetOpener, Path workerDirectory, long cacheLimit) {
+    this.link = link; this.targetOpener = targetOpener;
     bundles = new BundleCache(workerDirectory.resolve("bundles"), link, cacheLimit);
     instanceDirectory = workerDirectory.resolve("instances");
   }
@@ -53,14 +56,14 @@ public final class Builds implements AutoCloseable {
   }
 
   void releaseBuild(Build build) {
-    String campaignId = build.definition().id();
+    String campaignId = build.getDefinition().id();
     lock.lock();
     try {
       if (holderCounts.computeIfPresent(
               campaignId, (unused, count) -> count == 1 ? null : count - 1)
           == null) {
         builds.remove(campaignId);
-        build.target().close();
+        build.getTarget().close();
       }
     } finally {
       lock.unlock();
@@ -73,20 +76,20 @@ public final class Builds implements AutoCloseable {
     if (hash != null) {
       Set<String> usedHashes =
           builds.values().stream()
-              .map(build -> build.definition().bundleHash())
+              .map(build -> build.getDefinition().bundleHash())
               .filter(Objects::nonNull)
               .collect(Collectors.toSet());
       spec = spec.withUnpackedBundle(bundles.fetchBundle(hash, usedHashes));
     }
     return new Build(
         definition,
-        Targets.openTarget(spec, instanceDirectory)
+        targetOpener.apply(spec, instanceDirectory)
             .withInstanceLimit(
                 instanceLimits.computeIfAbsent(spec.getMaxInstanceCount(), InstanceLimit::new)));
   }
 
   @Override
   public void close() {
-    builds.values().forEach(build -> build.target().close());
+    builds.values().forEach(build -> build.getTarget().close());
   }
 }

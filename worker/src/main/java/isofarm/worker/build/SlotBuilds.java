@@ -1,21 +1,20 @@
 package isofarm.worker.build;
 
-import isofarm.execution.replay.LocalReplayer;
-import isofarm.shrinker.Triage;
-import isofarm.target.InstancePool;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
-
+import isofarm.worker.load.StartConcurrency;
 /** The builds that one slot used last. Two stay open, because a retest needs a control. */
 public final class SlotBuilds implements AutoCloseable {
   private static final int OPEN_BUILD_LIMIT = 2;
 
   private final Builds builds;
+  private final StartConcurrency startConcurrency;
   private final Map<String, SlotInstances> leastRecentFirst = new LinkedHashMap<>(4, 1, true);
 
-  public SlotBuilds(Builds builds) {
+  public SlotBuilds(Builds builds, StartConcurrency startConcurrency) {
     this.builds = builds;
+    this.startConcurrency = startConcurrency;
   }
 
   public SlotInstances getInstances(String campaignId) throws IOException, InterruptedException {
@@ -24,14 +23,7 @@ public final class SlotBuilds implements AutoCloseable {
       if (leastRecentFirst.size() == OPEN_BUILD_LIMIT) {
         closeLeastRecent();
       }
-      Build build = builds.acquireBuild(campaignId);
-      InstancePool pool = new InstancePool(build.target(), 1);
-      instances =
-          new SlotInstances(
-              build,
-              pool,
-              new LocalReplayer(pool, 1),
-              new Triage(build.definition().campaign().model(), System::nanoTime));
+      instances = new SlotInstances(builds.acquireBuild(campaignId), startConcurrency);
       leastRecentFirst.put(campaignId, instances);
     }
     return instances;
@@ -39,10 +31,9 @@ public final class SlotBuilds implements AutoCloseable {
 
   private void closeLeastRecent() {
     SlotInstances instances = leastRecentFirst.values().iterator().next();
-    leastRecentFirst.remove(instances.getCampaignId());
-    instances.replayer().close();
-    instances.pool().close();
-    builds.releaseBuild(instances.build());
+    leastRecentFirst.remove(instances.getBuild().getDefinition().id());
+    instances.close();
+    builds.releaseBuild(instances.getBuild());
   }
 
   /** Stops the slot's instances. {@link #getInstances} may be called again afterwards. */

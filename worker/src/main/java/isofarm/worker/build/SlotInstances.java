@@ -1,17 +1,86 @@
 package isofarm.worker.build;
 
 import isofarm.config.Campaign;
-import isofarm.execution.replay.LocalReplayer;
-import isofarm.shrinker.Triage;
+import java.time.Duration;
+import isofarm.target.Instance;
 import isofarm.target.InstancePool;
+import java.util.List;
+import isofarm.execution.replay.LocalReplayer;
+import isofarm.execution.replay.Replay;
+import isofarm.history.run.ReplayMode;
+import isofarm.worker.load.StartConcurrency;
+import isofarm.history.step.Step;
+import isofarm.target.TargetInfo;
+import static java.util.Objects.requireNonNull;
+/**
+ * One slot's instances of one build. The last used one stays for accelerated replays, across tasks.
+ * No instance starts or stops during a fresh replay, since that would change its timing.
+ */
+public final class SlotInstances implements AutoCloseable {
+  /** A run amortizes its start, so a larger batch would only occupy memory. */
+  private static final int MAX_BATCH_FOR_RUNS = 2;
 
-/** One slot's instances of one build. */
-public record SlotInstances(Build build, InstancePool pool, LocalReplayer replayer, Triage triage) {
-  public Campaign getCampaign() {
-    return build.definition().campaign();
+  private static final int MAX_BATCH_FOR_REPLAYS = 4;
+
+  private final Build build;
+  private final StartConcurrency startConcurrency;
+  private final InstancePool pool;
+  private final LocalReplayer replayer;
+
+  SlotInstances(Build build, StartConcurrency startConcurrency) {
+    this.build = build;
+    this.startConcurrency = startConcurrency;
+    pool = new InstancePool(build.getTarget(), 0);
+    replayer = new LocalReplayer(pool, 1);
   }
 
-  public String getCampaignId() {
-    return build.definition().id();
+  public Build getBuild() {
+    return build;
+  }
+
+  public Campaign getCampaign() {
+    return build.getDefinition().campaign();
+  }
+
+  public Duration getStartTime() {
+    return build.getTarget().getStartTime();
+  }
+
+  /** Returns a fresh instance, which the caller passes to {@link #returnInstance}. */
+  public Instance acquireInstanceForRun() throws InterruptedException {
+    startConcurrency.startBatch(MAX_BATCH_FOR_RUNS, pool::prepareFreshInstances);
+    return pool.acquireFreshInstance();
+  }
+
+  public void returnInstance(Instance instance, boolean isReusable) {
+    build.setInfo(instance.getInfo());
+    if (isReusable) {
+      pool.releaseInstance(instance);
+    } else {
+      pool.discardInstance(instance);
+    }
+  }
+
+  /** Starts an instance only if the worker has had none of this build. */
+  public TargetInfo fetchTargetInfo() throws InterruptedException {
+    if (build.getInfo() == null) {
+      returnInstance(pool.acquireResetInstance(), true);
+    }
+    return requireNonNull(build.getInfo());
+  }
+
+  /** Replays on the calling thread. */
+  public Replay replaySchedule(List<Step> schedule, ReplayMode mode) throws InterruptedException {
+    if (mode == ReplayMode.FRESH) {
+      startConcurrency.startBatch(MAX_BATCH_FOR_REPLAYS, pool::prepareFreshInstances);
+      pool.awaitStops();
+    }
+    return replayer.runReplay(schedule, mode);
+  }
+
+  @Override
+  public void close() {
+    replayer.close();
+    pool.close();
   }
 }

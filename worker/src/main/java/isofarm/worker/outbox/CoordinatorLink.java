@@ -1,5 +1,6 @@
 package isofarm.worker.outbox;
 
+import isofarm.api.WorkerApi;
 import isofarm.api.ApiException;
 import isofarm.api.CoordinatorClient;
 import isofarm.api.CoordinatorUnavailableException;
@@ -19,41 +20,48 @@ import org.slf4j.LoggerFactory;
 public final class CoordinatorLink {
   private static final Logger LOGGER = LoggerFactory.getLogger(CoordinatorLink.class);
 
-  /** Longer than a leader change, so that only a real outage starts offline fuzzing. */
-  private static final Duration OUTAGE_TIMEOUT = Duration.ofSeconds(5);
-
-  /** One request. */
-  public interface CoordinatorCall<T> {
-    T sendRequest(CoordinatorClient client) throws InterruptedException;
+  /** A request with a reply. */
+  public interface Query<T> {
+    T sendRequest(WorkerApi api) throws InterruptedException;
   }
 
-  private final CoordinatorClient client;
+  /** A request whose reply is only an acknowledgement. */
+  public interface Command {
+    void sendRequest(WorkerApi api) throws InterruptedException;
+  }
+
+  private final WorkerApi client;
+  private final TrafficLog trafficLog;
   private final AtomicBoolean isOffline = new AtomicBoolean();
 
-  public CoordinatorLink(CoordinatorClient client) {
-    this.client = client.withRetryTimeout(OUTAGE_TIMEOUT);
+  public CoordinatorLink(WorkerApi client, TrafficLog trafficLog) {
+    this.client = client;
+    this.trafficLog = trafficLog;
   }
 
-  public static boolean isAccessDenied(ApiException refusal) {
-    return refusal.getCode() == ErrorCode.UNAUTHENTICATED
-        || refusal.getCode() == ErrorCode.FORBIDDEN;
+  /** A refused token is no verdict on the request, and ends the worker. */
+  public static void rethrowIfAccessDenied(ApiException refusal) {
+    if (refusal.getCode() == ErrorCode.UNAUTHENTICATED || refusal.getCode() == ErrorCode.FORBIDDEN) {
+      throw refusal;
+    }
   }
 
   TrafficLog getTrafficLog() {
-    return client.getTrafficLog();
+    return trafficLog;
   }
 
-  public boolean isOffline() {
-    return isOffline.get();
+  /** Returns false during an outage. */
+  public boolean tryCommand(Command command) throws InterruptedException {
+    return tryCall(api -> { command.sendRequest(api); return true; }).isPresent();
   }
 
   /** Returns the reply, or nothing during an outage. */
-  public <T> Optional<T> tryCall(CoordinatorCall<T> call) throws InterruptedException {
-    return isOffline() ? Optional.empty() : probeWithCall(call);
+  public <T> Optional<T> tryCall(Query<T> call) throws InterruptedException {
+    return isOffline.get() ? Optional.empty() : probeWithCall(call);
   }
 
   /** Sends the request even during an outage, which a reply ends. */
-  public <T> Optional<T> probeWithCall(CoordinatorCall<T> call) throws InterruptedException {
+  public <T> Optional<T> probeWithCall(Query<T> call) throws InterruptedException {
     try {
       T reply = call.sendRequest(client);
       if (isOffline.getAndSet(false)) {
@@ -69,7 +77,7 @@ public final class CoordinatorLink {
   }
 
   /** Returns the reply, however long an outage lasts. */
-  public <T> T awaitCall(CoordinatorCall<T> call) throws InterruptedException {
+  public <T> T awaitCall(Query<T> call) throws InterruptedException {
     while (true) {
       Optional<T> reply = tryCall(call);
       if (reply.isPresent()) {

@@ -1,18 +1,29 @@
 package isofarm.worker.outbox;
 
 import isofarm.api.ApiException;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.time.Duration;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.List;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
+import java.util.Map;
+import isofarm.api.work.OfflineResult;
+import java.nio.file.Path;
+import java.util.function.Predicate;
+import java.util.Queue;
+import java.util.concurrent.Semaphore;
+import isofarm.search.Sighting;
+import isofarm.api.work.TaskReport;
+import isofarm.api.work.TaskResult;
+import java.util.concurrent.TimeUnit;
 /**
- * Everything that a slot hands over without waiting: sightings, and the results that follow them.
- * Thread-safe.
+ * What slots hand over without waiting: sightings, and results. A run's result is sent only after
+ * the coordinator has stored a finding for each of its fingerprint keys, so the death of the worker
+ * at any moment means that the seed runs again.
+ *
+ * <p>One thread flushes the outbox; the other methods are thread-safe.
  */
 public final class Outbox {
   private static final Logger LOGGER = LoggerFactory.getLogger(Outbox.class);
@@ -21,57 +32,121 @@ public final class Outbox {
   private static final int QUEUED_RESULT_LIMIT = 10_000;
 
   private final CoordinatorLink link;
+  private final String workerId;
   private final Spool spool;
-  private final FindingSender findingSender;
   private final long spoolLimit;
-  private final BlockingQueue<QueuedResult> results = new LinkedBlockingQueue<>();
+  private final Map<String, SightingSender> senders = new ConcurrentSkipListMap<>();
+  private final Queue<FinishedRun> finishedRuns = new LinkedBlockingQueue<>();
+  private final Queue<QueuedResult> results = new LinkedBlockingQueue<>();
+  private final Semaphore urgentItems = new Semaphore(0);
+  private long offlineResultCount;
 
-  private record QueuedResult(CoordinatorLink.CoordinatorCall<?> call, Runnable onDelivered) {}
+  private record FinishedRun(String campaignId, TaskResult.Fuzzed result, Runnable onSettled) {}
 
-  public Outbox(CoordinatorLink link, Path spoolDirectory, long spoolLimit) throws IOException {
+  private record QueuedResult(CoordinatorLink.Command command, Runnable onDelivered) {}
+
+  public Outbox(CoordinatorLink link, String workerId, Path spoolDirectory, long spoolLimit)
+      throws IOException {
     this.link = link;
+    this.workerId = workerId;
     this.spoolLimit = spoolLimit;
     spool = new Spool(spoolDirectory);
-    findingSender = new FindingSender(link, spool);
+    spool.listEntries().forEach(entry -> getSender(entry.campaignId()));
   }
 
-  /** Returns a future that completes once every sighting is acknowledged or a duplicate. */
-  public CompletableFuture<Void> sendSightings(String campaignId, List<Sighting> sightings)
-      throws IOException, InterruptedException {
-    return findingSender.sendSightings(campaignId, sightings);
+  /** Adds sightings to the campaign's sample, without I/O. */
+  public void addSightings(String campaignId, RunPrefix run, List<Sighting> sightings) {
+    SightingSample sample = getSender(campaignId).sample();
+    boolean hasNewKey = false;
+    for (Sighting sighting : sightings) {
+      hasNewKey |= sample.addSighting(run, sighting);
+    }
+    if (hasNewKey) {
+      urgentItems.release();
+    }
   }
 
-  /** Queues a request that reports a result. Requests are sent in order. */
-  public void queueResult(CoordinatorLink.CoordinatorCall<?> call, Runnable onDelivered) {
-    results.add(new QueuedResult(call, onDelivered));
+  public void queueReport(TaskReport report, Runnable onDelivered) {
+    results.add(new QueuedResult(api -> api.reportResult(report), onDelivered));
+    urgentItems.release();
   }
 
-  /** Returns whether fuzzing must pause. */
+  /** Queues the {@code report} of a run behind its sightings. */
+  public void queueRunReport(String campaignId, TaskReport report, Runnable onDelivered) {
+    QueuedResult queued = new QueuedResult(api -> api.reportResult(report), onDelivered);
+    finishedRuns.add(
+        new FinishedRun(campaignId, (TaskResult.Fuzzed) report.result(), () -> results.add(queued)));
+    urgentItems.release();
+  }
+
+  /** Queues the result of a seed without a lease behind its sightings. */
+  public void queueOfflineResult(String campaignId, long seed, TaskResult.Fuzzed result) {
+    Runnable onSettled =
+        () -> {
+          OfflineResult offline = new OfflineResult(workerId, offlineResultCount++, seed, result);
+          results.add(new QueuedResult(api -> api.reportOfflineResult(campaignId, offline), () -> {}));
+        };
+    finishedRuns.add(new FinishedRun(campaignId, result, onSettled));
+  }
+
+  /** Returns whether the slots must pause. */
   public boolean isFull() {
-    return spool.measureSize() >= spoolLimit || results.size() >= QUEUED_RESULT_LIMIT;
+    return spool.measureSize() >= spoolLimit
+        || finishedRuns.size() + results.size() >= QUEUED_RESULT_LIMIT;
   }
 
-  public int countSpooledFindings() {
-    return spool.listEntries().size();
+  public int countUnsentSightings() {
+    return spool.listEntries().size()
+        + senders.values().stream().mapToInt(sender -> sender.sample().countCandidates()).sum();
   }
 
-  /** Sends as much as the coordinator takes now. One thread calls this periodically. */
-  public void flushOutbox() throws IOException, InterruptedException {
-    findingSender.drainSpool();
-    for (QueuedResult result = results.peek();
-        result != null && deliverResult(result);
-        result = results.peek()) {
+  /** Waits up to {@code timeout} for a result, or for the first sighting of a fingerprint key. */
+  public void awaitUrgentItem(Duration timeout) throws InterruptedException {
+    if (urgentItems.tryAcquire(timeout.toMillis(), TimeUnit.MILLISECONDS)) {
+      urgentItems.drainPermits();
+    }
+  }
+
+  /** Sends as much as the coordinator takes now. {@code isFuzzing} tests a campaign id. */
+  public void flushOutbox(Predicate<String> isFuzzing) throws InterruptedException {
+    // A run that finishes later can have sightings that this flush does not offer.
+    int finishedCount = finishedRuns.size();
+    for (SightingSender sender : senders.values()) {
+      try {
+        sender.sendSpool();
+      } catch (IOException e) {
+        LOGGER.warn("cannot remove a spool file: {}", e.toString());
+      }
+      sender.sendSample();
+      if (!isFuzzing.test(sender.campaignId())) {
+        sender.sample().releaseMemory();
+      }
+    }
+    for (int index = 0; index < finishedCount; index++) {
+      FinishedRun run = finishedRuns.remove();
+      if (run.result().sightingCounts().keySet().stream().anyMatch(getSender(run.campaignId())::isPending)) {
+        finishedRuns.add(run);
+      } else {
+        run.onSettled().run();
+      }
+    }
+    while (!results.isEmpty() && deliverResult(results.element())) {
       results.remove().onDelivered().run();
     }
   }
 
   private boolean deliverResult(QueuedResult result) throws InterruptedException {
     try {
-      return link.tryCall(result.call()).isPresent();
+      return link.tryCommand(result.command());
     } catch (ApiException e) {
       // A task that heartbeats no longer list is leased again.
       LOGGER.warn("the coordinator refused a result: {}", e.getMessage());
       return true;
     }
+  }
+
+  private SightingSender getSender(String campaignId) {
+    return senders.computeIfAbsent(
+        campaignId, id -> new SightingSender(id, new SightingSample(), link, spool));
   }
 }

@@ -1,22 +1,26 @@
 package isofarm.worker.outbox;
 
-import isofarm.api.finding.FindingUpload;
-import isofarm.api.finding.Shape;
+import java.util.Comparator;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.commons.codec.digest.DigestUtils;
 import isofarm.base.DurableFiles;
+import java.io.File;
+import org.apache.commons.io.FileUtils;
+import java.nio.file.Files;
+import isofarm.api.finding.FindingUpload;
+import isofarm.history.finding.Fingerprint;
+import java.io.IOException;
 import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
-import java.io.File;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
-import java.util.Optional;
-import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import org.apache.commons.io.FileUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Optional;
+import java.nio.file.Path;
+import java.util.TreeSet;
+import java.util.zip.CRC32C;
 
 /**
  * Findings that wait on disk for the coordinator. Each is one checksummed file, and survives a
@@ -24,21 +28,21 @@ import org.slf4j.LoggerFactory;
  */
 final class Spool {
   private static final Logger LOGGER = LoggerFactory.getLogger(Spool.class);
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
   private static final String SUFFIX = ".finding";
 
-  /** One spooled finding. {@code settled} completes once it is acknowledged or a duplicate. */
-  record Entry(
-      Path file, String campaignId, Shape shape, long size, CompletableFuture<Void> settled) {}
+  /** One spooled finding. */
+  record Entry(Path file, String campaignId, Fingerprint fingerprint, double novelty, long size) {}
 
-  private record Content(int format, String campaignId, FindingUpload upload, long checksum) {}
+  private record Content(
+      int format, String campaignId, FindingUpload upload, double novelty, long checksum) {}
 
   private final Path directory;
-  private final List<Entry> entries = new ArrayList<>();
+  private final List<Entry> entries = new CopyOnWriteArrayList<>();
 
   Spool(Path directory) throws IOException {
     this.directory = Files.createDirectories(directory);
-    for (File file : FileUtils.listFiles(directory.toFile(), null, false)) {
+    for (File file : new TreeSet<>(FileUtils.listFiles(directory.toFile(), null, false))) {
       if (file.getName().endsWith(SUFFIX)) {
         readContent(file.toPath()).ifPresent(content -> registerEntry(file.toPath(), content));
       } else {
@@ -47,12 +51,14 @@ final class Spool {
     }
   }
 
-  /** Returns once the finding is on disk. */
-  Entry addFinding(String campaignId, FindingUpload upload) throws IOException {
-    Path file = directory.resolve(UUID.randomUUID() + SUFFIX);
-    Content content = new Content(FORMAT, campaignId, upload, computeChecksum(upload));
-    DurableFiles.writeAtomically(file, Json.MAPPER.writeValueAsBytes(content));
-    return registerEntry(file, content);
+  /** Returns once the finding is on disk. A finding that is spooled already changes nothing. */
+  void addFinding(String campaignId, FindingUpload upload, double novelty) throws IOException {
+    Path file = directory.resolve(DigestUtils.sha256Hex(campaignId + DigestUtils.sha256Hex(upload.finding())) + SUFFIX);
+    if (entries.stream().noneMatch(entry -> entry.file().equals(file))) {
+      Content content = new Content(FORMAT, campaignId, upload, novelty, computeChecksum(upload));
+      DurableFiles.writeAtomically(file, Json.MAPPER.writeValueAsBytes(content));
+      registerEntry(file, content);
+    }
   }
 
   /** Returns the finding, or nothing if its file is corrupt. */
@@ -61,40 +67,46 @@ final class Spool {
   }
 
   void removeEntry(Entry entry) throws IOException {
+    entries.remove(entry);
     Files.deleteIfExists(entry.file());
-    synchronized (this) {
-      entries.remove(entry);
-    }
   }
 
-  synchronized List<Entry> listEntries() {
+  List<Entry> listEntries() {
     return List.copyOf(entries);
   }
 
-  synchronized long measureSize() {
+  /** Returns the entries of one campaign, most novel first. */
+  List<Entry> listEntries(String campaignId) {
+    return entries.stream()
+        .filter(entry -> entry.campaignId().equals(campaignId))
+        .sorted(Comparator.comparingDouble(Entry::novelty).reversed())
+        .toList();
+  }
+
+  long measureSize() {
     return entries.stream().mapToLong(Entry::size).sum();
   }
 
-  private synchronized Entry registerEntry(Path file, Content content) {
-    Entry entry =
+  private void registerEntry(Path file, Content content) {
+    entries.add(
         new Entry(
-            file,
-            content.campaignId(),
-            content.upload().shape(),
-            file.toFile().length(),
-            new CompletableFuture<>());
-    entries.add(entry);
-    return entry;
+            file, content.campaignId(), content.upload().fingerprint(), content.novelty(), file.toFile().length()));
   }
 
   private static Optional<Content> readContent(Path file) {
     try {
-      Content content = Json.MAPPER.readValue(file.toFile(), Content.class);
-      if (content.format() != FORMAT) {
+      JsonNode tree = Json.MAPPER.readTree(file.toFile());
+      int format = tree.path("format").asInt();
+      if (format > FORMAT) {
         throw new InvalidInputException(
-            file + " has format " + content.format() + "; this version reads format " + FORMAT);
+            file + " has format " + format + "; this version reads formats 1 to " + FORMAT);
       }
-      if (content.checksum() != computeChecksum(content.upload())) {
+      if (format == 1 && tree.path("upload") instanceof ObjectNode upload) {
+        migrateUpload(upload);
+        ((ObjectNode) tree).put("novelty", 1);
+      }
+      Content content = Json.MAPPER.treeToValue(tree, Content.class);
+      if (content == null || content.upload() == null || content.checksum() != computeChecksum(content.upload())) {
         throw new IOException("checksum mismatch");
       }
       return Optional.of(content);
@@ -104,8 +116,15 @@ final class Spool {
     }
   }
 
+  /** The shape of format 1 becomes a fingerprint key, so a finding of each shape is admitted. */
+  private static void migrateUpload(ObjectNode upload) {
+    Fingerprint fingerprint = new Fingerprint(upload.at("/shape/key").asText(), List.of());
+    upload.remove("shape");
+    upload.put("host", "").put("target_log", "").set("fingerprint", Json.MAPPER.valueToTree(fingerprint));
+  }
+
   private static long computeChecksum(FindingUpload upload) {
-    java.util.zip.CRC32C checksum = new java.util.zip.CRC32C();
+    CRC32C checksum = new CRC32C();
     checksum.update(upload.finding());
     return checksum.getValue();
   }

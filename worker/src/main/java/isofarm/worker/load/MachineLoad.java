@@ -1,5 +1,7 @@
-package isofarm.worker;
+package isofarm.worker.load;
 
+import java.util.List;
+import java.io.UncheckedIOException;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.management.OperatingSystemMXBean;
@@ -16,31 +18,46 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Measures the resources of the worker's machine. */
-final class MachineLoad {
+public final class MachineLoad {
   private MachineLoad() {}
 
   /**
    * Returns the busy share since the last call: that of {@code allowedCores}, or that of the
    * container's quota if it is higher.
    */
-  static double measureCpuShare(CoreLoad allowedCores) throws IOException {
+  public static double measureCpuShare(CoreLoad allowedCores) {
     return Math.max(
-        allowedCores.updateBusyShare(Files.readAllLines(Path.of("/proc/stat"))),
+        allowedCores.measureBusyShare(),
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad());
   }
 
-  /** Returns the share of the memory that is free or reclaimable. */
-  static double measureMemoryShare() throws IOException {
+  /** Returns the available share of the machine's memory, or of the cgroup's limit if it is lower. */
+  public static double measureMemoryShare() {
+    OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    return computeMemoryShare(readLines("/proc/meminfo"), system.getFreeMemorySize(), system.getTotalMemorySize());
+  }
+
+  /** Without a cgroup limit, {@code limitBytes} is the machine's size and {@code freeBytes} omits its caches. */
+  static double computeMemoryShare(List<String> meminfoLines, long freeBytes, long limitBytes) {
     Map<String, Long> kibibytes =
-        Files.readAllLines(Path.of("/proc/meminfo")).stream()
+        meminfoLines.stream()
             .map(line -> line.split("[:\\s]+", -1))
             .collect(Collectors.toMap(fields -> fields[0], fields -> Long.parseLong(fields[1])));
-    return (double) requireNonNull(kibibytes.get("MemAvailable"))
-        / requireNonNull(kibibytes.get("MemTotal"));
+    long totalKibibytes = requireNonNull(kibibytes.get("MemTotal"));
+    double machineShare = (double) requireNonNull(kibibytes.get("MemAvailable")) / totalKibibytes;
+    return limitBytes / 1024 < totalKibibytes ? Math.min(machineShare, (double) freeBytes / limitBytes) : machineShare;
+  }
+
+  static List<String> readLines(String file) {
+    try {
+      return Files.readAllLines(Path.of(file));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Returns the size of a directory tree whose files come and go. */
-  static long measureDiskBytes(Path directory) throws IOException {
+  public static long measureDiskBytes(Path directory) throws IOException {
     AtomicLong size = new AtomicLong();
     Files.walkFileTree(
         directory,

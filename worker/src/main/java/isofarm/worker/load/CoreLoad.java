@@ -1,4 +1,4 @@
-package isofarm.worker;
+package isofarm.worker.load;
 
 import java.util.Arrays;
 import java.util.Collection;
@@ -8,7 +8,7 @@ import java.util.List;
  * Computes the busy share of some cores from {@code /proc/stat}. The JDK's figure covers the whole
  * machine, and is therefore too low for a process whose affinity mask excludes idle cores.
  */
-final class CoreLoad {
+public final class CoreLoad {
   /** The columns from "user" to "steal"; the later ones are contained in those. */
   private static final int COLUMN_COUNT = 8;
 
@@ -19,11 +19,15 @@ final class CoreLoad {
   private long lastTotalTicks;
   private long lastIdleTicks;
 
-  CoreLoad(Collection<Integer> cores) {
+  public CoreLoad(Collection<Integer> cores) {
     rowNames = cores.stream().map(core -> "cpu" + core).toList();
   }
 
   /** Returns the busy share since the last call, or 0 if no tick has elapsed. */
+  public double measureBusyShare() {
+    return updateBusyShare(MachineLoad.readLines("/proc/stat"));
+  }
+
   double updateBusyShare(List<String> statLines) {
     long totalTicks = 0;
     long idleTicks = 0;

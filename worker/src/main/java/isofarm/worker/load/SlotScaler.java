@@ -1,13 +1,13 @@
-package isofarm.worker;
+package isofarm.worker.load;
 
 /**
  * Chooses the slot count. A target that mostly waits leaves cores idle, and more instances fill
  * them.
  */
-record SlotScaler(int minimum, int maximum) {
+public record SlotScaler(int minimum, int maximum) {
   private static final double GROWTH_CPU_LIMIT = 0.6;
   private static final double SHRINK_CPU_LIMIT = 0.9;
-  private static final double GROWTH_MEMORY_FLOOR = 0.4;
+  static final double GROWTH_MEMORY_FLOOR = 0.4;
   private static final double SHRINK_MEMORY_FLOOR = 0.2;
 
   /**
@@ -18,7 +18,7 @@ record SlotScaler(int minimum, int maximum) {
    * @param cpuShare the busy share of the cores
    * @param memoryShare the available share of the memory
    */
-  int chooseSlotCount(int current, int advancingCount, double cpuShare, double memoryShare) {
+  public int chooseSlotCount(int current, int advancingCount, double cpuShare, double memoryShare) {
     if (cpuShare > SHRINK_CPU_LIMIT || memoryShare < SHRINK_MEMORY_FLOOR) {
       return Math.max(minimum, current * 3 / 4);
     }

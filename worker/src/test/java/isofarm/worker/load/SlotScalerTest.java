@@ -1,4 +1,4 @@
-package isofarm.worker;
+package isofarm.worker.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

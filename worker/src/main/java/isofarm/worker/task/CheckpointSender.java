@@ -1,4 +1,4 @@
-package isofarm.worker;
+package isofarm.worker.task;
 
 import static java.util.Objects.requireNonNull;
 
@@ -29,31 +29,20 @@ final class CheckpointSender implements ShrinkListener, AutoCloseable {
   private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(2);
 
   private final CoordinatorLink link;
-  private final Task.Shrink task;
+  private final Task.FindingTask task;
   private final ExecutorService sender =
       Executors.newSingleThreadExecutor(new DaemonThreadFactory("checkpoints"));
-  private final AtomicReference<@Nullable Checkpoint> unsentBest = new AtomicReference<>();
-  private final AtomicReference<@Nullable Checkpoint> unsentConfirmed = new AtomicReference<>();
+  private final AtomicReference<@Nullable Checkpoint> unsent = new AtomicReference<>();
 
-  CheckpointSender(CoordinatorLink link, Task.Shrink task) {
+  CheckpointSender(CoordinatorLink link, Task.FindingTask task) {
     this.link = link;
     this.task = task;
   }
 
   @Override
   public void acceptCheckpoint(Counterexample checkpoint) {
-    queueCheckpoint(unsentBest, new Checkpoint(task.taskId(), checkpoint, null));
-  }
-
-  @Override
-  public void acceptConfirmed(Counterexample counterexample, ReplayCounts replays) {
-    queueCheckpoint(unsentConfirmed, new Checkpoint(task.taskId(), counterexample, replays));
-  }
-
-  private void queueCheckpoint(
-      AtomicReference<@Nullable Checkpoint> register, Checkpoint checkpoint) {
-    if (register.getAndSet(checkpoint) == null) {
-      sender.execute(() -> saveCheckpoint(requireNonNull(register.getAndSet(null))));
+if (unsent.getAndSet(new Checkpoint(task.taskId(), checkpoint, null)) == null) {
+      sender.execute(() -> saveCheckpoint(requireNonNull(unsent.getAndSet(null))));
     }
   }
 

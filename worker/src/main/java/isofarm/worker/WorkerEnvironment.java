@@ -1,0 +1,38 @@
+package isofarm.worker;
+
+import java.util.function.BiFunction;
+import isofarm.api.CoordinatorClient;
+import java.time.Duration;
+import java.nio.file.Path;
+import java.util.random.RandomGenerator;
+import java.security.SecureRandom;
+import isofarm.target.Target;
+import isofarm.config.TargetSpec;
+import isofarm.target.Targets;
+import isofarm.api.TrafficLog;
+import isofarm.api.WorkerApi;
+/**
+ * The effects of a worker, which simulations replace.
+ *
+ * @param api throws {@code CoordinatorUnavailableException} once a failure counts as an outage
+ * @param random thread-safe
+ * @param targetOpener opens a target whose instances are under the given directory
+ */
+public record WorkerEnvironment(
+    WorkerApi api,
+    TrafficLog trafficLog,
+    WorkerClock clock,
+    RandomGenerator random,
+    BiFunction<TargetSpec, Path, Target> targetOpener) {
+  /** Longer than a leader change, so that only a real outage starts offline fuzzing. */
+  private static final Duration OUTAGE_TIMEOUT = Duration.ofSeconds(5);
+
+  public static WorkerEnvironment forClient(CoordinatorClient client) {
+    return new WorkerEnvironment(
+        client.withRetryTimeout(OUTAGE_TIMEOUT),
+        client.getTrafficLog(),
+        WorkerClock.SYSTEM,
+        new SecureRandom(),
+        Targets::openTarget);
+  }
+}

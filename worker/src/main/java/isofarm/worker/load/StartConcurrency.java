@@ -1,0 +1,47 @@
+package isofarm.worker.load;
+
+import java.util.function.DoubleSupplier;
+import java.util.List;
+/**
+ * Chooses how many instances a slot starts at once. Starts that mostly wait overlap at no cost;
+ * starts that compute would only delay the first.
+ */
+public final class StartConcurrency {
+  /** Below 1, so that saturated cores lower the count. */
+  private static final double TARGET_BUSY_SHARE = 0.8;
+
+  private final DoubleSupplier busyShare;
+  private final DoubleSupplier memoryShare;
+  private double busySharePerStart = 1;
+
+  /** Starts up to {@code count} instances at once, and returns how many it started. */
+  public interface Starter {
+    int startInstances(int count) throws InterruptedException;
+  }
+
+  /**
+   * Creates the policy of one slot.
+   *
+   * @param busyShare the busy share of the slot's cores since the previous call
+   * @param memoryShare the available share of the memory
+   */
+  public StartConcurrency(DoubleSupplier busyShare, DoubleSupplier memoryShare) {
+    this.busyShare = busyShare;
+    this.memoryShare = memoryShare;
+  }
+
+  public static StartConcurrency forCores(List<Integer> cores) {
+    return new StartConcurrency(new CoreLoad(cores)::measureBusyShare, MachineLoad::measureMemoryShare);
+  }
+
+  /** Calls {@code starter} with a count from 1 to {@code maxCount}, and measures its load. */
+  public void startBatch(int maxCount, Starter starter) throws InterruptedException {
+    int count = (int) Math.min(maxCount, TARGET_BUSY_SHARE / busySharePerStart);
+    boolean overlaps = count > 1 && memoryShare.getAsDouble() > SlotScaler.GROWTH_MEMORY_FLOOR;
+    var unused = busyShare.getAsDouble();
+    int startedCount = starter.startInstances(overlaps ? count : 1);
+    if (startedCount > 0) {
+      busySharePerStart = busyShare.getAsDouble() / startedCount;
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package isofarm.worker.replay;
+
+import java.io.IOException;
+import isofarm.base.Json;
+import java.util.List;
+import isofarm.execution.replay.Replay;
+import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Step;
+import isofarm.history.format.StepCodec;
+import java.io.UncheckedIOException;
+/** The content of a replay job and of its result. */
+public final class ReplayCodec {
+  /** A replay job; {@code schedule} is in {@code StepCodec} form. */
+  public record Request(byte[] schedule, ReplayMode mode) {
+    public List<Step> decodeSchedule() {
+      return StepCodec.decodeSteps(schedule);
+    }
+  }
+
+  /** A result whose steps are in {@code StepCodec} form, and not in {@code replay}. */
+  private record Result(byte[] steps, Replay replay) {}
+
+  private ReplayCodec() {}
+
+  static byte[] encodeRequest(List<Step> schedule, ReplayMode mode) {
+    return writeJson(new Request(StepCodec.encodeSteps(schedule), mode));
+  }
+
+  public static Request decodeRequest(byte[] content) {
+    return readJson(content, Request.class);
+  }
+
+  public static byte[] encodeReplay(Replay replay) {
+    return writeJson(new Result(StepCodec.encodeSteps(replay.steps()), replay.withSteps(List.of())));
+  }
+
+  static Replay decodeReplay(byte[] content) {
+    Result result = readJson(content, Result.class);
+    return result.replay().withSteps(StepCodec.decodeSteps(result.steps()));
+  }
+
+  private static byte[] writeJson(Object value) {
+    try {
+      return Json.MAPPER.writeValueAsBytes(value);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static <T> T readJson(byte[] content, Class<T> type) {
+    try {
+      return Json.MAPPER.readValue(content, type);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package isofarm.worker.replay;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.util.Deque;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import isofarm.execution.replay.Replay;
+import isofarm.history.run.ReplayMode;
+import java.util.Set;
+import isofarm.history.step.Step;
+import isofarm.worker.WorkerClock;
+/**
+ * The replays of one task that are waiting or posted to the coordinator, oldest first. A replay's
+ * result comes only from where it is now: taking the faster of two would bias the counts behind
+ * labels. Thread-safe.
+ */
+final class ReplayQueue {
+  /** A replay job costs two log commits and four requests, so faster replays stay local. */
+  static final Duration MIN_REMOTE_DURATION = Duration.ofMillis(100);
+
+  /** A posted replay is overdue after this many times the duration of recent local ones. */
+  private static final int OVERDUE_FACTOR = 2;
+
+  /** The number of local durations that are kept; it spans two batches of instance starts. */
+  private static final int DURATION_COUNT = 8;
+
+  private static final int MAX_HELPER_COUNT = 63;
+  private static final long OVERDUE_POLL_MILLIS = 10;
+
+  /** One requested replay. */
+  record Entry(long id, List<Step> schedule, ReplayMode mode, CompletableFuture<Replay> result) {}
+
+  /** The content of the next exchange with the coordinator. */
+  record Changes(List<Entry> added, List<Long> cancelledIds, List<Long> awaitedIds) {}
+
+  private final WorkerClock clock;
+  private final Map<Long, Entry> entries = new LinkedHashMap<>();
+  private final Map<Long, Long> postNanosById = new LinkedHashMap<>();
+  private final Set<Long> localOnlyIds = new HashSet<>();
+  private final List<Long> cancelledIds = new ArrayList<>();
+  private final Map<ReplayMode, Deque<Duration>> localDurations = new EnumMap<>(ReplayMode.class);
+  private ReplayMode latestMode = ReplayMode.ACCELERATED;
+  private long entryCount;
+  private int helperCount;
+  private boolean isHelperCountStale = true;
+private boolean isLocalSlotIdle = true;
+
+  ReplayQueue(WorkerClock clock) {
+    this.clock = clock;
+  }
+
+  synchronized CompletableFuture<Replay> addReplay(List<Step> schedule, ReplayMode mode) {
+    Entry entry = new Entry(++entryCount, schedule, mode, new CompletableFuture<>());
+    entries.put(entry.id(), entry);
+    latestMode = mode;
+    var unused = entry.result().whenComplete((replay, failure) -> removeEntry(entry.id()));
+    notifyAll();
+    return entry.result();
+  }
+
+  /** Returns how many replays like the latest one can run at once. */
+  synchronized int getParallelism() {
+    return isSpread(latestMode) ? 1 + helperCount : 1;
+  }
+
+  /** Removes and returns the oldest replay that is not posted, or that is overdue. */
+  synchronized Optional<Entry> pollLocalEntry() {
+    Optional<Entry> next = entries.values().stream().filter(this::mayRunLocally).findFirst();
+    next.ifPresent(entry -> removeEntry(entry.id()));
+isLocalSlotIdle = next.isEmpty();
+    return next;
+  }
+
+  synchronized Entry takeLocalEntry() throws InterruptedException {
+    Optional<Entry> next;
+    while ((next = pollLocalEntry()).isEmpty()) {
+      wait(entries.isEmpty() ? 0 : OVERDUE_POLL_MILLIS);
+    }
+    return next.get();
+  }
+
+  synchronized void recordLocalDuration(ReplayMode mode, Duration duration) {
+    Deque<Duration> durations = getDurations(mode);
+    durations.add(duration);
+    if (durations.size() > DURATION_COUNT) {
+      durations.remove();
+    }
+    isHelperCountStale = true; isLocalSlotIdle = true; if (isSpread(mode)) {
+      notifyAll();
+    }
+  }
+
+  /** Posts a replay for each free helper. Returns nothing if no exchange is necessary. */
+  synchronized Optional<Changes> pollChanges() {
+    List<Entry> added =
+        entries.values().stream()
+            .filter(entry -> !postNanosById.containsKey(entry.id())).skip(isLocalSlotIdle ? 1 : 0)
+            .filter(entry -> !localOnlyIds.contains(entry.id()) && isSpread(entry.mode()))
+            .limit(Math.max(0, helperCount - postNanosById.size()))
+            .toList();
+    added.forEach(entry -> postNanosById.put(entry.id(), clock.getNanos()));
+    if (postNanosById.isEmpty() && cancelledIds.isEmpty() && !(isHelperCountStale && isSpread(latestMode))) {
+      return Optional.empty();
+    }
+    Changes changes =
+        new Changes(added, List.copyOf(cancelledIds), List.copyOf(postNanosById.keySet()));
+    cancelledIds.clear();
+    isHelperCountStale = false;
+    return Optional.of(changes);
+  }
+
+  synchronized Changes takeChanges() throws InterruptedException {
+    Optional<Changes> changes;
+    while ((changes = pollChanges()).isEmpty()) {
+      wait();
+    }
+    return changes.get();
+  }
+
+  /** Records an exchange. The replays of {@code lostIds} will run locally. */
+  synchronized void applyReply(List<Long> lostIds, int newHelperCount) {
+    helperCount = Math.min(MAX_HELPER_COUNT, newHelperCount);
+    lostIds.forEach(postNanosById::remove);
+    localOnlyIds.addAll(lostIds);
+    notifyAll();
+  }
+
+  /** Removes and returns the replay {@code id} if it is still posted. */
+  synchronized Optional<Entry> takePostedEntry(long id) {
+    return Optional.ofNullable(postNanosById.remove(id)).map(unused -> entries.remove(id));
+  }
+
+  synchronized List<Entry> listEntries() {
+    return List.copyOf(entries.values());
+  }
+
+  private synchronized void removeEntry(long id) {
+    entries.remove(id);
+    if (postNanosById.remove(id) != null) {
+      cancelledIds.add(id);
+    }
+  }
+
+  private boolean mayRunLocally(Entry entry) {
+    Long postNanos = postNanosById.get(entry.id());
+    return postNanos == null
+        || getDurations(entry.mode()).stream()
+            .allMatch(duration -> clock.hasElapsed(postNanos, duration.multipliedBy(OVERDUE_FACTOR)));
+  }
+
+  /** One slow accelerated replay is no evidence, because it may have started an instance. */
+  private boolean isSpread(ReplayMode mode) {
+    Deque<Duration> durations = getDurations(mode);
+    return mode == ReplayMode.FRESH
+        || durations.stream().filter(duration -> duration.compareTo(MIN_REMOTE_DURATION) >= 0).count()
+            > Math.max(1, durations.size() / 2);
+  }
+
+  private Deque<Duration> getDurations(ReplayMode mode) {
+    return localDurations.computeIfAbsent(mode, unused -> new ArrayDeque<>());
+  }
+}

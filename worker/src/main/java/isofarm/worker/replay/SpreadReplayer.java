@@ -1,0 +1,143 @@
+package isofarm.worker.replay;
+
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import isofarm.worker.outbox.CoordinatorLink;
+import isofarm.target.DaemonThreadFactory;
+import java.time.Duration;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import isofarm.execution.replay.Replay;
+import isofarm.api.work.ReplayBatch;
+import isofarm.api.work.ReplayBatchReply;
+import isofarm.history.run.ReplayMode;
+import isofarm.execution.replay.Replayer;
+import isofarm.history.step.Step;
+import java.util.concurrent.TimeUnit;
+import isofarm.worker.WorkerClock;
+/**
+ * Replays on the local slot, and posts slow replays that queue up behind it as jobs for other
+ * slots. The local slot takes back a job that is lost or overdue, so progress never depends on a
+ * helper or on the coordinator.
+ */
+public final class SpreadReplayer implements Replayer, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SpreadReplayer.class);
+
+  /** A replay that is queued during a long poll is posted after at most this delay. */
+  private static final Duration POLL_WAIT = ReplayQueue.MIN_REMOTE_DURATION.dividedBy(2);
+
+  private final LocalSlot local;
+  private final WorkerClock clock;
+  private final Runnable onReplayed;
+  private final ReplayQueue queue;
+  private final List<Thread> threads = new ArrayList<>();
+  private final CompletableFuture<Void> localTermination;
+  /** Completes when the latest local replay has returned its instance. */
+ private volatile CompletableFuture<Void> localReplay = CompletableFuture.completedFuture(null);
+
+private volatile boolean isClosed;
+
+  /** Runs one replay on the calling thread. */
+  public interface LocalSlot {
+    Replay replaySchedule(List<Step> schedule, ReplayMode mode) throws InterruptedException;
+  }
+
+  private interface LoopBody {
+    void runIteration() throws InterruptedException;
+  }
+
+  /** Creates a replayer that uses only {@code local} until {@link #startExchange} is called. */
+  public SpreadReplayer(LocalSlot local, WorkerClock clock, Runnable onReplayed) {
+    this.local = local;
+    this.clock = clock;
+    this.onReplayed = onReplayed;
+    queue = new ReplayQueue(clock);
+    localTermination = startLoop(() -> replayLocally(queue.takeLocalEntry()));
+  }
+
+  /** Lets other slots run replays, as jobs of the lease {@code taskId}. */
+  public void startExchange(CoordinatorLink link, String workerId, long taskId) {
+    var unused = startLoop(() -> exchangeReplays(link, createBatch(workerId, taskId, queue.takeChanges())));
+  }
+
+  @Override
+  public CompletableFuture<Replay> replaySchedule(List<Step> schedule, ReplayMode mode) {
+    return queue.addReplay(schedule, mode);
+  }
+
+  @Override
+  public int getParallelism() {
+    return queue.getParallelism();
+  }
+
+  /** Returns a future that completes when the loop has ended. */
+  private CompletableFuture<Void> startLoop(LoopBody body) {
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            while (!isClosed) {
+              body.runIteration();
+            }
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+          } catch (RuntimeException e) {
+            LOGGER.warn("replaying locally, because an exchange of replays failed: {}", e.toString());
+          }
+        },
+        loop -> {
+          Thread thread = new DaemonThreadFactory("replay").newThread(loop);
+          threads.add(thread);
+          thread.start();
+        });
+  }
+
+  private void replayLocally(ReplayQueue.Entry entry) throws InterruptedException {
+    long startNanos = clock.getNanos();
+localReplay = new CompletableFuture<>();
+    try {
+      Replay replay = local.replaySchedule(entry.schedule(), entry.mode());
+      queue.recordLocalDuration(entry.mode(), Duration.ofNanos(clock.getNanos() - startNanos));
+      completeEntry(entry, replay);
+    } catch (RuntimeException | Error e) {
+      entry.result().completeExceptionally(e);
+    } finally { entry.result().cancel(false); localReplay.complete(null);
+    }
+  }
+
+  private static ReplayBatch createBatch(String workerId, long taskId, ReplayQueue.Changes changes) {
+    List<ReplayBatch.Entry> added =
+        changes.added().stream()
+            .map(entry -> new ReplayBatch.Entry(entry.id(), ReplayCodec.encodeRequest(entry.schedule(), entry.mode())))
+            .toList();
+    Duration maxWait = changes.awaitedIds().isEmpty() ? Duration.ZERO : POLL_WAIT;
+    return new ReplayBatch(workerId, taskId, added, changes.cancelledIds(), changes.awaitedIds(), maxWait);
+  }
+
+  private void exchangeReplays(CoordinatorLink link, ReplayBatch batch) throws InterruptedException {
+    ReplayBatchReply reply =
+        link.tryCall(api -> api.exchangeReplays(batch))
+            .orElseGet(() -> new ReplayBatchReply(List.of(), batch.awaitedIds(), 0));
+    queue.applyReply(reply.lostIds(), reply.helperCount());
+    for (ReplayBatch.Entry result : reply.results()) {
+      Replay replay = ReplayCodec.decodeReplay(result.content());
+      queue.takePostedEntry(result.id()).ifPresent(entry -> completeEntry(entry, replay));
+    }
+  }
+
+  private void completeEntry(ReplayQueue.Entry entry, Replay replay) {
+    onReplayed.run();
+    entry.result().complete(replay);
+  }
+
+  /** Cancels the unfinished replays, and waits until the local slot is free. */
+  @Override
+  public void close() {
+    isClosed = true;
+    queue.listEntries().forEach(entry -> entry.result().cancel(false));
+    // An interrupt discards the instance, which costs more than the rest of a fast replay.
+    localReplay.completeOnTimeout(null, ReplayQueue.MIN_REMOTE_DURATION.toMillis(), TimeUnit.MILLISECONDS).join();
+    threads.forEach(Thread::interrupt);
+    localTermination.join();
+  }
+}

@@ -1,0 +1,97 @@
+package isofarm.worker.task;
+
+import isofarm.shrinker.Confirmation;
+import isofarm.worker.outbox.CoordinatorLink;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Finding;
+import isofarm.history.format.FindingFormat;
+import isofarm.shrinker.LabeledSchedule;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import isofarm.shrinker.MinimalCase;
+import isofarm.history.finding.Minimality;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import isofarm.shrinker.ReducedFinding;
+import isofarm.history.finding.ReplayCounts;
+import isofarm.execution.replay.Replayer;
+import isofarm.shrinker.ShrinkListener;
+import isofarm.shrinker.Shrinker;
+import isofarm.api.work.ShrunkCase;
+import isofarm.worker.build.SlotInstances;
+import isofarm.target.TargetInfo;
+import isofarm.api.work.Task;
+import isofarm.api.work.TaskResult;
+/** The tasks that turn a stored finding into a case. */
+record FindingTasks(CoordinatorLink link, SlotInstances instances, Replayer replayer) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FindingTasks.class);
+
+  TaskResult reduceFinding(Task.Reduce task) throws InterruptedException {
+    Counterexample start =
+        task.hasCheckpoint() ? downloadCheckpoint(task) : downloadFinding(task).counterexample();
+    try (CheckpointSender sender = new CheckpointSender(link, task)) {
+      Shrinker shrinker = createShrinker(sender);
+      return createResult(
+          task,
+          shrinker,
+          shrinker
+              .reduceFinding(start, task.missCount())
+              .map(reduced -> new TaskResult.Reduced(reduced.counterexample(), reduced.cause())));
+    }
+  }
+
+  TaskResult publishCase(Task.Publish task) throws InterruptedException {
+    Counterexample finding = downloadFinding(task).counterexample();
+    ReducedFinding reduced =
+        new ReducedFinding(
+            link.awaitCall(api -> api.getReducedSchedule(task.findingId())), task.cause(), false);
+    Counterexample checkpoint = task.hasCheckpoint() ? downloadCheckpoint(task) : null;
+    try (CheckpointSender sender = new CheckpointSender(link, task)) {
+      Shrinker shrinker = createShrinker(sender);
+      return createResult(
+          task,
+          shrinker,
+          shrinker
+              .publishCase(finding, reduced, checkpoint, task.missCount())
+              .map(FindingTasks::convertCase));
+    }
+  }
+
+  TaskResult confirmFinding(Task.Confirm task) throws InterruptedException {
+    Confirmation confirmation = Confirmation.confirmFinding(downloadFinding(task), replayer);
+    return new TaskResult.Replayed(confirmation.label(), confirmation.replays());
+  }
+
+  private Shrinker createShrinker(ShrinkListener listener) throws InterruptedException {
+    TargetInfo info = instances.fetchTargetInfo();
+    return new Shrinker(
+        instances.getCampaign().model(), info, instances.getBuild().getClassifier(info), replayer, listener);
+  }
+
+  private static TaskResult createResult(Task task, Shrinker shrinker, Optional<TaskResult> success) {
+    LOGGER.debug("{}: {}", task.getJobId(), shrinker.getCost());
+    return success.orElseGet(
+        () -> new TaskResult.NotReproduced(new ReplayCounts((int) shrinker.getCost().freshReplayCount(), 0)));
+  }
+
+  private static TaskResult convertCase(MinimalCase minimal) {
+    return new TaskResult.Shrunk(
+        convertSchedule(minimal.schedule(), minimal.minimality()),
+        minimal.cause(),
+        minimal.confirmed() == null ? null : convertSchedule(minimal.confirmed(), null),
+        minimal.retained() == null ? null : convertSchedule(minimal.retained(), null));
+  }
+
+  private static ShrunkCase convertSchedule(LabeledSchedule schedule, @Nullable Minimality minimality) {
+    return new ShrunkCase(
+        schedule.counterexample(), schedule.label(), schedule.replays(), minimality, schedule.targetLog());
+  }
+
+  private Finding downloadFinding(Task.FindingTask task) throws InterruptedException {
+    return FindingFormat.decodeFinding(link.awaitCall(api -> api.downloadFinding(task.findingId())));
+  }
+
+  private Counterexample downloadCheckpoint(Task.FindingTask task) throws InterruptedException {
+    return link.awaitCall(api -> api.getBestSchedule(task.findingId()));
+  }
+}

@@ -1,0 +1,66 @@
+package isofarm.worker.task;
+
+import isofarm.config.Campaign;
+import isofarm.target.Instance;
+import isofarm.base.Json;
+import java.util.List;
+import java.util.Map;
+import isofarm.search.RunListener;
+import isofarm.history.finding.RunOrigin;
+import isofarm.worker.outbox.RunPrefix;
+import isofarm.search.RunResult;
+import isofarm.history.run.RunStatistics;
+import isofarm.search.Sighting;
+import isofarm.history.step.Step;
+import isofarm.history.proof.TargetFailure;
+import isofarm.api.work.Task;
+import isofarm.api.work.TaskResult;
+import java.util.TreeMap;
+/** One seed on one fresh instance. It hands its sightings to the outbox and never waits for I/O. */
+final class FuzzRun implements RunListener {
+  private final TaskRunner runner;
+  private final Task.Fuzz task;
+  private final HeldTask held;
+  private final Instance instance;
+  private final RunOrigin origin;
+  private final long startNanos;
+  private final Map<String, Integer> sightingCounts = new TreeMap<>();
+
+  FuzzRun(TaskRunner runner, Task.Fuzz task, HeldTask held, Campaign campaign, Instance instance) {
+    this.runner = runner;
+    this.task = task;
+    this.held = held;
+    this.instance = instance;
+    origin =
+        new RunOrigin(
+            task.seed(),
+            Json.MAPPER.valueToTree(task.parameters()),
+            instance.getInfo().build(),
+            campaign.target(),
+            campaign.isolation(),
+            campaign.model());
+    startNanos = runner.clock().getNanos();
+  }
+
+  @Override
+  public void acceptSightings(List<Step> steps, List<Sighting> sightings) {
+    sightings.forEach(sighting -> sightingCounts.merge(sighting.fingerprint().key(), 1, Integer::sum));
+    boolean needsLog = sightings.stream().anyMatch(sighting -> sighting.failure() instanceof TargetFailure);
+    RunPrefix prefix =
+        new RunPrefix(
+            origin, steps, runner.worker().host(), needsLog ? instance.readLog() : "", runner.clock().getWallTime());
+    runner.outbox().addSightings(task.campaignId(), prefix, sightings);
+  }
+
+  @Override
+  public boolean acceptProgress(RunStatistics statistics) {
+    held.recordProgress();
+    held.setTransactionCount(statistics.transactionCount());
+    return !held.isEnding() && !runner.clock().hasElapsed(startNanos, task.timeLimit());
+  }
+
+  TaskResult.Fuzzed createResult(RunResult run) {
+    return new TaskResult.Fuzzed(
+        origin.build(), run.statistics(), run.feedback(), sightingCounts, !run.isComplete());
+  }
+}

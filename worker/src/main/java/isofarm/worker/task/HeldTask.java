@@ -1,0 +1,60 @@
+package isofarm.worker.task;
+
+import java.util.concurrent.atomic.AtomicLong;
+import isofarm.api.work.Heartbeat;
+import org.jspecify.annotations.Nullable;
+/** A leased task, from its lease reply until its result is acknowledged. Thread-safe. */
+public final class HeldTask {
+  private final long taskId;
+  private final AtomicLong progress = new AtomicLong();
+  private volatile long transactionCount;
+  private volatile boolean isEnding;
+  private @Nullable Thread interruptibleThread;
+
+  public HeldTask(long taskId) {
+    this.taskId = taskId;
+  }
+
+  void recordProgress() {
+    progress.incrementAndGet();
+  }
+
+  void setTransactionCount(long count) {
+    transactionCount = count;
+  }
+
+  public Heartbeat.HeldTask describeProgress() {
+    return new Heartbeat.HeldTask(taskId, progress.get(), transactionCount);
+  }
+
+  public boolean isEnding() {
+    return isEnding;
+  }
+
+  /**
+   * Asks the task to end. A run ends at its next progress call and still delivers its sightings;
+   * any other task is interrupted.
+   */
+  public synchronized void requestEnd() {
+    isEnding = true;
+    if (interruptibleThread != null) {
+      interruptibleThread.interrupt();
+    }
+  }
+
+  /** Lets {@link #requestEnd} interrupt the calling thread. */
+  synchronized void allowInterrupts() {
+    interruptibleThread = Thread.currentThread();
+    if (isEnding) {
+      interruptibleThread.interrupt();
+    }
+  }
+
+  /** Ends {@link #allowInterrupts} and clears an interrupt that it delivered. */
+  synchronized void forbidInterrupts() {
+    if (isEnding) {
+      Thread.interrupted();
+    }
+    interruptibleThread = null;
+  }
+}

@@ -1,0 +1,72 @@
+package isofarm.worker.task;
+
+import isofarm.history.finding.Case;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Finding;
+import isofarm.history.format.FindingFormat;
+import isofarm.api.finding.FindingUpload;
+import isofarm.history.finding.Fingerprint;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import isofarm.execution.replay.Replayer;
+import isofarm.shrinker.Retest;
+import isofarm.shrinker.RetestResult;
+import isofarm.history.finding.RunOrigin;
+import isofarm.worker.build.SlotInstances;
+import isofarm.worker.replay.SpreadReplayer;
+import isofarm.api.work.Task;
+import isofarm.api.work.TaskResult;
+import isofarm.api.work.Verdict;
+/** Replays an earlier campaign's schedule on the build of {@code instances}. */
+record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) {
+
+  TaskResult retestCase(Replayer replayer, HeldTask held) throws IOException, InterruptedException {
+    Case stored =
+        runner.link().awaitCall(api -> api.getRetestCase(task.findingId(), task.retained()));
+    RetestResult result;
+    try (SpreadReplayer control = openControl(held)) {
+      result = Retest.retestCase(stored, replayer, control);
+    }
+    Verdict verdict = convertVerdict(result);
+    Counterexample reproduction = result.reproduction();
+    String findingId =
+        reproduction != null && (verdict == Verdict.OTHER_FAILURE || task.uploadsReproduction())
+            ? uploadReproduction(stored.origin(), reproduction)
+            : null;
+    return new TaskResult.Retested(
+        verdict, result.reason(), result.stored(), result.control(), findingId);
+  }
+
+  /** The control's replays stay on this slot, because replay jobs run on the task's own build. */
+  private @Nullable SpreadReplayer openControl(HeldTask held) throws IOException, InterruptedException {
+    String controlId = task.controlCampaignId();
+    return controlId == null
+        ? null
+        : new SpreadReplayer(
+            runner.builds().getInstances(controlId)::replaySchedule, runner.clock(), held::recordProgress);
+  }
+
+  /** The coordinator judges the control's replays itself. */
+  private static Verdict convertVerdict(RetestResult result) {
+    return switch (result.verdict()) {
+      case STILL_FAILING -> Verdict.REPRODUCED;
+      case FIXED, ABSENT -> Verdict.ABSENT;
+      case INCONCLUSIVE -> result.control() == null ? Verdict.UNUSABLE : Verdict.ABSENT;
+    };
+  }
+
+  private String uploadReproduction(RunOrigin earlier, Counterexample reproduction)
+      throws InterruptedException {
+    RunOrigin origin =
+        earlier.withTarget(instances.getCampaign().target(), instances.fetchTargetInfo().build());
+    FindingUpload upload =
+        new FindingUpload(
+            new Fingerprint("retest " + reproduction.failure().anomaly(), List.of()),
+            FindingFormat.encodeFinding(new Finding(origin, reproduction)),
+            runner.worker().host(),
+            "",
+            runner.clock().getWallTime());
+    return runner.link().awaitCall(api -> api.uploadFinding(task.campaignId(), upload));
+  }
+}

@@ -1,0 +1,78 @@
+package isofarm.worker.task;
+
+import isofarm.config.Campaign;
+import isofarm.worker.outbox.CoordinatorLink;
+import java.io.IOException;
+import isofarm.target.Instance;
+import isofarm.worker.outbox.Outbox;
+import isofarm.worker.replay.ReplayCodec;
+import isofarm.search.RunResult;
+import isofarm.search.SeedRunner;
+import isofarm.worker.build.SlotBuilds;
+import isofarm.worker.build.SlotInstances;
+import isofarm.worker.replay.SpreadReplayer;
+import isofarm.api.work.Task;
+import isofarm.api.work.TaskResult;
+import isofarm.worker.WorkerClock;
+import isofarm.api.work.WorkerIdentity;
+/** Runs the tasks of one slot. */
+public record TaskRunner(
+    CoordinatorLink link, Outbox outbox, SlotBuilds builds, WorkerIdentity worker, WorkerClock clock) {
+
+  public TaskResult runTask(Task task, HeldTask held) throws IOException, InterruptedException {
+    if (task instanceof Task.Fuzz fuzz) {
+      return runSeed(fuzz, held);
+    }
+    // An interrupt would discard a bundle download for which other slots wait.
+    SlotInstances instances = builds.getInstances(task.campaignId());
+    if (task instanceof Task.Replay replay) {
+      return runReplay(replay, held, instances);
+    }
+    held.allowInterrupts();
+    try (SpreadReplayer replayer = new SpreadReplayer(instances::replaySchedule, clock, held::recordProgress)) {
+      replayer.startExchange(link, worker.id(), task.taskId());
+      FindingTasks findings = new FindingTasks(link, instances, replayer);
+      if (task instanceof Task.Reduce reduce) {
+        return findings.reduceFinding(reduce);
+      } else if (task instanceof Task.Publish publish) {
+        return findings.publishCase(publish);
+      } else if (task instanceof Task.Confirm confirm) {
+        return findings.confirmFinding(confirm);
+      }
+      return new RetestTask(this, (Task.Retest) task, instances).retestCase(replayer, held);
+    } finally {
+      held.forbidInterrupts();
+    }
+  }
+
+  /** Runs a seed, and keeps its instance for the replays of the slot's next task. */
+  public TaskResult.Fuzzed runSeed(Task.Fuzz task, HeldTask held)
+      throws IOException, InterruptedException {
+    SlotInstances instances = builds.getInstances(task.campaignId());
+    Campaign campaign = instances.getCampaign();
+    Instance instance = instances.acquireInstanceForRun();
+    boolean isReusable = false;
+    try {
+      FuzzRun run = new FuzzRun(this, task, held, campaign, instance);
+      RunResult result =
+          SeedRunner.runSeed(
+              instance, instances.getStartTime(), campaign, task.seed(), task.parameters(), run);
+      isReusable = result.failure() == null;
+      return run.createResult(result);
+    } finally {
+      instances.returnInstance(instance, isReusable);
+    }
+  }
+
+  private static TaskResult runReplay(Task.Replay task, HeldTask held, SlotInstances instances)
+      throws InterruptedException {
+    ReplayCodec.Request request = ReplayCodec.decodeRequest(task.content());
+    held.allowInterrupts();
+    try {
+      return new TaskResult.ReplayOutput(
+          ReplayCodec.encodeReplay(instances.replaySchedule(request.decodeSchedule(), request.mode())));
+    } finally {
+      held.forbidInterrupts();
+    }
+  }
+}
