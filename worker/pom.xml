@@ -24,4 +24,36 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <profiles>
+    <!-- A build that compiles no tests has no test jar. -->
+    <profile>
+      <id>test-dependencies</id>
+      <activation>
+        <property>
+          <name>!maven.test.skip</name>
+        </property>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>isofarm</groupId>
+          <artifactId>isofarm-coordinator</artifactId>
+          <scope>test</scope>
+        </dependency>
+        <dependency>
+          <groupId>isofarm</groupId>
+          <artifactId>isofarm-coordinator</artifactId>
+          <version>${project.version}</version>
+          <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
+        <dependency>
+          <groupId>isofarm</groupId>
+          <artifactId>isofarm-shrinker</artifactId>
+          <version>${project.version}</version>
+          <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
+  </profiles>
 </project>

@@ -23,7 +23,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
 /** The stand-in's engine without a process or a socket, so that tests are seeded and fast. */
-final class InMemoryInstance implements Instance {
+public final class InMemoryInstance implements Instance {
   private final Database database;
   private final BooleanSupplier isTimerAbortDue;
   private final Map<Integer, Session> sessions = new TreeMap<>();
@@ -32,7 +32,7 @@ final class InMemoryInstance implements Instance {
   private final List<isofarm.standin.engine.Reply> controlReplies = new ArrayList<>();
   private final Session control;
 
-  InMemoryInstance(Database database, BooleanSupplier isTimerAbortDue) {
+  public InMemoryInstance(Database database, BooleanSupplier isTimerAbortDue) {
     this.database = database;
     this.isTimerAbortDue = isTimerAbortDue;
     control = database.openSession(controlReplies::add);

@@ -61,6 +61,6 @@ final class FuzzRun implements RunListener {
 
   TaskResult.Fuzzed createResult(RunResult run) {
     return new TaskResult.Fuzzed(
-        origin.build(), run.statistics(), run.feedback(), sightingCounts, !run.isComplete());
+        origin.build(), run.statistics(), run.feedback(), sightingCounts, run.failure() instanceof TargetFailure.Crash || run.failure() instanceof TargetFailure.Hang);
   }
 }

@@ -1,0 +1,270 @@
+package isofarm.worker;
+
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import isofarm.config.Campaign;
+import isofarm.config.CampaignFile;
+import isofarm.api.report.CampaignReport;
+import isofarm.api.CoordinatorUnavailableException;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.nio.file.Files;
+import isofarm.api.report.FindingSummary;
+import isofarm.api.finding.FindingUpload;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.io.IOException;
+import isofarm.coordinator.InMemoryCoordinator;
+import isofarm.shrinker.InMemoryInstance;
+import isofarm.target.Instance;
+import java.time.Instant;
+import java.util.stream.IntStream;
+import java.lang.reflect.InvocationTargetException;
+import isofarm.api.work.LeaseReply;
+import isofarm.api.work.LeaseRequest;
+import java.util.List;
+import java.util.Map;
+import isofarm.api.work.OfflineResult;
+import java.nio.file.Path;
+import java.util.function.Predicate;
+import java.util.Random;
+import isofarm.api.work.ReplayBatch;
+import isofarm.api.work.ReplayBatchReply;
+import isofarm.api.work.ResultStatus;
+import java.util.Set;
+import java.util.SplittableRandom;
+import isofarm.worker.load.StartConcurrency;
+import isofarm.api.campaign.Submission;
+import isofarm.target.Target;
+import isofarm.api.work.Task;
+import isofarm.api.work.TaskReport;
+import isofarm.api.work.TaskResult;
+import isofarm.api.TrafficLog;
+import java.util.TreeMap;
+import isofarm.api.WorkerApi;
+import static org.assertj.core.api.Assertions.assertThat;
+import isofarm.standin.server.Feature;
+import isofarm.standin.server.Database;
+import isofarm.standin.engine.Bug;
+import isofarm.standin.engine.EngineKind;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+
+/**
+ * Real workers and the real coordinator on one thread, in virtual time. A seed chooses the order of
+ * the workers' steps and the faults of their requests.
+ */
+final class SimulatedFarm implements WorkerClock, AutoCloseable {
+  private static final int SLOT_COUNT = 2;
+  private static final Duration STEP_TIME = Duration.ofMillis(100);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+
+  final InMemoryCoordinator coordinator;
+  final List<SimulatedWorker> workers = new ArrayList<>();
+  final Set<String> storedFindingIds = new HashSet<>();
+
+  /** The recorded result of each seed, leased or offline. */
+  final Map<Long, TaskResult.Fuzzed> results = new HashMap<>();
+
+  final AtomicInteger startCount = new AtomicInteger();
+  double faultProbability;
+  boolean isDiskFull;
+
+  private final Path directory;
+  private final Random random;
+  private final Set<Bug> bugs;
+  private final Thread driver = Thread.currentThread();
+  private final Set<String> storedKeys = new HashSet<>();
+  private final Map<Long, Task> tasks = new TreeMap<>();
+  private final String campaignId;
+  private long outageEndNanos;
+
+  /** Unwinds the step of a worker that is killed. */
+  private static final class WorkerDeath extends Error {
+    private static final long serialVersionUID = 1;
+  }
+
+  record SimulatedWorker(Path directory, WorkerContext context, List<Slot> slots) {}
+
+  SimulatedFarm(Path directory, long seed, Set<Bug> bugs, Duration duration, int workerCount)
+      throws IOException {
+    this.directory = directory;
+    this.bugs = bugs;
+    random = new Random(seed);
+    coordinator = new InMemoryCoordinator(Files.createDirectory(directory.resolve("blobs")));
+    Path file =
+        Files.writeString(
+            directory.resolve("campaign.yaml"),
+            """
+            target:
+              command: [in-memory, "{port}"]
+            isolation: snapshot-isolation
+            operations: 600
+            """);
+    Campaign campaign = CampaignFile.readCampaign(file).withDuration(duration);
+    campaignId =
+        coordinator.submitCampaign(new Submission("key", campaign, seed << 16, null, false, false));
+    for (int index = 0; index < workerCount; index++) {
+      workers.add(startWorker(Files.createTempDirectory(directory, "worker")));
+    }
+  }
+
+  CampaignReport getReport() {
+    return coordinator.getReport(campaignId);
+  }
+
+  List<FindingSummary> listFindings() {
+    return coordinator.listFindings(campaignId);
+  }
+
+  /** Returns the granted tasks in order. */
+  List<Task> listTasks() {
+    return List.copyOf(tasks.values());
+  }
+
+  void beginOutage(Duration duration) {
+    outageEndNanos = getNanos() + duration.toNanos();
+  }
+
+  /** Runs one step of a random worker: a heartbeat, a flush, or a slot's task. */
+  void runStep() throws IOException, InterruptedException {
+    int index = random.nextInt(workers.size());
+    SimulatedWorker worker = workers.get(index);
+    try {
+      switch (random.nextInt(4)) {
+        case 0 -> worker.slots().get(random.nextInt(SLOT_COUNT)).runNextTask();
+        case 1 -> worker.context().flushOutbox();
+        default -> worker.context().sendHeartbeat();
+      }
+    } catch (WorkerDeath e) {
+      restartWorker(index, random.nextBoolean());
+    }
+    coordinator.advanceTime(STEP_TIME);
+  }
+
+  void runUntil(Predicate<CampaignReport> condition) throws IOException, InterruptedException {
+    while (!condition.test(getReport())) {
+      assertThat(Duration.ofNanos(getNanos())).isLessThan(Duration.ofHours(1));
+      runStep();
+    }
+  }
+
+  void restartWorker(int index, boolean keepsDisk) throws IOException {
+    SimulatedWorker dead = workers.get(index);
+    dead.slots().forEach(Slot::close);
+    workers.set(index, startWorker(keepsDisk ? dead.directory() : Files.createTempDirectory(directory, "worker")));
+  }
+
+  private SimulatedWorker startWorker(Path workerDirectory) throws IOException {
+    WorkerApi api =
+        (WorkerApi)
+            Proxy.newProxyInstance(
+                WorkerApi.class.getClassLoader(),
+                new Class<?>[] {WorkerApi.class},
+                (proxy, method, arguments) -> sendRequest(method, arguments));
+    WorkerContext context =
+        WorkerContext.openContext(
+            new WorkerConfig(workerDirectory, "host", SLOT_COUNT, SLOT_COUNT, List.of(), 1 << 30, 1 << 30),
+            new WorkerEnvironment(
+                api, TrafficLog.DISABLED, this, random, (spec, unused) -> new Target(spec, this::startInstance, () -> {})));
+    List<Slot> slots =
+        IntStream.range(0, SLOT_COUNT)
+            .mapToObj(index -> new Slot(index, context, new StartConcurrency(() -> 1, () -> 1)))
+            .toList();
+    return new SimulatedWorker(workerDirectory, context, slots);
+  }
+
+  private Instance startInstance() {
+    SplittableRandom engineRandom = new SplittableRandom(startCount.incrementAndGet());
+    return new InMemoryInstance(
+        new Database(EngineKind.SNAPSHOT, bugs, EnumSet.allOf(Feature.class), "in-memory", engineRandom), () -> false);
+  }
+
+  private Object sendRequest(Method method, Object[] arguments) throws Throwable {
+    if (arguments[0] instanceof ReplayBatch) {
+      // No other slot can run while the driver is in this task.
+      return new ReplayBatchReply(List.of(), List.of(), 0);
+    } else if (!Thread.currentThread().equals(driver)) {
+      return deliverRequest(method, arguments);
+    }
+    injectFault();
+    if (getNanos() < outageEndNanos || (isDiskFull && method.getName().equals("uploadFinding"))) {
+      throw createTimeout();
+    }
+    Object reply = deliverRequest(method, arguments);
+    if (random.nextDouble() < faultProbability) {
+      coordinator.changeLeader();
+      reply = deliverRequest(method, arguments);
+    }
+    injectFault();
+    return reply;
+  }
+
+  private void injectFault() {
+    if (random.nextDouble() >= faultProbability) {
+      return;
+    }
+    switch (random.nextInt(4)) {
+      case 0 -> throw new WorkerDeath();
+      case 1 -> beginOutage(Duration.ofSeconds(random.nextInt(70)));
+      default -> {}
+    }
+    throw createTimeout();
+  }
+
+  private CoordinatorUnavailableException createTimeout() {
+    coordinator.advanceTime(CALL_TIMEOUT);
+    return new CoordinatorUnavailableException("simulated timeout");
+  }
+
+  private Object deliverRequest(Method method, Object[] arguments) throws Throwable {
+    synchronized (coordinator) {
+      try {
+        Object reply = method.invoke(coordinator, arguments);
+        checkExchange(arguments[arguments.length - 1], reply);
+        return reply;
+      } catch (InvocationTargetException e) {
+        throw e.getCause();
+      }
+    }
+  }
+
+  private void checkExchange(Object request, Object reply) {
+    if (request instanceof FindingUpload upload) {
+      storedKeys.add(upload.fingerprint().key());
+      storedFindingIds.add((String) reply);
+    } else if (request instanceof OfflineResult offline) {
+      checkResult(offline.seed(), offline.result());
+    } else if (request instanceof TaskReport report) {
+      assertThat(report.result()).isNotInstanceOf(TaskResult.Failed.class);
+      if (reply == ResultStatus.RECORDED && report.result() instanceof TaskResult.Fuzzed run) {
+        checkResult(((Task.Fuzz) tasks.get(report.taskId())).seed(), run);
+      }
+    } else if (request instanceof LeaseRequest lease && reply instanceof LeaseReply grant) {
+      checkExchange(lease.previous(), grant.previousStatus());
+      if (grant.task() != null) {
+        tasks.put(grant.task().taskId(), grant.task());
+      }
+    }
+  }
+
+  private void checkResult(long seed, TaskResult.Fuzzed result) {
+    assertThat(result.sightingCounts().keySet()).as("keys of seed %d", seed).allMatch(storedKeys::contains);
+    assertThat(results.computeIfAbsent(seed, unused -> result)).as("result of seed %d", seed).isSameAs(result);
+  }
+
+  @Override
+  public long getNanos() {
+    return coordinator.getNanos();
+  }
+
+  @Override
+  public Instant getWallTime() {
+    return coordinator.getWallTime();
+  }
+
+  @Override
+  public void close() {
+    workers.forEach(worker -> worker.slots().forEach(Slot::close));
+  }
+}

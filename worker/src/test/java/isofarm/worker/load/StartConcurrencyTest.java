@@ -1,0 +1,22 @@
+package isofarm.worker.load;
+
+import java.util.ArrayList;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+class StartConcurrencyTest {
+  @ParameterizedTest
+  @CsvSource({"1.0, 0.9, 1", "0.3, 0.9, 2", "0.0, 0.9, 4", "0.0, 0.3, 1"})
+  void overlapsStartsOnlyIfCoreAndMemoryAreFree(double busyShare, double memoryShare, int expected)
+      throws InterruptedException {
+    StartConcurrency concurrency = new StartConcurrency(() -> busyShare, () -> memoryShare);
+    List<Integer> counts = new ArrayList<>();
+
+    for (int batch = 0; batch < 2; batch++) {
+      concurrency.startBatch(4, count -> { counts.add(count); return count; });
+    }
+
+    assertThat(counts).containsExactly(1, expected);
+  }
+}

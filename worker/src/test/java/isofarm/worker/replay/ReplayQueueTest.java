@@ -1,0 +1,84 @@
+package isofarm.worker.replay;
+
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import isofarm.execution.replay.Replay;
+import isofarm.history.run.ReplayMode;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import isofarm.worker.WorkerClock;
+import static org.assertj.core.api.Assertions.assertThat;
+class ReplayQueueTest implements WorkerClock {
+  private static final Duration SLOW = Duration.ofSeconds(1);
+
+  private final ReplayQueue queue = new ReplayQueue(this);
+  private long nanos;
+
+  @Override
+  public long getNanos() {
+    return nanos;
+  }
+
+  @Override
+  public Instant getWallTime() {
+    return Instant.EPOCH;
+  }
+
+  private List<CompletableFuture<Replay>> addReplays(int count, ReplayMode mode) {
+    return Stream.generate(() -> queue.addReplay(List.of(), mode)).limit(count).toList();
+  }
+
+  private List<Long> postReplays(int helperCount) {
+    queue.applyReply(List.of(), helperCount);
+    return queue.pollChanges().map(ReplayQueue.Changes::awaitedIds).orElse(List.of());
+  }
+
+  @Test
+  void postsOneReplayPerHelperAndLeavesFirstToIdleLocalSlot() {
+    addReplays(5, ReplayMode.FRESH);
+
+    assertThat(postReplays(2)).containsExactly(2L, 3L);
+    assertThat(queue.getParallelism()).isEqualTo(3);
+    assertThat(queue.pollLocalEntry().orElseThrow().id()).isOne();
+  }
+
+  @Test
+  void spreadsAcceleratedReplaysOnlyIfMostAreSlow() {
+    addReplays(3, ReplayMode.ACCELERATED);
+    queue.recordLocalDuration(ReplayMode.ACCELERATED, SLOW);
+    assertThat(postReplays(2)).isEmpty();
+    assertThat(queue.getParallelism()).isOne();
+
+    queue.recordLocalDuration(ReplayMode.ACCELERATED, SLOW);
+    assertThat(postReplays(2)).hasSize(2);
+  }
+
+  @Test
+  void ignoresRemoteResultOfOverdueReplay() {
+    addReplays(2, ReplayMode.FRESH);
+    assertThat(queue.pollLocalEntry()).isPresent();
+    assertThat(postReplays(1)).containsExactly(2L);
+    queue.recordLocalDuration(ReplayMode.FRESH, SLOW);
+    assertThat(queue.pollLocalEntry()).isEmpty();
+
+    nanos += 2 * SLOW.toNanos();
+    assertThat(queue.pollLocalEntry().orElseThrow().id()).isEqualTo(2);
+    assertThat(queue.takePostedEntry(2)).isEmpty();
+    assertThat(queue.pollChanges().orElseThrow().cancelledIds()).containsExactly(2L);
+  }
+
+  @Test
+  void runsLostReplayLocallyAndWithdrawsCancelledOne() {
+    List<CompletableFuture<Replay>> results = addReplays(3, ReplayMode.FRESH);
+    assertThat(queue.pollLocalEntry()).isPresent();
+    assertThat(postReplays(2)).containsExactly(2L, 3L);
+
+    queue.applyReply(List.of(3L), 2);
+    results.get(1).cancel(false);
+
+    assertThat(queue.pollChanges()).contains(new ReplayQueue.Changes(List.of(), List.of(2L), List.of()));
+    assertThat(queue.pollLocalEntry().orElseThrow().id()).isEqualTo(3);
+  }
+}
