@@ -26,7 +26,7 @@ class ClusterFaultIT {
   private static final int SHRINK_KILL_COUNT = Integer.getInteger("isofarm.faultShrinkKills", 0);
   private static final String BUGS = System.getProperty("isofarm.faultBugs", "lost-update");
 
-  /** Few features give few shapes, so that two cores can shrink every finding. */
+  /** Few features give few variants, so that two cores can shrink every finding. */
   private static final String DISABLED_FEATURES =
       System.getProperty("isofarm.faultDisabledFeatures", "append,delete,scan,lock,maintain,yield");
 
@@ -54,7 +54,7 @@ class ClusterFaultIT {
       assertThat(verdict.getEventCount("findings failed")).isZero();
       assertThat(verdict.getEventCount("findings published")).isPositive();
       assertThat(verdict.getEventCount(RecordChecker.UNANSWERED_UPLOADS)).isPositive();
-      for (String type : List.of("fuzz", "shrink", "confirm")) {
+      for (String type : List.of("fuzz", "reduce", "publish", "confirm")) {
         assertThat(verdict.getEventCount(RecordChecker.UNREPORTED_PREFIX + type))
             .as(type)
             .isPositive();

@@ -10,7 +10,8 @@ enum WorkerActivity {
       0,
       "\"call\":(\\d+),\"route\":\"POST /v1/campaigns/\\w+/findings\"",
       "\"call\":%s,\"endpoint\""),
-  SHRINKING(500, "\"type\":\"shrink\",\"task_id\":(\\d+)", "\"task_id\":%s,\"result\""),
+  REDUCING(20, "\"type\":\"reduce\",\"task_id\":(\\d+)", "\"task_id\":%s,\"result\""),
+PUBLISHING(500, "\"type\":\"publish\",\"task_id\":(\\d+)", "\"task_id\":%s,\"result\""),
   /** Shrinking, after the shrink has sent a checkpoint. */
   CHECKPOINTING(1500, "/checkpoints\",\"body\":\\{\"task_id\":(\\d+)", "\"task_id\":%s,\"result\""),
   CONFIRMING(500, "\"type\":\"confirm\",\"task_id\":(\\d+)", "\"task_id\":%s,\"result\"");

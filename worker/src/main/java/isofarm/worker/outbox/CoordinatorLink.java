@@ -79,11 +79,11 @@ public final class CoordinatorLink {
   /** Returns the reply, however long an outage lasts. */
   public <T> T awaitCall(Query<T> call) throws InterruptedException {
     while (true) {
-      Optional<T> reply = tryCall(call);
+      Optional<T> reply = probeWithCall(call);
       if (reply.isPresent()) {
         return reply.get();
       }
-      Thread.sleep(ThreadLocalRandom.current().nextLong(100, 500));
+      
     }
   }
 }

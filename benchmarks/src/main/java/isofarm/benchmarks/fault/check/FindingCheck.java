@@ -17,7 +17,7 @@ final class FindingCheck {
   /** For each campaign and finding id, the first reply that showed the finding to be saved. */
   private final Map<String, Map<String, Acknowledgement>> acknowledgements = new HashMap<>();
 
-  /** For each campaign and shape, when the first upload that survived was sent. */
+  /** For each campaign and fingerprint key, when the first upload that survived was sent. */
   private final Map<String, Long> firstUploadMicros = new HashMap<>();
 
   private record Acknowledgement(RecordedCall call, String hash) {}
@@ -121,7 +121,7 @@ final class FindingCheck {
       uploadedHashes.add(hash);
       if (savedHashes.contains(hash)) {
         firstUploadMicros.putIfAbsent(
-            formatShape(upload.id(), upload.request().path("shape")), upload.sentMicros());
+            formatKey(upload.id(), upload.request().at("/fingerprint/key")), upload.sentMicros());
       }
     }
     for (String hash : savedHashes) {
@@ -131,13 +131,13 @@ final class FindingCheck {
   }
 
   private void checkOffer(RecordedCall offer) {
-    JsonNode shapes = offer.request().path("shapes");
-    for (int index = 0; index < shapes.size(); index++) {
+    JsonNode fingerprints = offer.request().path("fingerprints");
+    for (int index = 0; index < fingerprints.size(); index++) {
       if (offer.reply().path("decisions").path(index).asText().equals("duplicate")) {
         verdict.checkRuleOnCompleteRecord(
-            "P1 a duplicate has a saved finding of its shape",
-            isShapeSaved(offer.id(), shapes.path(index), offer.repliedMicros()),
-            shapes.path(index),
+            "P1 a duplicate has a saved finding of its fingerprint key",
+            isKeySaved(offer.id(), fingerprints.path(index).path("key"), offer.repliedMicros()),
+            fingerprints.path(index),
             offer);
       }
     }
@@ -165,8 +165,8 @@ final class FindingCheck {
             results.get(log.name() + " " + campaignId + " " + sighting.path("seed"));
         if (result != null) {
           verdict.checkRuleOnCompleteRecord(
-              "P4 a seed's result follows a saved finding of each shape that it offered",
-              isShapeSaved(campaignId, sighting.path("shape"), result.sentMicros()),
+              "P4 a seed's result follows a saved finding of each fingerprint key that it offered",
+              isKeySaved(campaignId, sighting.path("fingerprint_key"), result.sentMicros()),
               sighting,
               result);
         }
@@ -174,12 +174,12 @@ final class FindingCheck {
     }
   }
 
-  private boolean isShapeSaved(String campaignId, JsonNode shape, long micros) {
+  private boolean isKeySaved(String campaignId, JsonNode key, long micros) {
     return !record.isBefore(
-        micros, firstUploadMicros.getOrDefault(formatShape(campaignId, shape), RecordedCall.NEVER));
+        micros, firstUploadMicros.getOrDefault(formatKey(campaignId, fingerprint key), RecordedCall.NEVER));
   }
 
-  private static String formatShape(String campaignId, JsonNode shape) {
-    return campaignId + " " + shape.path("key").asText();
+  private static String formatKey(String campaignId, JsonNode key) {
+    return campaignId + " " + key.asText();
   }
 }

@@ -26,7 +26,7 @@ final class Latencies {
         leases.stream()
             .filter(
                 lease ->
-                    lease.getType().equals("shrink")
+                    lease.isShrink()
                         && lease.reports().stream().noneMatch(RecordedLease.Report::isRecorded))
             .map(RecordedLease::getFindingId)
             .collect(Collectors.toSet());

@@ -53,8 +53,8 @@ record ProcessLog(
           }
           case "sighting" -> sightings.add(line.path("body"));
           case "request" -> {
-            // Trials are soft state without a guarantee.
-            if (!line.path("route").asText().contains("/trials")) {
+            // The contents of replay jobs are soft state without a guarantee.
+            if (!line.path("route").asText().contains("/replays")) {
               calls.put(number, RecordedCall.fromRequest(name, line));
             }
           }

@@ -73,7 +73,9 @@ record RecordedLease(RecordedCall grant, List<Report> reports) {
     return getTask().path("type").asText();
   }
 
-  String getCampaignId() {
+  boolean isShrink() { return getType().equals("reduce") || getType().equals("publish"); }
+
+String getCampaignId() {
     return getTask().path("campaign_id").asText();
   }
 
@@ -93,7 +95,7 @@ record RecordedLease(RecordedCall grant, List<Report> reports) {
         + " "
         + getTask().path("seed").asText()
         + getFindingId()
-        + getTask().path("case_id").asText();
+        + getTask().path("retained").asText() + getTask().path("owner_task_id").asText() + " " + getTask().path("replay_id").asText();
   }
 
   /** Returns the first acknowledged report whose result has {@code resultType}. */

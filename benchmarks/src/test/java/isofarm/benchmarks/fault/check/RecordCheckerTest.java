@@ -20,14 +20,14 @@ class RecordCheckerTest {
   private static final String CALLS =
       """
       a | 1 | POST /v1/leases | {} | {task:{type:'fuzz',task_id:1,campaign_id:'c1',seed:7}}
-      a | 2 | POST /v1/campaigns/c1/findings | {shape:{key:'s'},finding:{sha256:'h'}} | {id:'f'}
-      b | 3 | POST /v1/campaigns/c1/offers | {shapes:[{key:'s'}]} | {decisions:['duplicate']}
-      a | 4 | POST /v1/leases | {} | {task:{type:'shrink',task_id:2,campaign_id:'c1',finding_id:'f'}}
+      a | 2 | POST /v1/campaigns/c1/findings | {fingerprint:{key:'s'},finding:{sha256:'h'}} | {id:'f'}
+      b | 3 | POST /v1/campaigns/c1/offers | {fingerprints:[{key:'s'}]} | {decisions:['duplicate']}
+      a | 4 | POST /v1/leases | {} | {task:{type:'publish',task_id:2,campaign_id:'c1',finding_id:'f'}}
       a | 5 | POST /v1/findings/f/checkpoints | {counterexample:{size:{operation_count:6}}} | {operation_count:6}
       b | 70 | POST /v1/leases | {} | {task:{type:'fuzz',task_id:3,campaign_id:'c1',seed:7}}
       b | 71 | POST /v1/results | {task_id:3,result:{type:'fuzzed',statistics:{statement_count:10}}} | 'recorded'
       a | 72 | POST /v1/results | {task_id:1,result:{type:'fuzzed',statistics:{statement_count:12}}} | 'fenced'
-      b | 73 | POST /v1/leases | {} | {task:{type:'shrink',task_id:4,campaign_id:'c1',finding_id:'f',has_checkpoint:true}}
+      b | 73 | POST /v1/leases | {} | {task:{type:'publish',task_id:4,campaign_id:'c1',finding_id:'f',has_checkpoint:true}}
       b | 74 | POST /v1/results | {task_id:4,result:{type:'shrunk',shrunk_case:{counterexample:{size:{operation_count:4}},minimality:{},replays:{runs:20,hits:20}}}} | 'recorded'
       o | 80 | GET /v1/campaigns/c1/seeds | {} | {counts:{issued:1,completed:1},ranges:[{first_seed:7,count:1,state:'completed'}]}
       o | 81 | GET /v1/campaigns/c1/report | {} | {summary:{id:'c1',state:'finished',totals:{seed_count:1,statistics:{statement_count:10}}},cases:[{id:'f',label:'confirmed',size:{operation_count:4},replays:{runs:20,hits:20}}]}
@@ -51,7 +51,7 @@ class RecordCheckerTest {
       [{id:'f',campaign => [{id:'g',campaign => P1 every later list has an acknowledged finding
       {} | {sha256:'h'} => {} | {sha256:'x'} => P1 a download returns the uploaded bytes
       GET /v1/findings/f/history => GET /v1/status => P1 a history can be downloaded at the end
-      b | 3 | => b | 0 | => P1 a duplicate has a saved finding of its shape
+      b | 3 | => b | 0 | => P1 a duplicate has a saved finding of its fingerprint key
       hits:9 => hits:8 => P3 a finding is flaky unless
       ,confirmation: => ,other: => P3 a campaign without unfinished tasks has replayed
       hits:20 => hits:19 => P3 a case is flaky unless
@@ -62,7 +62,7 @@ class RecordCheckerTest {
       issued:1 => issued:2 => P4 a ledger accounts for every issued seed
       10}}} | 'recorded' => 10}}} | 'fenced' => P4 a worker reported each completed seed
       b | 70 | => b | 50 | => P4 a task is reassigned only after the lease timeout
-      'shrink',task_id:4 => 'shrink',task_id:3 => P4 a task id is leased once
+      'publish',task_id:4 => 'publish',task_id:3 => P4 a task id is leased once
       has_checkpoint:true => has_checkpoint:false => P5 a reassigned shrink resumes from the checkpoint
       best_size:{operation_count:4} => best_size:{operation_count:5} => P5 the best schedule or case never grows
       } | {operation_count:6} => } | {operation_count:9} => P5 a checkpoint is stored unless
