@@ -73,8 +73,6 @@ public record Campaign(
         name, target, isolation, model, search, newDuration, drainTimeout, deadline, webhook);
   }
 
-  public Campaign withoutWebhook() {
-    return new Campaign(
-        name, target, isolation, model, search, duration, drainTimeout, deadline, null);
+  public Campaign withWebhook(@Nullable String newWebhook) { return new Campaign( name, target, isolation, model, search, duration, drainTimeout, deadline, newWebhook);
   }
 }

@@ -1,5 +1,6 @@
 package isofarm.cli.campaign;
 
+import java.util.Map;
 import isofarm.base.InconclusiveException;
 import isofarm.cli.Installation;
 import java.io.IOException;
@@ -31,7 +32,7 @@ final class ChildProcess {
   private int failureCount;
   private @Nullable Instant exitTime;
 
-  ChildProcess(String name, Path logFile, List<Object> arguments, String javaOptions)
+  ChildProcess(String name, Path logFile, List<Object> arguments, Map<String, String> environment)
       throws IOException {
     this.name = name;
     this.logFile = logFile;
@@ -42,9 +43,7 @@ final class ChildProcess {
         new ProcessBuilder(command)
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
-    builder
-        .environment()
-        .merge("ISOFARM_JAVA_OPTS", javaOptions, (inherited, own) -> own + " " + inherited);
+    builder.environment().putAll(environment);
     process = builder.start();
   }
 

@@ -1,5 +1,10 @@
 package isofarm.cli.campaign;
 
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.attribute.PosixFilePermissions;
+import isofarm.api.campaign.Submission;
 import isofarm.api.CoordinatorClient;
 import isofarm.api.status.Member;
 import isofarm.base.DirectoryLocks;
@@ -38,8 +43,8 @@ public final class LocalCluster implements AutoCloseable {
 
   public LocalCluster(Path directory) throws IOException {
     this.directory = Files.createDirectories(directory).toAbsolutePath();
-    directoryLock =
-        DirectoryLocks.lockDirectory(
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+directoryLock = DirectoryLocks.lockDirectory(
             directory, "another run uses " + directory + "; choose another --out");
     configDirectory = new SecretDirectory();
     Runtime.getRuntime().addShutdownHook(new Thread(this::close, "cluster-shutdown"));
@@ -51,7 +56,10 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Starts the replicas and returns a client with the admin token. */
-  public synchronized CoordinatorClient startReplicas() throws IOException {
+  public synchronized CoordinatorClient startReplicas(@Nullable String webhook) throws IOException {
+Map<String, String> environment = new HashMap<>(System.getenv());
+environment.merge("ISOFARM_JAVA_OPTS", REPLICA_JAVA_OPTIONS, (inherited, own) -> own + " " + inherited);
+if (webhook != null) { environment.put(Submission.WEBHOOK_VARIABLE, webhook); }
     List<Member> members = ClusterInitializer.allocateLoopbackMembers(REPLICA_COUNT);
     ClusterDirectory cluster =
         ClusterInitializer.initializeDirectory(
@@ -59,14 +67,14 @@ public final class LocalCluster implements AutoCloseable {
     for (Member member : members) {
       replicas.add(
           startChild(
-              "coordinator", member.id(), List.of("--id", member.id()), REPLICA_JAVA_OPTIONS));
+              "coordinator", member.id(), List.of("--id", member.id()), environment));
     }
     return cluster.openClient(Role.ADMIN);
   }
 
   public synchronized void startWorkers(WorkerLayout layout) throws IOException {
     for (int index = 0; index < layout.workerCount(); index++) {
-      workers.add(startChild("worker", "w" + (index + 1), layout.listWorkerOptions(index), ""));
+      workers.add(startChild("worker", "w" + (index + 1), layout.listWorkerOptions(index), Map.of()));
     }
   }
 
@@ -87,13 +95,13 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private ChildProcess startChild(
-      String command, String name, List<Object> options, String javaOptions) throws IOException {
+      String command, String name, List<Object> options, Map<String, String> environment) throws IOException {
     List<Object> arguments =
         new ArrayList<>(
             List.of(command, "--config", getConfigDirectory(), "--data", directory.resolve(name)));
     arguments.addAll(options);
     return new ChildProcess(
-        command + " " + name, directory.resolve(name + ".log"), arguments, javaOptions);
+        command + " " + name, directory.resolve(name + ".log"), arguments, environment);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package isofarm.cli.command;
 
+import isofarm.report.ReportWriter;
 import isofarm.api.CoordinatorClient;
 import isofarm.api.campaign.Submission;
 import isofarm.api.report.CampaignSummary;
@@ -68,7 +69,8 @@ public final class RunCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Path file = campaignFile != null ? campaignFile : Demonstration.writeCampaign(outputDirectory);
+    ReportWriter.checkDirectory(outputDirectory);
+Path file = campaignFile != null ? campaignFile : Demonstration.writeCampaign(outputDirectory);
     Campaign campaign = campaignOptions.readCampaign(file);
     int coreCount =
         Math.min(
@@ -76,7 +78,7 @@ public final class RunCommand implements Callable<Integer> {
             campaignFile == null ? Demonstration.CORE_LIMIT : Integer.MAX_VALUE);
     try (LocalCluster cluster = new LocalCluster(outputDirectory.resolve("cluster"))) {
       CampaignFollower follower =
-          new CampaignFollower(cluster.startReplicas(), cluster::superviseProcesses);
+          new CampaignFollower(cluster.startReplicas(campaign.webhook()), cluster::superviseProcesses);
       cluster.startWorkers(
           WorkerLayout.chooseLayout(
               workerCount, slotCount, coreCount, campaign.target().maxInstances() != null));
@@ -100,9 +102,7 @@ public final class RunCommand implements Callable<Integer> {
       }
     }
     return new Submission(
-        UUID.randomUUID().toString(),
-        campaign,
-        campaignOptions.chooseBaseSeed(),
+        UUID.randomUUID().toString(), campaign.withWebhook(campaign.webhook() == null ? null : Submission.WEBHOOK_VARIABLE), campaignOptions.chooseBaseSeed(),
         BundleUpload.uploadBundle(client, campaign.target(), outputDirectory),
         false,
         false);

@@ -1,5 +1,6 @@
 package isofarm.cli.command;
 
+import isofarm.report.ReportWriter;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -73,8 +74,8 @@ public final class SubmitCommand implements Callable<Integer> {
     if ((campaignFile == null) == (attachedId == null)) {
       throw new InvalidInputException("expected either CAMPAIGN or --attach ID");
     }
-    if (campaignFile == null) {
-      CoordinatorClient client = clusterOptions.openClient(Role.READ);
+    if (outputDirectory != null) { ReportWriter.checkDirectory(outputDirectory); }
+if (campaignFile == null) { CoordinatorClient client = clusterOptions.openClient(Role.READ);
       return followCampaign(
           client, client.getReport(requireNonNull(attachedId)).summary().id(), List.of());
     }

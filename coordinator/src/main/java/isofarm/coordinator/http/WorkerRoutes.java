@@ -133,7 +133,7 @@ final class WorkerRoutes {
     CampaignDefinition definition =
         services.state().readLocal(view -> view.getDefinition(context.pathParam("id")));
     return new CampaignDefinition(
-        definition.id(), definition.campaign().withoutWebhook(), definition.bundleHash());
+        definition.id(), definition.campaign().withWebhook(null), definition.bundleHash());
   }
 
   private Object downloadBundle(Context context) throws Exception {

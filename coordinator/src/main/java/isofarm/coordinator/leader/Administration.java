@@ -108,7 +108,7 @@ public final class Administration {
     Inputs.require(
         deadline == null || (deadline.isAfter(Instant.EPOCH) && deadline.isBefore(MAX_DEADLINE)),
         "deadline must be between 1970 and 9999");
-    if (campaign.webhook() != null) {
+    if (campaign.webhook() != null && !campaign.webhook().equals(Submission.WEBHOOK_VARIABLE)) {
       try {
         HttpRequest.newBuilder(URI.create(campaign.webhook())).build();
       } catch (IllegalArgumentException e) {

@@ -1,5 +1,6 @@
 package isofarm.coordinator.leader;
 
+import isofarm.api.campaign.Submission;
 import isofarm.base.Json;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.state.Notification;
@@ -55,7 +56,12 @@ final class WebhookSender {
   /** The URL is often a secret, so it is never logged. */
   private CompletableFuture<?> sendNotification(
       String groupId, Notification notification, int number) {
-    if (http == null) {
+    String url = notification.url().equals(Submission.WEBHOOK_VARIABLE) ? System.getenv(Submission.WEBHOOK_VARIABLE) : notification.url();
+if (url == null) {
+LOG.warn("group {} gets no notification, because {} is not set", groupId, Submission.WEBHOOK_VARIABLE);
+return state.submitCommand(new Command.DismissNotification(groupId), Boolean.class);
+}
+if (http == null) {
       http =
           HttpClient.newBuilder()
               .version(HttpClient.Version.HTTP_1_1)
@@ -63,7 +69,7 @@ final class WebhookSender {
               .build();
     }
     HttpRequest request =
-        HttpRequest.newBuilder(URI.create(notification.url()))
+        HttpRequest.newBuilder(URI.create(url))
             .timeout(TIMEOUT)
             .header("Content-Type", "application/json")
             .POST(
