@@ -159,6 +159,11 @@ public final class CoordinatorClient implements WorkerApi, ReportSource {
   }
 
   @Override
+  public Case getRetestCase(String findingId, boolean retained) throws InterruptedException {
+    return get(formatPath("findings", findingId, retained ? "/retained" : "/retest"), Case.class);
+  }
+
+  @Override
   public Counterexample getReducedSchedule(String findingId) throws InterruptedException {
     return get(formatPath("findings", findingId, "/reduced"), Counterexample.class);
   }

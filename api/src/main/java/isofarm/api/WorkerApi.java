@@ -60,6 +60,9 @@ public interface WorkerApi {
   /** Returns the result of the finding's reduce task, or its best schedule if there is none. */
   Counterexample getReducedSchedule(String findingId) throws InterruptedException;
 
+  /** Returns the schedule of a retest task: a case, a retained schedule or a pending finding. */
+  Case getRetestCase(String findingId, boolean retained) throws InterruptedException;
+
   Case getCase(String caseId) throws InterruptedException;
 
   /** Returns the smallest confirmed schedule of a case that has a {@code confirmedSize}. */

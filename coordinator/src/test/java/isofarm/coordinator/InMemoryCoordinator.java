@@ -206,6 +206,11 @@ public final class InMemoryCoordinator implements WorkerApi, LeaderClock {
   }
 
   @Override
+  public Case getRetestCase(String findingId, boolean retained) {
+    return callService(() -> services.schedules().readRetestCase(findingId, retained));
+  }
+
+  @Override
   public Counterexample getReducedSchedule(String findingId) {
     return callService(() -> services.schedules().readReducedSchedule(findingId));
   }

@@ -76,6 +76,7 @@ final class ReportJson {
     for (RetestSummary retest : row.group().retests()) {
       retests
           .addObject()
+          .put("retained", retest.retained())
           .putPOJO("result", retest.result())
           .set("case", convertCase(retest.retestedCase()));
     }

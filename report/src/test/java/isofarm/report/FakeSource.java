@@ -2,10 +2,12 @@ package isofarm.report;
 
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.finding.ScheduleSize;
+import isofarm.api.report.BuildSummary;
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.CampaignSummary;
 import isofarm.api.report.CampaignTotals;
 import isofarm.api.report.CaseSummary;
+import isofarm.api.report.CaseVerdict;
 import isofarm.api.report.FindingState;
 import isofarm.api.report.FindingSummary;
 import isofarm.api.report.FindingTimes;
@@ -20,6 +22,7 @@ import isofarm.api.status.ClusterStatus;
 import isofarm.api.status.ReplicaSummary;
 import isofarm.api.status.WorkerSummary;
 import isofarm.api.work.TaskResult;
+import isofarm.api.work.Verdict;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.IsolationLevel;
 import isofarm.history.finding.Case;
@@ -65,9 +68,13 @@ public final class FakeSource implements ReportSource {
     return addGroup(newCase, status, muted, List.of(newCase.id()), List.of());
   }
 
-  public FakeSource addRetest(Case oldCase, GroupStatus status, TaskResult.Retested result) {
+  public FakeSource addRetest(Case oldCase, GroupStatus status, RetestSummary.Result result) {
     return addGroup(
-        oldCase, status, false, List.of(), List.of(new RetestSummary(storeCase(oldCase), result)));
+        oldCase,
+        status,
+        false,
+        List.of(),
+        List.of(new RetestSummary(storeCase(oldCase), false, result)));
   }
 
   public FakeSource addPending(Case best) {
@@ -98,17 +105,30 @@ public final class FakeSource implements ReportSource {
       boolean muted,
       List<String> caseIds,
       List<RetestSummary> retests) {
+    boolean isAbsent =
+        retests.stream()
+            .map(RetestSummary::result)
+            .allMatch(result -> result != null && result.verdict() != CaseVerdict.INCONCLUSIVE);
+    Verdict verdict =
+        status.isFailing() ? Verdict.REPRODUCED : isAbsent ? Verdict.ABSENT : Verdict.UNUSABLE;
     groups.add(
         new GroupSummary(
             member.group(),
             member.counterexample().anomaly().anomaly(),
+            member.counterexample().failure().anomaly(),
+            "",
             status,
+            verdict,
             muted,
             "",
             CAMPAIGN_ID,
+            null,
+            new BuildSummary(CAMPAIGN_ID, build, CAMPAIGN_ID),
             12,
             caseIds,
-            retests));
+            retests,
+            List.of(),
+            Map.of()));
     return this;
   }
 
@@ -149,7 +169,7 @@ public final class FakeSource implements ReportSource {
             new RunEvidence(Map.of(Verb.GET, 5_000L, Verb.PUT, 15_000L), List.of()));
     CampaignTotals totals =
         new CampaignTotals(
-            seeds.completed(), 0, statistics, sightingCount, 0, targetFailureCount, 0, 60);
+            seeds.completed(), 0, statistics, sightingCount, 0, 0, targetFailureCount, 0, 60);
     Instant start = Instant.parse("2026-01-01T22:00:00Z");
     CampaignSummary summary =
         new CampaignSummary(
@@ -157,6 +177,7 @@ public final class FakeSource implements ReportSource {
             "nightly",
             state,
             build,
+            CAMPAIGN_ID,
             null,
             IsolationLevel.SERIALIZABLE,
             ConsistencyModel.SERIALIZABLE,
@@ -170,6 +191,7 @@ public final class FakeSource implements ReportSource {
             seeds,
             cases.size(),
             published.size(),
+            0,
             0,
             0,
             failure);

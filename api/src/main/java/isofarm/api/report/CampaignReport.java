@@ -5,9 +5,9 @@ import java.util.List;
 /**
  * Everything known about one campaign.
  *
- * @param groups the groups of this campaign's cases, and the earlier groups that it retests
+ * @param groups the groups of this campaign's findings, and the earlier groups that it retests
  * @param cases the cases that this campaign published, in order of publication
- * @param pending this campaign's findings that have no published case
+ * @param pending the findings without a case: this campaign's, and earlier ones that are still open
  * @param targetFailures crashes and hangs, grouped by cause; a bounded list
  * @param progress a bounded series that covers the whole campaign
  */

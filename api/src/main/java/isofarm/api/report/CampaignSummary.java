@@ -12,8 +12,10 @@ import org.jspecify.annotations.Nullable;
  * The state and the counts of a campaign.
  *
  * @param build the target's reply to BUILD; empty until a seed has a result
+ * @param buildId see {@link BuildSummary#id}
  * @param elapsedSeconds the time since the first lease, draining included
  * @param fuzzingSlotCount the slots that hold a fuzz task
+ * @param runningTransactionCount the transactions of the leased seeds, which {@code totals} lacks
  * @param unfinishedTaskCount the shrinks, confirmations and retests that are queued or leased; in
  *     an ended campaign, those that resuming it would run
  * @param failure why the campaign's state is {@code FAILED}
@@ -23,6 +25,7 @@ public record CampaignSummary(
     String name,
     CampaignState state,
     String build,
+    String buildId,
     @Nullable String bundleHash,
     IsolationLevel isolation,
     ConsistencyModel model,
@@ -37,5 +40,6 @@ public record CampaignSummary(
     int findingCount,
     int caseCount,
     int fuzzingSlotCount,
+    long runningTransactionCount,
     int unfinishedTaskCount,
     TaskResult.@Nullable Failed failure) {}

@@ -7,6 +7,9 @@ import isofarm.history.run.RunStatistics;
  *
  * @param seedCount the completed leased seeds plus {@code offlineSeedCount}
  * @param offlineSeedCount the seeds that workers issued to themselves during coordinator outages
+ * @param skippedSightingCount the sightings that a stored finding of their fingerprint key stands
+ *     for
+ * @param lostSightingCount the sightings whose fingerprint key has no stored finding
  * @param uploadedBytes the size of the campaign's findings
  * @param fuzzSeconds the wall time of the fuzzing phase
  */
@@ -16,6 +19,7 @@ public record CampaignTotals(
     RunStatistics statistics,
     long sightingCount,
     long skippedSightingCount,
+    long lostSightingCount,
     long targetFailureCount,
     long uploadedBytes,
     double fuzzSeconds) {}

@@ -6,10 +6,10 @@ import isofarm.base.EnumNames;
 /** A group's state on one campaign's build. Reports list groups in this order. */
 public enum GroupStatus {
   NEW,
-  /** Fixed in an earlier campaign, and failing again. */
+  /** Absent in an earlier campaign, and failing again. */
   REGRESSED,
   STILL_FAILING,
-  /** A retest diverged, lacks its control, or has not finished. */
+  /** A retest gave no evidence, lacks its control, or has not finished. */
   INCONCLUSIVE,
   FIXED;
 

@@ -1,21 +1,38 @@
 package isofarm.api.report;
 
+import isofarm.api.work.Verdict;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One group, as of one campaign.
  *
- * @param sightingCount the offers of this group's shapes in this campaign
+ * @param title the failure and what it needs
+ * @param verdict the evidence of all the group's findings and retests on this campaign's build. It
+ *     is {@code ABSENT} only if every retest is; an unfinished retest counts as {@code UNUSABLE}
+ * @param lastGoodBuild the latest build before {@code firstBadBuild} on which the group was absent
+ * @param firstBadBuild the first of the latest consecutive builds that showed the group
+ * @param sightingCount an estimate: each fingerprint key's sightings are divided like its findings
  * @param caseIds this campaign's cases in the group, best first; may be empty
  * @param retests the earlier cases that this campaign retests
+ * @param pendingIds the group's findings in {@link CampaignReport#pending}
+ * @param pendingRetests by finding id, the finished retests of earlier findings without a case
  */
 public record GroupSummary(
     String id,
     String anomaly,
+    String title,
+    String description,
     GroupStatus status,
+    Verdict verdict,
     boolean muted,
     String note,
     String firstCampaignId,
+    @Nullable BuildSummary lastGoodBuild,
+    BuildSummary firstBadBuild,
     long sightingCount,
     List<String> caseIds,
-    List<RetestSummary> retests) {}
+    List<RetestSummary> retests,
+    List<String> pendingIds,
+    Map<String, RetestSummary.Result> pendingRetests) {}

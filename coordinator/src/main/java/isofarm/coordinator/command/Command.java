@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.AbandonJob.class, name = "abandon-job"),
   @JsonSubTypes.Type(value = Command.ExpireWorker.class, name = "expire-worker"),
   @JsonSubTypes.Type(value = Command.StartCampaign.class, name = "start-campaign"),
+  @JsonSubTypes.Type(value = Command.AddRetests.class, name = "add-retests"),
   @JsonSubTypes.Type(value = Command.ChangePhase.class, name = "change-phase"),
   @JsonSubTypes.Type(value = Command.RemoveBundles.class, name = "remove-bundles"),
   @JsonSubTypes.Type(value = Command.RecordResult.class, name = "record-result"),
@@ -82,6 +83,9 @@ public sealed interface Command {
 
   /** Starts the clock of a queued campaign. */
   record StartCampaign(String campaignId, CampaignPlan plan) implements Command {}
+
+  /** Adds retests to a campaign that has started. */
+  record AddRetests(String campaignId, CampaignPlan plan) implements Command {}
 
   /**
    * Moves a campaign to phase {@code to}, if it still is in phase {@code from}.
@@ -151,7 +155,7 @@ public sealed interface Command {
   /** Ends a campaign. */
   record Cancel(String campaignId) implements Command {}
 
-  /** Applies an administrator's edit. */
+  /** Applies an edit by an administrator or by the leader. */
   record EditGroup(String groupId, GroupEdit edit) implements Command {}
 
   /** Removes a group's webhook notification from the outbox. */

@@ -9,7 +9,6 @@ import isofarm.coordinator.leader.ScheduleStore;
 import isofarm.coordinator.leader.Services;
 import isofarm.coordinator.setup.Role;
 import isofarm.coordinator.state.ReportView;
-import isofarm.history.format.StepCodec;
 import isofarm.replication.ReplicaStatus;
 import java.io.IOException;
 import java.util.Set;
@@ -59,6 +58,12 @@ final class ReadRoutes {
     addScheduleRoute(
         "/v1/findings/{id}/reduced",
         context -> schedules.readReducedSchedule(context.pathParam("id")));
+    addScheduleRoute(
+        "/v1/findings/{id}/retest",
+        context -> schedules.readRetestCase(context.pathParam("id"), false));
+    addScheduleRoute(
+        "/v1/findings/{id}/retained",
+        context -> schedules.readRetestCase(context.pathParam("id"), true));
     addScheduleRoute("/v1/cases/{id}", context -> schedules.readCase(context.pathParam("id")));
     addScheduleRoute(
         "/v1/cases/{id}/confirmed",
@@ -93,11 +98,9 @@ final class ReadRoutes {
   private Object downloadCrash(Context context) throws IOException {
     String text = context.pathParam("index");
     int index = text.matches("\\d{1,9}") ? Integer.parseInt(text) : -1;
-    String findingId =
-        services.state().readLocal(view -> view.getTargetFailureId(context.pathParam("id"), index));
     context
         .contentType("application/octet-stream")
-        .result(StepCodec.encodeSteps(services.schedules().readHistory(findingId).steps()));
+        .result(services.schedules().readTargetFailure(context.pathParam("id"), index));
     return Router.Written.ALREADY;
   }
 

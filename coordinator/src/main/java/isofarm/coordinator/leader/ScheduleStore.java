@@ -10,7 +10,10 @@ import isofarm.coordinator.state.StateView;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
+import isofarm.history.finding.Label;
 import isofarm.history.finding.Minimality;
+import isofarm.history.finding.ReplayCounts;
+import isofarm.history.format.StepCodec;
 import isofarm.replication.BlobHash;
 import isofarm.replication.ReplicationException;
 import java.io.ByteArrayInputStream;
@@ -20,6 +23,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -91,6 +95,40 @@ public final class ScheduleStore {
   public Case readConfirmedCase(String caseId) throws IOException {
     StateView.StoredFinding finding = getFinding(caseId);
     return assembleCase(caseId, finding, finding.smallestConfirmed());
+  }
+
+  /** Returns the schedule of a retest. That of a pending finding has no replay counts. */
+  public Case readRetestCase(String findingId, boolean retained) throws IOException {
+    StateView.StoredFinding finding = getFinding(findingId);
+    if (retained || finding.publishedCase() != null) {
+      return assembleCase(
+          findingId, finding, retained ? finding.retained() : finding.publishedCase());
+    }
+    Counterexample schedule =
+        finding.checkpoint() == null ? readReducedSchedule(findingId) : readBestSchedule(findingId);
+    return new Case(
+        findingId,
+        finding.groupId(),
+        finding.upload().origin(),
+        schedule,
+        Label.FLAKY,
+        new ReplayCounts(0, 0),
+        null,
+        0,
+        finding.upload().targetLog());
+  }
+
+  /**
+   * Returns the steps of the target failure at {@code index} of a report, in {@code StepCodec}
+   * form.
+   */
+  public byte[] readTargetFailure(String campaignId, int index) throws IOException {
+    Optional<String> hash = state.readLocal(view -> view.findMigratedFailure(campaignId, index));
+    if (hash.isPresent()) {
+      return Files.readAllBytes(fetchBlob(hash.get()));
+    }
+    String findingId = state.readLocal(view -> view.getTargetFailureId(campaignId, index));
+    return StepCodec.encodeSteps(readHistory(findingId).steps());
   }
 
   String stageBytes(byte[] content) throws IOException {

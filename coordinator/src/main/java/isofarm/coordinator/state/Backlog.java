@@ -96,7 +96,7 @@ final class Backlog {
         finding -> findingCounts.merge(finding.upload.fingerprint().key(), 1, Integer::sum));
     groupByCause(findings).forEach(this::addPublications);
     addReductions(findings);
-    for (Task.Retest retest : RetestRules.listOpenRetests(state, campaign)) {
+    for (Task.Retest retest : RetestRules.listOpenRetests(campaign)) {
       entries.add(new Entry(retest, Priority.RETEST, campaign.getJob(retest.getJobId())));
     }
     for (FindingRecord finding : state.listFindings(campaign.caseIds)) {

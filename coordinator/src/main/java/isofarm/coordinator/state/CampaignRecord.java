@@ -1,20 +1,28 @@
 package isofarm.coordinator.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.campaign.Submission;
+import isofarm.api.report.BuildSummary;
+import isofarm.api.report.TargetFailureSummary;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
+import isofarm.base.Json;
 import isofarm.config.Campaign;
 import isofarm.coordinator.queue.CoreUsage;
 import isofarm.coordinator.queue.Priority;
+import isofarm.replication.BlobHash;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 @Stored
 final class CampaignRecord {
   private static final Pattern ID_FORMAT = Pattern.compile("c[1-9]\\d{0,8}");
+  private static final int BUILD_ID_DIGIT_COUNT = 12;
 
   final Header header;
   CampaignState state = CampaignState.QUEUED;
@@ -64,6 +73,17 @@ final class CampaignRecord {
   /** In order of publication. */
   final List<String> caseIds = new ArrayList<>();
 
+  /** By {@link Task#getJobId}: this campaign's column of the verdict matrix. */
+  final NavigableMap<String, RetestRecord> retests = new TreeMap<>();
+
+  /** The {@link CampaignPlan#earlierFindingCount} of the latest plan. */
+  int plannedFindingCount;
+
+  final List<MigratedFailure> migratedFailures = new ArrayList<>();
+
+  /** The cache of {@link FarmState#getMembers}. */
+  @JsonIgnore @Nullable GroupMembers members;
+
   /** The cache of {@link FarmState#getBacklog}. */
   @JsonIgnore @Nullable Backlog backlog;
 
@@ -72,6 +92,9 @@ final class CampaignRecord {
 
   /** The immutable part. */
   record Header(int index, Submission submission, Instant submittedAt) {}
+
+  /** A crash or hang of format 1, which is not a finding. The blob is in {@code StepCodec} form. */
+  record MigratedFailure(TargetFailureSummary summary, @Nullable String scheduleHash) {}
 
   /** A worker's consecutive setup failures. */
   record SetupFailure(TaskResult.Failed last, int count, long lastMillis) {}
@@ -92,6 +115,29 @@ final class CampaignRecord {
 
   Campaign getCampaign() {
     return header.submission().campaign();
+  }
+
+  /**
+   * Only a bundle proves that two campaigns test one build; a BUILD reply can stand for several.
+   */
+  BuildSummary getBuild() {
+    String bundleHash = header.submission().bundleHash();
+    if (bundleHash == null) {
+      return new BuildSummary(getId(), counters.build, getId());
+    }
+    Campaign campaign = getCampaign();
+    ObjectNode target = Json.MAPPER.valueToTree(campaign.target());
+    target.remove(List.of("directory", "bundle"));
+    String identity =
+        List.of(bundleHash, counters.build, target, campaign.isolation(), campaign.model())
+            .toString();
+    String hash = BlobHash.computeHash(identity.getBytes(UTF_8)).hex();
+    return new BuildSummary(hash.substring(0, BUILD_ID_DIGIT_COUNT), counters.build, getId());
+  }
+
+  boolean hasSameBuild(CampaignRecord other) {
+    return Objects.equals(header.submission().bundleHash(), other.header.submission().bundleHash())
+        && getBuild().id().equals(other.getBuild().id());
   }
 
   double getElapsedSeconds(long now) {

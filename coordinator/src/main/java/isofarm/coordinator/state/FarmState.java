@@ -36,7 +36,7 @@ final class FarmState {
   final NavigableMap<String, FindingRecord> findings = new TreeMap<>();
   final NavigableMap<String, GroupRecord> groups = new TreeMap<>();
 
-  /** By campaign name and group key, the group that receives new cases. */
+  /** By campaign name and cause key, the id of the cause's group. */
   final NavigableMap<String, NavigableMap<String, String>> groupIdsByKey = new TreeMap<>();
 
   /** By campaign name and cause key, the fingerprints of the classified findings. */
@@ -81,6 +81,23 @@ final class FarmState {
       campaign.backlog = new Backlog(this, campaign);
     }
     return campaign.backlog;
+  }
+
+  /** Returns a view that, like the backlog, depends on policy. */
+  GroupMembers getMembers(CampaignRecord campaign) {
+    if (campaign.members == null || !campaign.members.backlog.equals(campaign.backlog)) {
+      campaign.members = new GroupMembers(this, campaign);
+    }
+    return campaign.members;
+  }
+
+  CampaignRecord getCampaign(FindingRecord finding) {
+    return getCampaign(finding.upload.campaignId());
+  }
+
+  /** Returns the campaigns with this name, oldest first. */
+  List<CampaignRecord> listCampaigns(String name) {
+    return campaigns.stream().filter(each -> each.getCampaign().name().equals(name)).toList();
   }
 
   WorkerRecord getHolder(Lease lease) {

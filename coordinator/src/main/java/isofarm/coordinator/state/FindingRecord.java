@@ -9,6 +9,7 @@ import isofarm.coordinator.command.ScheduleRef;
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.Label;
 import java.time.Instant;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One acknowledged finding, its registers and its case. */
@@ -55,6 +56,9 @@ final class FindingRecord {
   /** A schedule with {@link #cause}, if 1-minimality gave the case another cause. */
   @Nullable CaseRef retained;
 
+  /** The group that a split or the migration chose, which overrides that of the cause. */
+  @Nullable String assignedGroupId;
+
   @JsonCreator
   FindingRecord(@JsonProperty("id") String id, @JsonProperty("upload") Command.AddFinding upload) {
     this.id = id;
@@ -68,6 +72,15 @@ final class FindingRecord {
 
   ScheduleRef getBestSchedule() {
     return checkpoint == null ? upload.history() : checkpoint;
+  }
+
+  Optional<Cause> findLatestCause() {
+    return Optional.ofNullable(caseCause == null ? cause : caseCause);
+  }
+
+  /** A case of format 1 has a variant and a title, but an empty cause key. */
+  boolean hasUnclassifiedCase() {
+    return caseCause != null && caseCause.key().isEmpty();
   }
 
   CaseRef getCase() {

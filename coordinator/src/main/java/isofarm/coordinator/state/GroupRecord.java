@@ -2,20 +2,20 @@ package isofarm.coordinator.state;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Cases that probably share a cause, across the campaigns of one name. */
+/** The id of a group and an administrator's edits. {@link GroupMembers} derives its findings. */
 @Stored
 final class GroupRecord {
   final String id;
   final String campaignName;
-  final List<String> caseIds = new ArrayList<>();
-  boolean muted;
+
+  /** Null until the group is muted or unmuted. */
+  @Nullable Boolean muted;
+
   String note = "";
 
-  /** The group that took over this one's cases. */
+  /** The group that took over this one's findings. */
   @Nullable String mergedInto;
 
   @JsonCreator

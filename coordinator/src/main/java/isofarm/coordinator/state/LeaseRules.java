@@ -176,7 +176,7 @@ final class LeaseRules {
   }
 
   static boolean isOpenRetest(FarmState state, CampaignRecord campaign, Task.Retest retest) {
-    return RetestRules.listOpenRetests(state, campaign).stream()
+    return RetestRules.listOpenRetests(campaign).stream()
         .anyMatch(open -> open.getJobId().equals(retest.getJobId()));
   }
 

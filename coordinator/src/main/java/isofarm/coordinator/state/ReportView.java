@@ -4,17 +4,13 @@ import isofarm.api.report.CampaignReport;
 import isofarm.api.report.CampaignSummary;
 import isofarm.api.report.CampaignTotals;
 import isofarm.api.report.CaseSummary;
-import isofarm.api.report.FindingState;
 import isofarm.api.report.FindingSummary;
 import isofarm.api.report.FindingTimes;
 import isofarm.api.report.GroupSummary;
-import isofarm.api.report.RetestSummary;
 import isofarm.api.report.SeedLedgerReport;
-import isofarm.api.report.TargetFailureSummary;
 import isofarm.api.status.WorkerSummary;
 import isofarm.config.Campaign;
 import isofarm.coordinator.command.CaseRef;
-import isofarm.coordinator.command.Outcome;
 import isofarm.coordinator.command.ScheduleRef;
 import isofarm.history.finding.Label;
 import java.util.ArrayList;
@@ -22,7 +18,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 
 /** Converts the state to the wire records of reports and status. */
 public final class ReportView {
@@ -51,25 +46,26 @@ public final class ReportView {
 
   public CampaignReport getReport(String campaignId) {
     CampaignRecord campaign = state.getCampaign(campaignId);
+    List<GroupSummary> groups = new GroupView(state, campaign).listGroups();
     return new CampaignReport(
         summarizeCampaign(campaign),
-        listGroups(campaign),
-        state.listFindings(campaign.caseIds).stream().map(ReportView::summarizeCase).toList(),
-        state.listFindings(campaign.findingIds).stream()
-            .filter(
-                finding ->
-                    finding.state != FindingState.PUBLISHED
-                        && finding.state != FindingState.DUPLICATE)
-            .map(ReportView::summarizeFinding)
+        groups,
+        state.listFindings(campaign.caseIds).stream()
+            .map(finding -> summarizeCase(state, finding))
             .toList(),
-        listTargetFailures(campaign.counters.crashes.entries),
+        groups.stream()
+            .flatMap(group -> state.listFindings(group.pendingIds()).stream())
+            .sorted(Comparator.comparing(finding -> finding.acknowledgedAt))
+            .map(this::summarizeFinding)
+            .toList(),
+        TargetFailures.listSummaries(state, campaign),
         campaign.counters.listSamples(
             campaign.getElapsedSeconds(state.getNow()), campaign.caseIds.size()));
   }
 
   public List<FindingSummary> listFindings(String campaignId) {
     return state.listFindings(state.getCampaign(campaignId).findingIds).stream()
-        .map(ReportView::summarizeFinding)
+        .map(this::summarizeFinding)
         .toList();
   }
 
@@ -84,6 +80,7 @@ public final class ReportView {
         settings.name(),
         campaign.state,
         campaign.counters.build,
+        campaign.getBuild().id(),
         campaign.header.submission().bundleHash(),
         settings.isolation(),
         settings.model(),
@@ -97,8 +94,9 @@ public final class ReportView {
         SeedAccounting.countSeeds(campaign),
         campaign.findingIds.size(),
         campaign.caseIds.size(),
-        campaign.jobs.countLeased(TaskKind.FUZZ),
-        campaign.jobs.countUnfinishedReplays(),
+        (int) campaign.seeds.countLeased(),
+        state.listLeases(campaign).stream().mapToLong(lease -> lease.transactionCount).sum(),
+        state.getBacklog(campaign).countRequiredJobs(),
         campaign.failure);
   }
 
@@ -109,64 +107,23 @@ public final class ReportView {
         counters.seedCount,
         counters.seedCount - campaign.seeds.completedCount,
         counters.statistics,
-        counters.sightingCount,
-        counters.skippedSightingCount,
-        counters.crashes.totalCount,
+        campaign.sightings.countAll(),
+        campaign.sightings.countSampledOut(),
+        campaign.sightings.countLost(),
+        counters.targetFailureCount,
         counters.uploadedBytes,
         (fuzzEndMillis - campaign.startMillis) / 1000.0);
   }
 
-  private List<GroupSummary> listGroups(CampaignRecord campaign) {
-    return Stream.concat(campaign.caseIds.stream(), campaign.retests.keySet().stream())
-        .map(caseId -> state.getFinding(caseId).groupId)
-        .distinct()
-        .map(groupId -> summarizeGroup(campaign, state.getGroup(groupId)))
-        .sorted(Comparator.comparing(GroupSummary::status))
-        .toList();
-  }
-
-  private GroupSummary summarizeGroup(CampaignRecord campaign, GroupRecord group) {
-    List<FindingRecord> allCases = state.listFindings(group.caseIds);
-    List<FindingRecord> ownCases =
-        allCases.stream()
-            .filter(finding -> finding.upload.campaignId().equals(campaign.getId()))
-            .sorted(
-                Comparator.comparing(
-                        (FindingRecord finding) -> finding.getCase().label() == Label.FLAKY)
-                    .thenComparing(finding -> finding.getCase().label())
-                    .thenComparing(finding -> finding.getCase().schedule().size()))
-            .toList();
-    List<RetestSummary> retests = new ArrayList<>();
-    for (FindingRecord finding : allCases) {
-      CampaignRecord.RetestEntry entry = campaign.retests.get(finding.id);
-      if (entry != null) {
-        retests.add(new RetestSummary(summarizeCase(finding), entry.result()));
-      }
-    }
-    return new GroupSummary(
-        group.id,
-        allCases.get(0).getCaseAnomaly(),
-        RetestRules.computeStatus(state, campaign, group),
-        group.muted,
-        group.note,
-        RetestRules.findFirstCampaign(state, group),
-        ownCases.stream()
-            .map(campaign::getShape)
-            .distinct()
-            .mapToLong(shape -> shape.findingIds.size() + shape.offerCount)
-            .sum(),
-        ownCases.stream().map(finding -> finding.id).toList(),
-        retests);
-  }
-
-  private static CaseSummary summarizeCase(FindingRecord finding) {
+  static CaseSummary summarizeCase(FarmState state, FindingRecord finding) {
     CaseRef published = finding.getCase();
+    String groupId = GroupRules.getGroupId(state, finding);
     CaseRef confirmed = published.label() == Label.FLAKY ? finding.smallestConfirmed : null;
     return new CaseSummary(
         finding.id,
         finding.upload.campaignId(),
-        finding.groupId,
-        formatVersion(published.schedule()) + "-" + finding.groupId,
+        groupId,
+        formatVersion(published.schedule()) + "-" + groupId,
         finding.getCaseAnomaly(),
         finding.caseSignature,
         finding.upload.origin().seed(),
@@ -181,11 +138,12 @@ public final class ReportView {
         confirmed == null ? null : confirmed.schedule().size());
   }
 
-  private static FindingSummary summarizeFinding(FindingRecord finding) {
+  private FindingSummary summarizeFinding(FindingRecord finding) {
+    Backlog backlog = state.getBacklog(state.getCampaign(finding));
     return new FindingSummary(
         finding.id,
         finding.upload.campaignId(),
-        finding.state,
+        backlog.getState(finding),
         finding.upload.anomaly(),
         finding.upload.signature(),
         finding.upload.origin().seed(),
@@ -197,23 +155,7 @@ public final class ReportView {
         finding.acknowledgedAfterSeconds,
         new FindingTimes(finding.upload.sightedAt(), finding.acknowledgedAt, finding.publishedAt),
         finding.confirmation,
-        finding.failureCause);
-  }
-
-  private static List<TargetFailureSummary> listTargetFailures(List<CrashLog.Entry> entries) {
-    List<TargetFailureSummary> summaries = new ArrayList<>();
-    for (CrashLog.Entry entry : entries) {
-      Outcome.Crash example = entry.example();
-      summaries.add(
-          new TargetFailureSummary(
-              summaries.size(),
-              example.cause(),
-              entry.count(),
-              entry.seed(),
-              entry.host(),
-              example.log()));
-    }
-    return summaries;
+        backlog.getFailureCause(finding));
   }
 
   private WorkerSummary summarizeWorker(WorkerRecord worker, List<CampaignRecord> campaigns) {

@@ -58,7 +58,7 @@ public final class SchedulingPolicy {
         .<Command>map(
             campaign ->
                 new Command.StartCampaign(
-                    campaign.getId(), RetestRules.planCampaign(state, campaign)))
+                    campaign.getId(), RetestPolicy.planCampaign(state, campaign)))
         .toList();
   }
 

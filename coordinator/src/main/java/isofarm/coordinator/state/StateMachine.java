@@ -115,6 +115,8 @@ public final class StateMachine implements Application {
       ResultRules.abandonJob(state, abandon);
     } else if (command instanceof Command.StartCampaign start) {
       CampaignRules.startCampaign(state, start);
+    } else if (command instanceof Command.AddRetests add) {
+      RetestRules.applyPlan(state, state.getCampaign(add.campaignId()), add.plan());
     } else if (command instanceof Command.ChangePhase change) {
       CampaignRules.changePhase(state, change);
     } else if (command instanceof Command.RemoveBundles remove) {

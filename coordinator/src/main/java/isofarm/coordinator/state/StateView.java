@@ -1,7 +1,6 @@
 package isofarm.coordinator.state;
 
 import isofarm.api.campaign.CampaignDefinition;
-import isofarm.api.campaign.CampaignState;
 import isofarm.api.work.FailureKind;
 import isofarm.api.work.Task;
 import isofarm.coordinator.command.CaseRef;
@@ -40,17 +39,14 @@ public final class StateView {
       SampleAdmission.Load load,
       List<KnownGroup> knownGroups) {}
 
-  /**
-   * A finding with the references to its schedules.
-   *
-   * @param groupId empty until the case is published
-   */
+  /** A finding with the references to its schedules. */
   public record StoredFinding(
       Command.AddFinding upload,
       @Nullable ScheduleRef reduced,
       @Nullable ScheduleRef checkpoint,
       @Nullable CaseRef publishedCase,
       @Nullable CaseRef smallestConfirmed,
+      @Nullable CaseRef retained,
       String groupId,
       double publishedAfterSeconds) {}
 
@@ -119,7 +115,7 @@ public final class StateView {
 
   public Optional<Task> findLeasedTask(String workerId, long taskId) {
     return Optional.ofNullable(state.leases.get(taskId))
-        .filter(lease -> lease.grant.workerId().equals(workerId))
+        .filter(lease -> lease.getWorkerId().equals(workerId))
         .map(Lease::getTask);
   }
 
@@ -146,18 +142,28 @@ public final class StateView {
         finding.checkpoint,
         finding.publishedCase,
         finding.smallestConfirmed,
+        finding.retained,
         GroupRules.getGroupId(state, finding),
         finding.publishedAfterSeconds);
+  }
+
+  /** Returns the blob of the target failure at {@code index} of a report, if it is of format 1. */
+  public Optional<String> findMigratedFailure(String campaignId, int index) {
+    return state.getCampaign(campaignId).migratedFailures.stream()
+        .filter(failure -> failure.summary().index() == index)
+        .findFirst()
+        .map(CampaignRecord.MigratedFailure::scheduleHash);
   }
 
   /** Returns the id of the finding behind the target failure at {@code index} of a report. */
   public String getTargetFailureId(String campaignId, int index) {
     List<FindingRecord> examples =
         TargetFailures.listExamples(state, state.getCampaign(campaignId));
-    if (index < 0 || index >= examples.size()) {
+    int offset = index - state.getCampaign(campaignId).migratedFailures.size();
+    if (offset < 0 || offset >= examples.size()) {
       throw FarmState.describeMissing("target failure", String.valueOf(index));
     }
-    return examples.get(index).id;
+    return examples.get(offset).id;
   }
 
   public String requireBundle(String hash) {
@@ -178,12 +184,5 @@ public final class StateView {
   /** Returns whether a tick would have nothing to update except retention. */
   public boolean isIdle() {
     return state.activeIndexes.isEmpty() && state.workers.isEmpty();
-  }
-
-  private boolean hasFuzzingEnded(Lease lease) {
-    CampaignRecord campaign = state.getCampaign(lease.getTask().campaignId());
-    return lease.getTask() instanceof Task.Fuzz
-        && campaign.state == CampaignState.DRAINING
-        && lease.grant.startMillis() < campaign.fuzzEndMillis;
   }
 }

@@ -28,6 +28,7 @@ final class TargetFailures {
 
   static List<TargetFailureSummary> listSummaries(FarmState state, CampaignRecord campaign) {
     List<TargetFailureSummary> summaries = new ArrayList<>();
+    campaign.migratedFailures.forEach(failure -> summaries.add(failure.summary()));
     for (FindingRecord example : listExamples(state, campaign)) {
       Command.AddFinding upload = example.upload;
       summaries.add(

@@ -16,9 +16,12 @@ public final class TimeoutPolicy {
 
   private final Timeouts timeouts;
   private final PhasePolicy phases = new PhasePolicy();
+  private final RegroupingPolicy regrouping = new RegroupingPolicy();
+  private final RetentionPolicy retention;
 
   public TimeoutPolicy(Timeouts timeouts) {
     this.timeouts = timeouts;
+    this.retention = new RetentionPolicy(timeouts.bundleRetention());
   }
 
   /** Returns the commands that are due after a tick. They can be applied in any order. */
@@ -38,6 +41,8 @@ public final class TimeoutPolicy {
     }
     state.leases.values().forEach(lease -> findRevocation(state, lease).ifPresent(decisions::add));
     for (CampaignRecord campaign : state.listActiveCampaigns()) {
+      RetestPolicy.planLateRetests(state, campaign).ifPresent(decisions::add);
+      decisions.addAll(regrouping.listEdits(state, campaign));
       for (Backlog.Entry entry : view.getScheduling(timeouts).listJobs(campaign, List.of())) {
         if (Backlog.hasFailed(entry.job())) {
           decisions.add(new Command.AbandonJob(entry.task(), entry.job().describeFailures()));
@@ -45,8 +50,7 @@ public final class TimeoutPolicy {
       }
     }
     decisions.addAll(phases.listPhaseChanges(state));
-    List<String> expiredHashes =
-        RetentionRules.listExpiredBundles(state, timeouts.bundleRetention());
+    List<String> expiredHashes = retention.listExpiredBundles(state);
     if (!expiredHashes.isEmpty()) {
       decisions.add(new Command.RemoveBundles(expiredHashes));
     }

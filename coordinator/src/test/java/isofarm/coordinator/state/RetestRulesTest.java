@@ -1,16 +1,16 @@
 package isofarm.coordinator.state;
 
-import static isofarm.api.work.CaseVerdict.ABSENT;
-import static isofarm.api.work.CaseVerdict.FIXED;
-import static isofarm.api.work.CaseVerdict.INCONCLUSIVE;
-import static isofarm.api.work.CaseVerdict.STILL_FAILING;
+import static isofarm.api.report.CaseVerdict.ABSENT;
+import static isofarm.api.report.CaseVerdict.FIXED;
+import static isofarm.api.report.CaseVerdict.INCONCLUSIVE;
+import static isofarm.api.report.CaseVerdict.STILL_FAILING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import isofarm.api.campaign.GroupEdit;
 import isofarm.api.campaign.Identifier;
+import isofarm.api.report.CaseVerdict;
 import isofarm.api.report.GroupSummary;
-import isofarm.api.work.CaseVerdict;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.coordinator.Samples;

@@ -5,10 +5,9 @@ import static java.util.stream.Collectors.toMap;
 import isofarm.api.finding.ScheduleSize;
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.CaseSummary;
+import isofarm.api.report.CaseVerdict;
 import isofarm.api.report.GroupSummary;
 import isofarm.api.report.RetestSummary;
-import isofarm.api.work.CaseVerdict;
-import isofarm.api.work.TaskResult;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -64,7 +63,7 @@ public record GroupRow(GroupSummary group, List<CaseSummary> cases) {
   }
 
   private static String describeResult(RetestSummary retest) {
-    TaskResult.Retested result = retest.result();
+    RetestSummary.Result result = retest.result();
     if (result == null) {
       return "unfinished";
     }
@@ -79,6 +78,7 @@ public record GroupRow(GroupSummary group, List<CaseSummary> cases) {
     return Stream.concat(
             group.caseIds().stream().map(casesById::get).filter(Objects::nonNull),
             sortRetests(group).map(RetestSummary::retestedCase))
+        .distinct()
         .toList();
   }
 

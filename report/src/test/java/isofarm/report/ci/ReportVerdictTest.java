@@ -3,17 +3,20 @@ package isofarm.report.ci;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.api.campaign.CampaignState;
+import isofarm.api.report.CaseVerdict;
 import isofarm.api.report.GroupStatus;
 import isofarm.api.report.GroupSummary;
+import isofarm.api.report.RetestSummary;
 import isofarm.api.report.SeedCounts;
-import isofarm.api.work.CaseVerdict;
 import isofarm.api.work.FailureKind;
 import isofarm.api.work.TaskResult;
+import isofarm.api.work.Verdict;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.report.Cases;
 import isofarm.report.FakeSource;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -75,13 +78,20 @@ class ReportVerdictTest {
         new GroupSummary(
             writeSkew.group(),
             "read-skew",
+            "read skew",
+            "",
             GroupStatus.STILL_FAILING,
+            Verdict.REPRODUCED,
             false,
             "",
             FakeSource.CAMPAIGN_ID,
+            null,
+            source.groups.get(0).firstBadBuild(),
             1,
             List.of(writeSkew.id()),
-            List.of()));
+            List.of(),
+            List.of(),
+            Map.of()));
     source.addPending(Cases.createCase("b", Cases.WRITE_SKEW));
     assertVerdict(FailOn.NEW, 3, "could not be assigned");
   }
@@ -140,7 +150,7 @@ class ReportVerdictTest {
   void onlyDivergedRetestIsInconclusive(
       GroupStatus status, CaseVerdict verdict, int expectedExitCode) {
     source.addRetest(
-        writeSkew, status, new TaskResult.Retested(verdict, "", new ReplayCounts(20, 0), null));
+        writeSkew, status, new RetestSummary.Result(verdict, "", new ReplayCounts(20, 0), null));
     assertVerdict(FailOn.ANY, expectedExitCode, expectedExitCode == 0 ? "No anomaly" : "retest");
   }
 
@@ -149,7 +159,7 @@ class ReportVerdictTest {
     source.addRetest(
         writeSkew,
         GroupStatus.INCONCLUSIVE,
-        new TaskResult.Retested(CaseVerdict.ABSENT, "", new ReplayCounts(20, 0), null));
+        new RetestSummary.Result(CaseVerdict.ABSENT, "", new ReplayCounts(20, 0), null));
     assertVerdict(FailOn.ANY, 0, "(target.bundle keeps it): 1 group.");
   }
 

@@ -3,10 +3,10 @@ package isofarm.report.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.api.report.CampaignReport;
+import isofarm.api.report.CaseVerdict;
 import isofarm.api.report.GroupStatus;
+import isofarm.api.report.RetestSummary;
 import isofarm.api.report.TargetFailureSummary;
-import isofarm.api.work.CaseVerdict;
-import isofarm.api.work.TaskResult;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.report.Cases;
 import isofarm.report.FakeSource;
@@ -21,8 +21,8 @@ class SummaryTextTest {
 
   @Test
   void groupsAreOrderedByStatusThenSize() throws Exception {
-    TaskResult.Retested fixed =
-        new TaskResult.Retested(
+    RetestSummary.Result fixed =
+        new RetestSummary.Result(
             CaseVerdict.FIXED, "", new ReplayCounts(20, 0), new ReplayCounts(20, 20));
     source.publishCase(Cases.createCase("quiet", Cases.WRITE_SKEW), GroupStatus.NEW, true);
     source.addRetest(Cases.createCase("old", Cases.WRITE_SKEW), GroupStatus.FIXED, fixed);

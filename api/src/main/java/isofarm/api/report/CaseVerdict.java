@@ -1,4 +1,4 @@
-package isofarm.api.work;
+package isofarm.api.report;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import isofarm.base.EnumNames;
@@ -8,9 +8,9 @@ public enum CaseVerdict {
   STILL_FAILING,
   /** Absent on the new build, and reproduced on the control. */
   FIXED,
-  /** Absent on the new build; there was no control. */
+  /** Absent on the new build; no control confirmed it in this campaign. */
   ABSENT,
-  /** Replays diverged, or the control did not reproduce the case. */
+  /** The build was unusable or failed otherwise, or the control did not reproduce the case. */
   INCONCLUSIVE;
 
   @JsonValue

@@ -1,0 +1,142 @@
+package isofarm.coordinator.state;
+
+import isofarm.api.report.BuildSummary;
+import isofarm.api.report.GroupStatus;
+import isofarm.api.work.Verdict;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One group's part of the {@link VerdictMatrix}, and the statuses that follow from it. */
+final class GroupHistory {
+  /** A group's verdict is the first of these that one of its retests has. */
+  private static final List<Verdict> PRECEDENCE =
+      List.of(Verdict.REPRODUCED, Verdict.OTHER_FAILURE, Verdict.UNUSABLE, Verdict.ABSENT);
+
+  final String id;
+
+  /** The provisional groups that became this one. It inherits their notes and muting. */
+  final Set<String> formerIds = new LinkedHashSet<>();
+
+  private final VerdictMatrix matrix;
+  private final NavigableMap<Integer, Column> columns = new TreeMap<>();
+
+  /** The group's findings and retests in one campaign. */
+  record Column(CampaignRecord campaign, List<FindingRecord> findings, List<RetestRecord> retests) {
+    boolean isFailing() {
+      return !findings.isEmpty() || hasReproduction();
+    }
+
+    /** Returns false if the only evidence arrived after the campaign's final report. */
+    boolean wasReportedFailing() {
+      Instant endedAt = campaign.endedAt;
+      return hasReproduction()
+          || findings.stream()
+              .anyMatch(finding -> endedAt == null || !finding.acknowledgedAt.isAfter(endedAt));
+    }
+
+    private boolean hasReproduction() {
+      return retests.stream().anyMatch(retest -> retest.getVerdict() == Verdict.REPRODUCED);
+    }
+  }
+
+  /** The builds between which the group's latest failures began. */
+  record RegressionRange(@Nullable BuildSummary lastGood, BuildSummary firstBad) {}
+
+  GroupHistory(String id, VerdictMatrix matrix) {
+    this.id = id;
+    this.matrix = matrix;
+  }
+
+  boolean hasColumn(CampaignRecord campaign) {
+    return columns.containsKey(campaign.header.index());
+  }
+
+  /** Returns the column of {@code campaign}, after adding it if necessary. */
+  Column getColumn(CampaignRecord campaign) {
+    return columns.computeIfAbsent(
+        campaign.header.index(),
+        unused -> new Column(campaign, new ArrayList<>(), new ArrayList<>()));
+  }
+
+  CampaignRecord getFirstCampaign() {
+    return columns.firstEntry().getValue().campaign();
+  }
+
+  /** Returns the findings of the campaigns below {@code endIndex}, oldest first. */
+  List<FindingRecord> listFindings(int endIndex) {
+    return columns.headMap(endIndex).values().stream()
+        .flatMap(column -> column.findings().stream())
+        .toList();
+  }
+
+  /** A failure counts for its build, and so for every later campaign on the same build. */
+  Verdict computeVerdict(CampaignRecord campaign) {
+    if (listColumnsBackFrom(campaign).stream()
+        .anyMatch(column -> column.isFailing() && column.campaign().hasSameBuild(campaign))) {
+      return Verdict.REPRODUCED;
+    }
+    return getColumn(campaign).retests().stream()
+        .map(matrix::evaluateRetest)
+        .min(Comparator.comparingInt(PRECEDENCE::indexOf))
+        .orElseThrow();
+  }
+
+  GroupStatus computeStatus(CampaignRecord campaign) {
+    return switch (computeVerdict(campaign)) {
+      case REPRODUCED ->
+          listColumnsBackFrom(campaign).stream()
+              .skip(1)
+              .filter(column -> column.wasReportedFailing() || isGood(column))
+              .findFirst()
+              .map(
+                  previous ->
+                      previous.isFailing() ? GroupStatus.STILL_FAILING : GroupStatus.REGRESSED)
+              .orElse(GroupStatus.NEW);
+      case ABSENT ->
+          isConfirmed(getColumn(campaign)) ? GroupStatus.FIXED : GroupStatus.INCONCLUSIVE;
+      case OTHER_FAILURE, UNUSABLE -> GroupStatus.INCONCLUSIVE;
+    };
+  }
+
+  RegressionRange computeRange(CampaignRecord campaign) {
+    CampaignRecord firstBad = null;
+    for (Column column : listColumnsBackFrom(campaign)) {
+      if (column.isFailing()) {
+        firstBad = column.campaign();
+      } else if (firstBad != null && isGood(column)) {
+        return new RegressionRange(column.campaign().getBuild(), firstBad.getBuild());
+      }
+    }
+    return new RegressionRange(null, getFirstCampaign().getBuild());
+  }
+
+  /** A regression needs only an absence before it, with or without a control. */
+  private boolean isGood(Column column) {
+    return !column.isFailing()
+        && column.retests().stream()
+            .allMatch(
+                retest ->
+                    retest.getVerdict() == Verdict.ABSENT
+                        || matrix.evaluateRetest(retest) == Verdict.ABSENT)
+        && computeVerdict(column.campaign()) != Verdict.REPRODUCED;
+  }
+
+  /** Returns whether controls have confirmed the absence of every case, and of some schedule. */
+  private boolean isConfirmed(Column column) {
+    List<ScheduleRow> rows = column.retests().stream().map(matrix::getRow).toList();
+    return rows.stream().anyMatch(ScheduleRow::isFixed)
+        && rows.stream().filter(ScheduleRow::isCase).allMatch(ScheduleRow::isFixed);
+  }
+
+  private Collection<Column> listColumnsBackFrom(CampaignRecord campaign) {
+    return columns.headMap(campaign.header.index(), true).descendingMap().values();
+  }
+}

@@ -1,0 +1,102 @@
+package isofarm.coordinator.state;
+
+import isofarm.api.campaign.GroupEdit;
+import isofarm.api.work.Verdict;
+import isofarm.coordinator.command.Command;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Derives splits and merges from the verdict matrix. An instance serves one leader's term. */
+final class RegroupingPolicy {
+  /** By campaign id, the value of {@link #countResults} at the last evaluation. */
+  private final Map<String, Long> evaluatedCounts = new HashMap<>();
+
+  /** Returns the edits that the retests of {@code campaign} call for, if they have new results. */
+  List<Command> listEdits(FarmState state, CampaignRecord campaign) {
+    Long resultCount = countResults(state, campaign);
+    if (resultCount.equals(evaluatedCounts.put(campaign.getId(), resultCount))) {
+      return List.of();
+    }
+    VerdictMatrix matrix = new VerdictMatrix(state, campaign.getCampaign().name());
+    List<Command> edits = new ArrayList<>();
+    for (GroupHistory group : matrix.listGroups()) {
+      List<String> caseIds =
+          group.hasColumn(campaign) ? listFixedCaseIds(matrix, group, campaign) : List.of();
+      if (!caseIds.isEmpty()) {
+        edits.add(new Command.EditGroup(group.id, new GroupEdit.Split(caseIds)));
+      }
+    }
+    findMergeTargets(state, matrix, campaign)
+        .forEach(
+            (id, targetId) -> edits.add(new Command.EditGroup(id, new GroupEdit.Merge(targetId))));
+    return edits;
+  }
+
+  /** Returns the number of finished retests plus that of their classified reproductions. */
+  private static long countResults(FarmState state, CampaignRecord campaign) {
+    Collection<RetestRecord> retests = campaign.retests.values();
+    return retests.stream().filter(retest -> retest.result() != null).count()
+        + retests.stream()
+            .filter(
+                retest ->
+                    retest.findSuccessor(state).flatMap(FindingRecord::findLatestCause).isPresent())
+            .count();
+  }
+
+  /** A build that fixes some of a group's cases and not others shows that they differ in cause. */
+  private static List<String> listFixedCaseIds(
+      VerdictMatrix matrix, GroupHistory group, CampaignRecord campaign) {
+    GroupHistory.Column column = group.getColumn(campaign);
+    Set<List<Object>> fixedKeys = new HashSet<>();
+    Set<List<Object>> failingKeys = new HashSet<>();
+    for (RetestRecord retest : column.retests()) {
+      ScheduleRow row = matrix.getRow(retest);
+      Verdict verdict = matrix.evaluateRetest(retest);
+      if (retest.result() == null) {
+        return List.of();
+      } else if (row.isCase() && verdict == Verdict.REPRODUCED) {
+        failingKeys.add(row.getVariantKey());
+      } else if (row.isReliableCase() && verdict == Verdict.ABSENT) {
+        fixedKeys.add(row.getVariantKey());
+      }
+    }
+    if (failingKeys.isEmpty()) {
+      return List.of();
+    }
+    int index = campaign.header.index();
+    fixedKeys.removeAll(failingKeys);
+    column
+        .findings()
+        .forEach(finding -> fixedKeys.remove(matrix.getRow(finding, false, index).getVariantKey()));
+    return group.listFindings(index).stream()
+        .map(finding -> matrix.getRow(finding, false, index))
+        .filter(row -> row.isCase() && fixedKeys.contains(row.getVariantKey()))
+        .map(row -> row.finding().id)
+        .toList();
+  }
+
+  /** A new group is not new if its cause is that of an earlier, unclassified case. */
+  private static Map<String, String> findMergeTargets(
+      FarmState state, VerdictMatrix matrix, CampaignRecord campaign) {
+    Map<String, String> targetIds = new TreeMap<>();
+    for (RetestRecord retest : campaign.retests.values()) {
+      FindingRecord retested = state.getFinding(retest.task().findingId());
+      retest
+          .findSuccessor(state)
+          .filter(unused -> retested.hasUnclassifiedCase())
+          .map(matrix::getGroup)
+          .filter(
+              group ->
+                  group.listFindings(campaign.header.index()).stream()
+                      .noneMatch(FindingRecord::hasUnclassifiedCase))
+          .ifPresent(group -> targetIds.putIfAbsent(group.id, matrix.getGroupId(retested)));
+    }
+    return targetIds;
+  }
+}

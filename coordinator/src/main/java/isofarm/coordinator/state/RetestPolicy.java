@@ -1,0 +1,104 @@
+package isofarm.coordinator.state;
+
+import isofarm.api.campaign.CampaignState;
+import isofarm.api.work.Task;
+import isofarm.coordinator.command.CampaignPlan;
+import isofarm.coordinator.command.Command;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Chooses the earlier schedules that a campaign retests, and their controls. */
+final class RetestPolicy {
+  /** The schedule that failed most recently stands for its variant. */
+  private static final Comparator<ScheduleRow> REPRESENTATIVE_ORDER =
+      Comparator.comparingInt(
+              (ScheduleRow row) -> -CampaignRecord.parseIndex(row.getLastFailingCampaignId()))
+          .thenComparing(row -> !row.isReliableCase())
+          .thenComparing(row -> !row.isCase())
+          .thenComparing(row -> row.retests().isEmpty())
+          .thenComparing(row -> row.finding().getBestSchedule().size());
+
+  private RetestPolicy() {}
+
+  static CampaignPlan planCampaign(FarmState state, CampaignRecord campaign) {
+    List<Task.Retest> tasks =
+        selectRows(state, campaign.getCampaign().name(), campaign.header.index()).stream()
+            .map(row -> createTask(state, campaign, row))
+            .filter(task -> !campaign.retests.containsKey(task.getJobId()))
+            .toList();
+    return new CampaignPlan(tasks, countEarlierFindings(state, campaign));
+  }
+
+  /** Returns the retests for findings that reached an ended campaign after this one started. */
+  static Optional<Command> planLateRetests(FarmState state, CampaignRecord campaign) {
+    return campaign.state == CampaignState.QUEUED
+            || campaign.plannedFindingCount == countEarlierFindings(state, campaign)
+        ? Optional.empty()
+        : Optional.of(new Command.AddRetests(campaign.getId(), planCampaign(state, campaign)));
+  }
+
+  /**
+   * Returns the schedules that a campaign at {@code campaignIndex} retests: one for each variant of
+   * each group, and every pending or retained one until it is absent or has a successor.
+   */
+  static List<ScheduleRow> selectRows(FarmState state, String campaignName, int campaignIndex) {
+    VerdictMatrix matrix = new VerdictMatrix(state, campaignName);
+    List<ScheduleRow> selected = new ArrayList<>();
+    for (GroupHistory group : matrix.listGroups()) {
+      List<ScheduleRow> rows = new ArrayList<>();
+      for (FindingRecord finding : group.listFindings(campaignIndex)) {
+        rows.add(matrix.getRow(finding, false, campaignIndex));
+        if (finding.retained != null) {
+          rows.add(matrix.getRow(finding, true, campaignIndex));
+        }
+      }
+      rows.removeIf(row -> !row.isCase() && row.hasSuccessor(state));
+      rows.sort(REPRESENTATIVE_ORDER);
+      Set<List<Object>> variantKeys = new HashSet<>();
+      Set<List<Object>> reliableKeys = new HashSet<>();
+      for (ScheduleRow row : rows) {
+        boolean isFirst = variantKeys.add(row.getVariantKey());
+        boolean isFirstReliable = row.isReliableCase() && reliableKeys.add(row.getVariantKey());
+        if (isFirst || isFirstReliable || (!row.isCase() && !row.isAbsent())) {
+          selected.add(row);
+        }
+      }
+    }
+    return selected;
+  }
+
+  private static Task.Retest createTask(FarmState state, CampaignRecord campaign, ScheduleRow row) {
+    CampaignRecord control = state.getCampaign(row.getLastFailingCampaignId());
+    boolean hasControl = !row.isFixed() && isAvailable(state, control, campaign);
+    boolean needsCause =
+        !row.isCase() || (row.finding().hasUnclassifiedCase() && !row.hasSuccessor(state));
+    return new Task.Retest(
+        0,
+        campaign.getId(),
+        row.finding().id,
+        row.retained(),
+        hasControl ? control.getId() : null,
+        needsCause);
+  }
+
+  private static int countEarlierFindings(FarmState state, CampaignRecord campaign) {
+    return state.listCampaigns(campaign.getCampaign().name()).stream()
+        .filter(
+            earlier -> earlier.header.index() < campaign.header.index() && earlier.state.hasEnded())
+        .mapToInt(earlier -> earlier.findingIds.size())
+        .sum();
+  }
+
+  /** Without a bundle, the same command starts the new build, so it cannot serve as a control. */
+  private static boolean isAvailable(
+      FarmState state, CampaignRecord control, CampaignRecord campaign) {
+    String bundleHash = control.header.submission().bundleHash();
+    return bundleHash == null
+        ? !control.getCampaign().target().equals(campaign.getCampaign().target())
+        : state.bundles.containsKey(bundleHash);
+  }
+}

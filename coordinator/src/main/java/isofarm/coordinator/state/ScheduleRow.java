@@ -1,0 +1,57 @@
+package isofarm.coordinator.state;
+
+import isofarm.api.work.Verdict;
+import isofarm.history.finding.Label;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * One row of the verdict matrix: a finding's best or retained schedule, and its retests.
+ *
+ * @param retests in the order of their campaigns
+ */
+record ScheduleRow(FindingRecord finding, boolean retained, List<RetestRecord> retests) {
+  boolean isCase() {
+    return finding.publishedCase != null && !retained;
+  }
+
+  boolean isReliableCase() {
+    return isCase() && finding.getCase().label() != Label.FLAKY;
+  }
+
+  /** Returns a key that is equal for the rows which can stand for each other within a group. */
+  List<Object> getVariantKey() {
+    return (retained ? Optional.ofNullable(finding.cause) : finding.findLatestCause())
+        .map(cause -> List.<Object>of(retained, cause.key(), cause.variant()))
+        .orElse(List.of(finding.upload.fingerprint().key()));
+  }
+
+  /** Returns the id of the latest campaign on whose build the schedule failed. */
+  String getLastFailingCampaignId() {
+    int index = findLastReproduction();
+    return index < 0 ? finding.upload.campaignId() : retests.get(index).task().campaignId();
+  }
+
+  /** Returns whether the schedule has been absent since it last failed. */
+  boolean isAbsent() {
+    return streamSinceLastFailure().anyMatch(retest -> retest.getVerdict() == Verdict.ABSENT);
+  }
+
+  /** Returns whether a control has confirmed such an absence. */
+  boolean isFixed() {
+    return streamSinceLastFailure().anyMatch(RetestRecord::isConfirmedAbsent);
+  }
+
+  boolean hasSuccessor(FarmState state) {
+    return retests.stream().anyMatch(retest -> retest.findSuccessor(state).isPresent());
+  }
+
+  private Stream<RetestRecord> streamSinceLastFailure() {
+    return retests.stream().skip(findLastReproduction() + 1L);
+  }
+
+  private int findLastReproduction() {
+    return retests.stream().map(RetestRecord::getVerdict).toList().lastIndexOf(Verdict.REPRODUCED);
+  }
+}

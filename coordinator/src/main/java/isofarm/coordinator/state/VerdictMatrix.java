@@ -1,0 +1,140 @@
+package isofarm.coordinator.state;
+
+import isofarm.api.work.Task;
+import isofarm.api.work.Verdict;
+import isofarm.history.proof.TargetFailure;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The findings and retests of the campaigns of one name, by schedule and by group. It is derived
+ * from the stored facts whenever it is needed, and no rule that applies a command reads it.
+ */
+final class VerdictMatrix {
+  private static final Set<String> TARGET_FAILURES =
+      Set.of(TargetFailure.Crash.NAME, TargetFailure.Hang.NAME, TargetFailure.ErrorReply.NAME);
+
+  private final FarmState state;
+  private final Map<RowKey, List<RetestRecord>> rows = new HashMap<>();
+  private final Map<String, GroupHistory> groups = new LinkedHashMap<>();
+
+  /** The pending findings that have followed their successors into another group. */
+  private final Map<FindingRecord, String> movedGroupIds = new HashMap<>();
+
+  private record RowKey(String findingId, boolean retained) {}
+
+  VerdictMatrix(FarmState state, String campaignName) {
+    this.state = state;
+    List<CampaignRecord> campaigns = state.listCampaigns(campaignName);
+    moveToSuccessors(campaigns);
+    for (CampaignRecord campaign : campaigns) {
+      for (FindingRecord finding : state.getMembers(campaign).listDistinctFindings()) {
+        getGroup(finding).getColumn(campaign).findings().add(finding);
+      }
+      campaign.retests.values().forEach(retest -> addRetest(campaign, retest));
+    }
+  }
+
+  Collection<GroupHistory> listGroups() {
+    return groups.values();
+  }
+
+  String getGroupId(FindingRecord finding) {
+    return movedGroupIds.getOrDefault(
+        finding, state.getMembers(state.getCampaign(finding)).getGroupId(finding));
+  }
+
+  GroupHistory getGroup(FindingRecord finding) {
+    return groups.computeIfAbsent(getGroupId(finding), id -> new GroupHistory(id, this));
+  }
+
+  /** Returns a schedule's row, limited to the campaigns below {@code endIndex}. */
+  ScheduleRow getRow(FindingRecord finding, boolean retained, int endIndex) {
+    return new ScheduleRow(
+        finding,
+        retained,
+        rows.getOrDefault(new RowKey(finding.id, retained), List.of()).stream()
+            .filter(retest -> CampaignRecord.parseIndex(retest.task().campaignId()) < endIndex)
+            .toList());
+  }
+
+  /** Returns the row that ends with {@code retest}. */
+  ScheduleRow getRow(RetestRecord retest) {
+    Task.Retest task = retest.task();
+    return getRow(
+        state.getFinding(task.findingId()),
+        task.retained(),
+        CampaignRecord.parseIndex(task.campaignId()) + 1);
+  }
+
+  /**
+   * Returns what a retest is evidence of. A case's absence is none if the bundle that showed the
+   * case does not reproduce it either. A control without a bundle may have been overwritten, and
+   * other schedules have no measured rate, so their controls can only confirm.
+   */
+  Verdict evaluateRetest(RetestRecord retest) {
+    if (isOtherAnomaly(retest) && !getRow(retest).isCase()) {
+      // A schedule that is not minimal also meets other bugs, which have groups of their own.
+      return Verdict.ABSENT;
+    }
+    String controlId = retest.task().controlCampaignId();
+    boolean isRefuted =
+        retest.getVerdict() == Verdict.ABSENT
+            && !retest.isConfirmedAbsent()
+            && controlId != null
+            && state.getCampaign(controlId).header.submission().bundleHash() != null
+            && getRow(retest).isCase();
+    return isRefuted ? Verdict.UNUSABLE : retest.getVerdict();
+  }
+
+  private boolean isOtherAnomaly(RetestRecord retest) {
+    return retest
+        .findUpload(state, Verdict.OTHER_FAILURE)
+        .filter(finding -> !TARGET_FAILURES.contains(finding.upload.anomaly()))
+        .isPresent();
+  }
+
+  /** A schedule other than a case says nothing about its group if it fails for another cause. */
+  private void addRetest(CampaignRecord campaign, RetestRecord retest) {
+    FindingRecord finding = state.getFinding(retest.task().findingId());
+    rows.computeIfAbsent(
+            new RowKey(finding.id, retest.task().retained()), unused -> new ArrayList<>())
+        .add(retest);
+    boolean hasOtherCause =
+        retest
+            .findSuccessor(state)
+            .filter(successor -> !getGroupId(successor).equals(getGroupId(finding)))
+            .isPresent();
+    if (!hasOtherCause || getRow(retest).isCase()) {
+      getGroup(finding).getColumn(campaign).retests().add(retest);
+    }
+  }
+
+  /** A group without a case is provisional: its findings go where their reproductions went. */
+  private void moveToSuccessors(List<CampaignRecord> campaigns) {
+    Map<String, Integer> firstCaseIndexes = new HashMap<>();
+    for (int index = 0; index < campaigns.size(); index++) {
+      for (FindingRecord finding : state.listFindings(campaigns.get(index).caseIds)) {
+        firstCaseIndexes.putIfAbsent(getGroupId(finding), index);
+      }
+    }
+    for (int index = campaigns.size() - 1; index >= 0; index--) {
+      for (RetestRecord retest : campaigns.get(index).retests.values()) {
+        FindingRecord finding = state.getFinding(retest.task().findingId());
+        FindingRecord successor = retest.findSuccessor(state).orElse(null);
+        if (successor != null
+            && firstCaseIndexes.getOrDefault(getGroupId(finding), index) >= index) {
+          if (firstCaseIndexes.getOrDefault(getGroupId(successor), index) >= index) {
+            getGroup(successor).formerIds.add(getGroupId(finding));
+          }
+          movedGroupIds.put(finding, getGroupId(successor));
+        }
+      }
+    }
+  }
+}
