@@ -66,7 +66,8 @@ class WorkerSimulationTest {
         worker.slots().get(0).runNextTask();
         worker.context().flushOutbox();
       }
-      assertThat(farm.startCount).hasValue(101);
+      // The set-up check and the leased seed took two instances.
+      assertThat(farm.startCount).hasValue(102);
       assertThat(worker.context().outbox().countUnsentSightings()).isBetween(1, 50);
 
       farm.restartWorker(0, true);

@@ -1,5 +1,8 @@
 package isofarm.worker.build;
 
+import isofarm.target.InstancePool;
+import isofarm.execution.doctor.Preflight;
+import java.util.concurrent.locks.ReentrantLock;
 import isofarm.api.campaign.CampaignDefinition;
 import isofarm.shrinker.cause.CauseClassifier;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +14,8 @@ public final class Build {
   private final Target target;
   private volatile @Nullable TargetInfo info;
   private @Nullable CauseClassifier classifier;
+private final ReentrantLock setupLock = new ReentrantLock();
+private boolean isSetupChecked;
 
   Build(CampaignDefinition definition, Target target) {
     this.definition = definition;
@@ -25,7 +30,13 @@ public final class Build {
     return target;
   }
 
-  /** Returns null until an instance has reported it. */
+  /** Checks the set-up on a fresh instance of {@code pool}, unless a slot has done so. */
+void checkSetup(InstancePool pool) throws InterruptedException {
+setupLock.lockInterruptibly();
+try { if (!isSetupChecked) { Preflight.checkTarget(pool, definition.campaign()); isSetupChecked = true; } } finally { setupLock.unlock(); }
+}
+
+/** Returns null until an instance has reported it. */
   @Nullable TargetInfo getInfo() {
     return info;
   }

@@ -49,7 +49,7 @@ public final class SlotInstances implements AutoCloseable {
   /** Returns a fresh instance, which the caller passes to {@link #returnInstance}. */
   public Instance acquireInstanceForRun() throws InterruptedException {
     startConcurrency.startBatch(MAX_BATCH_FOR_RUNS, pool::prepareFreshInstances);
-    return pool.acquireFreshInstance();
+    build.checkSetup(pool); return pool.acquireFreshInstance();
   }
 
   public void returnInstance(Instance instance, boolean isReusable) {
