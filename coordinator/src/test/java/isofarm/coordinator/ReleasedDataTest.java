@@ -1,6 +1,7 @@
 package isofarm.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import isofarm.api.CoordinatorClient;
@@ -8,6 +9,7 @@ import isofarm.api.report.CampaignReport;
 import isofarm.api.report.FindingSummary;
 import isofarm.api.status.Member;
 import isofarm.base.DurableFiles;
+import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
 import isofarm.coordinator.setup.ClusterDirectory;
 import isofarm.history.finding.Case;
@@ -30,11 +32,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ReleasedDataTest {
   private static final Path FIXTURES = Path.of("../testdata/format-1");
 
-  /** The values that change because campaign c3 continues without its worker. */
+  /** The values that change because c3 continues without its worker, and a redefined count. */
   private static final Pattern VOLATILE_PATH =
       Pattern.compile(
           "c3-.*/(elapsed_seconds|fuzz_seconds|progress|fuzzing_slot_count|\\d+/state"
-              + "|(seeds|counts)/(leased|pending))");
+              + "|(seeds|counts)/(leased|pending))|.*/skipped_sighting_count");
 
   @TempDir Path root;
 
@@ -55,6 +57,16 @@ class ReleasedDataTest {
 
       assertReleasedReplies(cluster.admin, "snapshot");
     }
+  }
+
+  @Test
+  void unknownFormatIsRefused() throws Exception {
+    Path data = Files.createDirectory(root.resolve("r1"));
+    Files.createFile(data.resolve("replica-format-3"));
+
+    assertThatThrownBy(() -> new TestCluster(root, 1, false))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessage("data directory " + data + " has format 3; this version reads formats 1 and 2");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package isofarm.api.report;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import isofarm.history.finding.ReplayCounts;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,8 @@ public record RetestSummary(CaseSummary retestedCase, boolean retained, @Nullabl
    * @param reason one sentence that justifies {@code verdict}
    * @param controlReplays null if no control was replayed
    */
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+  @JsonTypeName("retested")
   public record Result(
       CaseVerdict verdict,
       String reason,

@@ -22,7 +22,8 @@ final class GroupView {
   private static final Comparator<FindingRecord> BEST_CASE_ORDER =
       Comparator.comparing((FindingRecord finding) -> finding.getCase().label() == Label.FLAKY)
           .thenComparing(finding -> finding.getCase().label())
-          .thenComparing(finding -> finding.getCase().schedule().size());
+          .thenComparing(finding -> finding.getCase().schedule().size())
+          .thenComparingDouble(finding -> finding.publishedAfterSeconds);
 
   private final FarmState state;
   private final CampaignRecord campaign;
@@ -78,6 +79,8 @@ final class GroupView {
         pendingRetests.put(finding.id, result);
       }
     }
+    caseRetests.sort(
+        Comparator.comparingDouble(each -> each.retestedCase().publishedAfterSeconds()));
     return new GroupSummary(
         group.id,
         example.publishedCase == null ? example.upload.anomaly() : example.getCaseAnomaly(),

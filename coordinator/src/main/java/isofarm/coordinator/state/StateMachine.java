@@ -1,5 +1,6 @@
 package isofarm.coordinator.state;
 
+import com.fasterxml.jackson.core.JsonParser;
 import isofarm.api.ApiError;
 import isofarm.api.ApiException;
 import isofarm.api.ErrorCode;
@@ -10,12 +11,13 @@ import isofarm.base.Json;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.CommandResult;
 import isofarm.coordinator.command.LogEntry;
+import isofarm.coordinator.migration.LegacyStateMachine;
 import isofarm.replication.Application;
 import isofarm.replication.BlobHash;
+import java.io.IOError;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -23,10 +25,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Applies commands to the state, and serializes all access to it. */
 public final class StateMachine implements Application {
   private FarmState state = new FarmState();
+
+  /** Holds the state until the first entry or snapshot of format 2. */
+  private @Nullable LegacyStateMachine legacy = new LegacyStateMachine();
 
   /** The stored form of the state. */
   private record Snapshot(int format, FarmState state) {}
@@ -37,16 +43,27 @@ public final class StateMachine implements Application {
   }
 
   @Override
-  public byte[] applyCommand(byte[] command) {
+  public synchronized byte[] applyCommand(byte[] command) {
     try {
-      return Json.MAPPER.writeValueAsBytes(applyEntry(parseEntry(command)));
+      int format = readFormat(command);
+      if (legacy != null && format == LegacyStateMachine.FORMAT) {
+        legacy.applyEntry(Json.MAPPER.readTree(command));
+        return new byte[0];
+      }
+      if (format != LogEntry.FORMAT) {
+        throw new IOException("a log entry has format " + format + "; expected " + LogEntry.FORMAT);
+      }
+      return Json.MAPPER.writeValueAsBytes(
+          applyEntry(Json.MAPPER.readValue(command, LogEntry.class)));
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      // A skipped command would make this replica diverge, so an unreadable one is an Error.
+      throw new IOError(e);
     }
   }
 
   /** Applies a parsed command. A refused command changes only the clock. */
   public synchronized CommandResult<Object> applyEntry(LogEntry entry) {
+    migrateState();
     state.clock.advanceClock(entry);
     try {
       return new CommandResult<>(dispatchCommand(entry.command()), null);
@@ -58,19 +75,26 @@ public final class StateMachine implements Application {
 
   @Override
   public synchronized void writeSnapshot(OutputStream output) throws IOException {
-    Json.MAPPER.writeValue(output, new Snapshot(LogEntry.FORMAT, state));
+    if (legacy != null) {
+      legacy.writeSnapshot(output);
+    } else {
+      Json.MAPPER.writeValue(output, new Snapshot(LogEntry.FORMAT, state));
+    }
   }
 
   @Override
   public synchronized void readSnapshot(InputStream input) throws IOException {
-    state = parseSnapshot(input.readAllBytes());
+    byte[] content = input.readAllBytes();
+    boolean isLegacy = readFormat(content) == LegacyStateMachine.FORMAT;
+    state = isLegacy ? new FarmState() : parseSnapshot(content);
+    legacy = isLegacy ? LegacyStateMachine.readSnapshot(content) : null;
   }
 
   @Override
   public synchronized Set<BlobHash> listReferencedBlobs() {
-    return RetentionRules.listReferencedBlobs(state).stream()
-        .map(BlobHash::new)
-        .collect(Collectors.toSet());
+    Set<String> hashes =
+        legacy != null ? legacy.listReferencedBlobs() : RetentionRules.listReferencedBlobs(state);
+    return hashes.stream().map(BlobHash::new).collect(Collectors.toSet());
   }
 
   /** Writes a snapshot and returns the blobs that it references, atomically. */
@@ -179,29 +203,39 @@ public final class StateMachine implements Application {
     state = restored;
   }
 
-  /** A skipped command would make this replica diverge, so an unreadable one is an Error. */
-  private static LogEntry parseEntry(byte[] command) {
-    try {
-      LogEntry entry = Json.MAPPER.readValue(command, LogEntry.class);
-      requireFormat("a log entry", entry.format());
-      return entry;
-    } catch (IOException | InvalidInputException e) {
-      throw new java.io.IOError(e);
+  /** Every replica converts its state at the same log index: that of the first format-2 entry. */
+  private void migrateState() {
+    if (legacy != null) {
+      try {
+        state = convertState(legacy);
+      } catch (IOException | RuntimeException e) {
+        throw new IOError(e);
+      }
+      legacy = null;
     }
+  }
+
+  private static FarmState convertState(LegacyStateMachine source) throws IOException {
+    return Json.MAPPER.treeToValue(source.convertState(), FarmState.class);
   }
 
   private static FarmState parseSnapshot(byte[] content) throws IOException {
-    requireFormat("the snapshot", Json.MAPPER.readValue(content, FormatField.class).format());
+    int format = readFormat(content);
+    if (format == LegacyStateMachine.FORMAT) {
+      return convertState(LegacyStateMachine.readSnapshot(content));
+    }
+    if (format != LogEntry.FORMAT) {
+      throw new InvalidInputException(
+          "the snapshot has format " + format + "; this version reads format " + LogEntry.FORMAT);
+    }
     return Json.MAPPER.readValue(content, Snapshot.class).state();
   }
 
-  private static void requireFormat(String description, int format) {
-    if (format != LogEntry.FORMAT) {
-      throw new InvalidInputException(
-          description + " has format " + format + "; this version reads format " + LogEntry.FORMAT);
+  /** Reads only the first field, which is the format in every entry and snapshot. */
+  private static int readFormat(byte[] content) throws IOException {
+    try (JsonParser parser = Json.MAPPER.createParser(content)) {
+      parser.nextToken();
+      return "format".equals(parser.nextFieldName()) ? parser.nextIntValue(0) : 0;
     }
   }
-
-  @com.fasterxml.jackson.annotation.JsonIgnoreProperties(ignoreUnknown = true)
-  private record FormatField(int format) {}
 }

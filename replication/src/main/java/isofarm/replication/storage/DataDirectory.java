@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 
@@ -18,11 +19,14 @@ public final class DataDirectory implements AutoCloseable {
   /** The id of the only Raft group, after which Ratis names its directory. */
   public static final UUID GROUP_UUID = new UUID(0, 1);
 
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
   private static final String FORMAT_PREFIX = "replica-format-";
 
   /** The version is in the name of an empty file, whose content cannot become corrupt. */
   private static final String FORMAT_MARKER = FORMAT_PREFIX + FORMAT;
+
+  /** Format 1 has the same files, but its release cannot apply the commands that follow. */
+  private static final String PREVIOUS_MARKER = FORMAT_PREFIX + 1;
 
   private final Path root;
   private final FileChannel lockChannel;
@@ -36,18 +40,23 @@ public final class DataDirectory implements AutoCloseable {
   public static DataDirectory lockDirectory(Path root) throws IOException {
     for (Path path : DurableFiles.listDirectory(DurableFiles.createDirectories(root))) {
       String name = path.getFileName().toString();
-      if (name.startsWith(FORMAT_PREFIX) && !name.equals(FORMAT_MARKER)) {
+      if (name.startsWith(FORMAT_PREFIX)
+          && !List.of(FORMAT_MARKER, PREVIOUS_MARKER).contains(name)) {
         throw new InvalidInputException(
-            "data directory %s has format %s; this version reads format %d"
+            "data directory %s has format %s; this version reads formats 1 and %d"
                 .formatted(root, name.substring(FORMAT_PREFIX.length()), FORMAT));
       }
     }
-    Path marker = root.resolve(FORMAT_MARKER);
+    boolean isUpgrade = Files.exists(root.resolve(PREVIOUS_MARKER));
+    Path marker = root.resolve(isUpgrade ? PREVIOUS_MARKER : FORMAT_MARKER);
     DurableFiles.createMarker(marker);
     FileChannel channel = FileChannel.open(marker, StandardOpenOption.WRITE);
     if (!tryLock(channel)) {
       channel.close();
       throw new IOException("data directory " + root + " is in use by another replica");
+    }
+    if (isUpgrade) {
+      DurableFiles.renameFile(marker, root.resolve(FORMAT_MARKER));
     }
     return new DataDirectory(root, channel);
   }

@@ -1,0 +1,86 @@
+package isofarm.coordinator.state;
+
+import isofarm.api.campaign.GroupEdit;
+import isofarm.api.campaign.Identifier;
+import isofarm.api.report.CampaignReport;
+import isofarm.api.work.Task;
+import isofarm.api.work.TaskResult;
+import isofarm.api.work.Verdict;
+import isofarm.coordinator.Samples;
+import isofarm.coordinator.command.Command;
+import isofarm.coordinator.command.Outcome;
+import isofarm.coordinator.command.Timeouts;
+import isofarm.history.finding.Cause;
+import isofarm.history.finding.ReplayCounts;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+
+/** Runs successive campaigns of one name on a {@link FarmDriver}. */
+final class NightDriver {
+  static final ReplayCounts HIT = new ReplayCounts(1, 1);
+  static final ReplayCounts NO_HIT = new ReplayCounts(20, 0);
+
+  final FarmDriver farm = new FarmDriver();
+  String campaignId;
+
+  /** Ends the current campaign and starts the next. {@code bundleHash} may be null. */
+  void startNight(String bundleHash) {
+    if (campaignId != null) {
+      farm.cancelCampaign(campaignId);
+    }
+    farm.advanceSeconds(1);
+    campaignId =
+        farm.submitCampaign(Samples.createCampaign(Duration.ofHours(8)), bundleHash, false);
+    farm.machine
+        .readState(view -> view.getScheduling(Timeouts.DEFAULT).planStarts())
+        .forEach(start -> farm.apply(start, Boolean.class));
+  }
+
+  /** Returns the unfinished retests, in the order of their findings' acknowledgement. */
+  List<Task.Retest> listRetests() {
+    return farm.machine.readState(
+        view -> {
+          List<String> order =
+              view.state.campaigns.stream()
+                  .flatMap(campaign -> campaign.findingIds.stream())
+                  .toList();
+          return RetestRules.listOpenRetests(view.state.getCampaign(campaignId)).stream()
+              .sorted(
+                  Comparator.comparingInt((Task.Retest task) -> order.indexOf(task.findingId()))
+                      .thenComparing(Task.Retest::retained))
+              .toList();
+        });
+  }
+
+  /** Records a result whose control, if it needs one, reproduces the schedule. */
+  void reportVerdict(Task.Retest task, Verdict verdict, String uploadedId) {
+    ReplayCounts control =
+        verdict == Verdict.ABSENT && task.controlCampaignId() != null ? HIT : null;
+    reportResult(
+        task,
+        new TaskResult.Retested(
+            verdict, "", verdict == Verdict.REPRODUCED ? HIT : NO_HIT, control, uploadedId));
+  }
+
+  void reportResult(Task.Retest task, TaskResult.Retested result) {
+    farm.runTask(task, new Outcome.Plain(result));
+    farm.advanceSeconds(1);
+  }
+
+  void reduceFinding(String findingId, Cause cause) {
+    farm.runTask(new Task.Reduce(0, campaignId, findingId, false, 0), farm.createReduction(cause));
+  }
+
+  void publishFinding(String findingId, Outcome.Shrunk outcome) {
+    farm.runTask(new Task.Publish(0, campaignId, findingId, outcome.cause(), false, 0), outcome);
+  }
+
+  String editGroup(String groupId, GroupEdit edit) {
+    return farm.apply(new Command.EditGroup(groupId, edit), Identifier.class).id();
+  }
+
+  CampaignReport getReport() {
+    return farm.getReport(campaignId);
+  }
+}
