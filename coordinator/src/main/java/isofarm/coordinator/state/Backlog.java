@@ -83,10 +83,18 @@ final class Backlog {
   private static final class CauseGroup {
     final List<Candidate> candidates = new ArrayList<>();
     final Set<String> reliableVariants = new HashSet<>();
-    int flakyCaseCount;
+    final Set<String> flakyCaseIds = new HashSet<>();
 
     /** The publications that gave no case, or one that 1-minimality moved to another cause. */
     int missCount;
+
+    void addCase(FindingRecord finding, Cause cause) {
+      if (finding.getCase().label() == Label.FLAKY) {
+        flakyCaseIds.add(finding.id);
+      } else {
+        reliableVariants.add(cause.variant());
+      }
+    }
   }
 
   Backlog(FarmState state, CampaignRecord campaign) {
@@ -181,15 +189,12 @@ final class Backlog {
       Cause cause = finding.cause;
       Cause caseCause = finding.caseCause;
       if (caseCause != null) {
-        if (finding.getCase().label() == Label.FLAKY) {
-          getGroup.apply(caseCause).flakyCaseCount++;
-        } else {
-          getGroup.apply(caseCause).reliableVariants.add(caseCause.variant());
-        }
+        getGroup.apply(caseCause).addCase(finding, caseCause);
         if (cause != null && finding.retained != null) {
           getGroup.apply(cause).missCount++;
-        } else if (cause != null && finding.getCase().label() != Label.FLAKY) {
-          getGroup.apply(cause).reliableVariants.add(cause.variant());
+        } else if (cause != null) {
+          // The reduction was imprecise, so the case serves its cause too.
+          getGroup.apply(cause).addCase(finding, cause);
         }
       } else if (cause != null) {
         JobRecord job = getJob(finding);
@@ -204,7 +209,8 @@ final class Backlog {
   private void addPublications(CauseGroup group) {
     Set<String> servedVariants = new HashSet<>(group.reliableVariants);
     // A flaky case is a result, so it leaves only one further attempt at a reliable one.
-    int attemptCount = group.missCount + (FIRST_RESULT_ATTEMPT_COUNT - 1) * group.flakyCaseCount;
+    int attemptCount =
+        group.missCount + (FIRST_RESULT_ATTEMPT_COUNT - 1) * group.flakyCaseIds.size();
     group.candidates.sort(Candidate.ORDER);
     for (Candidate candidate : group.candidates) {
       boolean isFirst = servedVariants.isEmpty() && attemptCount < FIRST_RESULT_ATTEMPT_COUNT;

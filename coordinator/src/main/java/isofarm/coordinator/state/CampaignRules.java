@@ -120,7 +120,8 @@ final class CampaignRules {
       campaign.fuzzEndMillis = campaign.startMillis + campaign.getCampaign().duration().toMillis();
     } else if (campaign.state == CampaignState.FUZZING) {
       campaign.fuzzEndMillis = Math.min(campaign.fuzzEndMillis, state.getNow());
-      campaign.drainEndMillis = state.getNow() + campaign.getCampaign().drainTimeout().toMillis();
+      campaign.drainEndMillis =
+          campaign.fuzzEndMillis + campaign.getCampaign().drainTimeout().toMillis();
     }
     campaign.state = phase;
     campaign.endedAt = null;

@@ -76,7 +76,7 @@ public final class SchedulingPolicy {
       Collection<Command.GrantLease> pendingGrants, List<Task.Replay> replays) {
     List<CampaignRecord> started =
         state.listActiveCampaigns().stream()
-            .filter(campaign -> campaign.state != CampaignState.QUEUED)
+            .filter(campaign -> campaign.state != CampaignState.QUEUED || isStartable(campaign))
             .sorted(Comparator.comparingLong(campaign -> campaign.lastTaskId))
             .toList();
     return new JobQueue(
@@ -200,9 +200,10 @@ public final class SchedulingPolicy {
     int slotCount =
         Math.min(countUsableSlots(state, campaign), state.liveSlotCount / campaignCount);
     int coreCount = campaign.getCampaign().target().getCoreCount();
+    // A campaign starts at the next lease request, and until then can preempt to cause one.
+    boolean isFuzzing = campaign.isFuzzing(state.getNow()) || isStartable(campaign);
     CampaignQueue queue =
-        new CampaignQueue(
-            id, campaign.isFuzzing(state.getNow()), slotCount, campaign.usage, state.getNow());
+        new CampaignQueue(id, isFuzzing, slotCount, campaign.usage, state.getNow());
     Set<String> grantedIds = new HashSet<>();
     for (Command.GrantLease grant : pendingGrants) {
       if (grant.task().campaignId().equals(id)) {
@@ -219,7 +220,7 @@ public final class SchedulingPolicy {
             new Job(id, entry.task(), entry.priority(), coreCount, entry.job().failureCount));
       }
     }
-    if (campaign.isFuzzing(state.getNow())) {
+    if (isFuzzing) {
       queue.addJob(new Job(id, null, Priority.FUZZ, coreCount, 0));
     }
     return queue;

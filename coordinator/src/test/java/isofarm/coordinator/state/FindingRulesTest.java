@@ -126,14 +126,19 @@ class FindingRulesTest {
     assertThat(listStates()).containsExactly(FindingState.PUBLISHED, expected);
   }
 
-  @Test
-  void caseOfAnotherCauseDoesNotServeTheFindingsOwnGroup() {
+  @ParameterizedTest
+  @CsvSource({"true, QUEUED", "false, DUPLICATE"})
+  void caseOfAnotherCauseServesTheFindingsOwnOnlyWithoutARetainedSchedule(
+      boolean isRetained, FindingState expected) {
     farm.addReducedFinding(campaignId, "v", "rare");
-    String second = farm.addReducedFinding(campaignId, "v", "rare");
+    farm.addReducedFinding(campaignId, "v", "rare");
+    CaseRef shrunk = farm.createCase(4, Label.CONFIRMED, CAUSE).shrunkCase();
+    CaseRef retained = isRetained ? farm.createCase(9, Label.CONFIRMED, CAUSE).shrunkCase() : null;
 
-    farm.reportOutcome("a", farm.leaseTask("a"), farm.createCase(4, Label.CONFIRMED, CAUSE));
+    farm.reportOutcome(
+        "a", farm.leaseTask("a"), new Outcome.Shrunk(shrunk, "signature", CAUSE, null, retained));
 
-    assertThat(((Task.Publish) farm.leaseTask("a")).findingId()).isEqualTo(second);
+    assertThat(listStates()).containsExactly(FindingState.PUBLISHED, expected);
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.FindingState;
+import isofarm.api.report.FindingSummary;
 import isofarm.api.report.SeedCounts;
 import isofarm.api.report.SeedLedgerReport;
 import isofarm.api.work.FailureKind;
@@ -180,15 +181,20 @@ class StateSimulationTest {
                 .filter(key -> key.startsWith(campaignId + " "))
                 .collect(Collectors.toSet()));
     CampaignReport report = farm.getReport(campaignId);
-    long unfinishedCount =
-        report.pending().stream()
-            .filter(
-                finding ->
-                    finding.state() == FindingState.QUEUED
-                        || finding.state() == FindingState.SHRINKING)
-            .count();
-    assertThat((long) report.summary().unfinishedTaskCount())
-        .isGreaterThanOrEqualTo(unfinishedCount);
+    Set<FindingState> settledStates =
+        Set.of(FindingState.PUBLISHED, FindingState.DUPLICATE, FindingState.FAILED);
+    List<String> idsWithJob =
+        farm.machine.readState(
+            view ->
+                view.state.getBacklog(view.state.getCampaign(campaignId)).listEntries().stream()
+                    .map(Backlog.Entry::task)
+                    .filter(task -> task instanceof Task.Reduce || task instanceof Task.Publish)
+                    .map(task -> ((Task.FindingTask) task).findingId())
+                    .toList());
+    assertThat(farm.coordinator.listFindings(campaignId))
+        .filteredOn(finding -> !settledStates.contains(finding.state()))
+        .extracting(FindingSummary::id)
+        .containsExactlyInAnyOrderElementsOf(idsWithJob);
     assertThat(report.summary().findingCount())
         .isEqualTo(
             bestSizes.keySet().stream().filter(id -> id.startsWith(campaignId + "-")).count());
