@@ -12,7 +12,6 @@ import isofarm.api.ApiException;
 import isofarm.api.CoordinatorClient;
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.finding.FindingUpload;
-import isofarm.api.finding.Shape;
 import isofarm.api.report.CampaignSummary;
 import isofarm.api.report.GroupSummary;
 import isofarm.base.Json;
@@ -22,6 +21,7 @@ import isofarm.coordinator.setup.ClusterDirectory;
 import isofarm.coordinator.setup.Role;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
+import isofarm.history.finding.Fingerprint;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.format.FindingFormat;
 import isofarm.history.step.Reply;
@@ -253,8 +253,11 @@ class NightlyIT {
     return client.uploadFinding(
         campaignId,
         new FindingUpload(
-            new Shape(shapeKey, true),
-            FindingFormat.encodeFinding(new Finding(origin, counterexample))));
+            new Fingerprint(shapeKey, List.of()),
+            FindingFormat.encodeFinding(new Finding(origin, counterexample)),
+            "test",
+            "",
+            null));
   }
 
   private JsonNode readReport() throws IOException {

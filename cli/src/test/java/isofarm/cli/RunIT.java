@@ -1,27 +1,27 @@
 package isofarm.cli;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.io.File;
-import org.apache.commons.io.FileUtils;
-import com.sun.net.httpserver.HttpServer;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.nio.charset.StandardCharsets;
 import static isofarm.cli.IsofarmProcess.runIsofarm;
 import static isofarm.cli.IsofarmProcess.writeStandinCampaign;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpServer;
 import isofarm.base.Json;
+import java.io.File;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.StreamSupport;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -129,24 +129,42 @@ class RunIT {
   }
 
   @Test
-void notifiesWebhookWithoutStoringItsUrl() throws Exception {
-HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-AtomicInteger requestCount = new AtomicInteger();
-server.createContext("/secret-path", exchange -> { requestCount.incrementAndGet(); exchange.sendResponseHeaders(204, -1); exchange.close(); });
-server.start();
-try {
-String webhook = "webhook: http://127.0.0.1:" + server.getAddress().getPort() + "/secret-path";
-runCampaign(writeStandinCampaign(directory, "--engine snapshot --bug lost-update", "snapshot-isolation", webhook), "2s");
-} finally { server.stop(0); }
+  void notifiesWebhookWithoutStoringItsUrl() throws Exception {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    AtomicInteger requestCount = new AtomicInteger();
+    server.createContext(
+        "/secret-path",
+        exchange -> {
+          requestCount.incrementAndGet();
+          exchange.sendResponseHeaders(204, -1);
+          exchange.close();
+        });
+    server.start();
+    try {
+      String webhook =
+          "webhook: http://127.0.0.1:" + server.getAddress().getPort() + "/secret-path";
+      runCampaign(
+          writeStandinCampaign(
+              directory, "--engine snapshot --bug lost-update", "snapshot-isolation", webhook),
+          "2s");
+    } finally {
+      server.stop(0);
+    }
 
-assertThat(requestCount).hasPositiveValue();
-assertThat(Files.getPosixFilePermissions(directory.resolve("out/cluster"))).isEqualTo(PosixFilePermissions.fromString("rwx------"));
-for (File file : FileUtils.listFiles(directory.resolve("out").toFile(), null, true)) {
-assertThat(Files.readString(file.toPath(), StandardCharsets.ISO_8859_1).contains("secret-path")).as("%s has the URL", file).isFalse();
-}
-}
+    assertThat(requestCount).hasPositiveValue();
+    assertThat(Files.getPosixFilePermissions(directory.resolve("out/cluster")))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+    for (File file : FileUtils.listFiles(directory.resolve("out").toFile(), null, true)) {
+      assertThat(
+              Files.readString(file.toPath(), StandardCharsets.ISO_8859_1).contains("secret-path"))
+          .as("%s has the URL", file)
+          .isFalse();
+    }
+  }
 
-@Test void stopsEveryProcessOnInterrupt() throws Exception {
+  @Test
+  void stopsEveryProcessOnInterrupt() throws Exception {
     try (IsofarmProcess run =
         startCampaign(writeStandinCampaign(directory, "--engine locking", "serializable"), "1h")) {
       await()

@@ -73,6 +73,8 @@ public record Campaign(
         name, target, isolation, model, search, newDuration, drainTimeout, deadline, webhook);
   }
 
-  public Campaign withWebhook(@Nullable String newWebhook) { return new Campaign( name, target, isolation, model, search, duration, drainTimeout, deadline, newWebhook);
+  public Campaign withWebhook(@Nullable String newWebhook) {
+    return new Campaign(
+        name, target, isolation, model, search, duration, drainTimeout, deadline, newWebhook);
   }
 }

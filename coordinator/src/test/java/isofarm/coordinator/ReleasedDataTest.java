@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import isofarm.api.CoordinatorClient;
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.FindingSummary;
+import isofarm.api.report.GroupSummary;
+import isofarm.api.report.TargetFailureSummary;
 import isofarm.api.status.Member;
 import isofarm.base.DurableFiles;
 import isofarm.base.InvalidInputException;
@@ -15,6 +17,7 @@ import isofarm.coordinator.setup.ClusterDirectory;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.format.FindingFormat;
+import isofarm.history.format.StepCodec;
 import isofarm.replication.BlobHash;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -80,13 +83,19 @@ class ReleasedDataTest {
     Path expected = FIXTURES.resolve(name).resolve("expected");
     for (String campaignId : List.of("c1", "c2", "c3")) {
       CampaignReport report = client.getReport(campaignId);
-      assertReply(expected, campaignId + "-report", report);
+      assertReply(expected, campaignId + "-report", removePendingGroups(report));
       assertReply(expected, campaignId + "-seeds", client.getSeeds(campaignId));
       assertReply(expected, campaignId + "-findings", client.listFindings(campaignId));
       for (FindingSummary finding : client.listFindings(campaignId)) {
         byte[] history = client.downloadFinding(finding.id());
         assertThat(BlobHash.computeHash(history).hex()).isEqualTo(finding.historyHash());
         assertThat(FindingFormat.decodeFinding(history).origin().seed()).isEqualTo(finding.seed());
+      }
+      for (TargetFailureSummary failure : report.targetFailures()) {
+        assertReply(
+            FIXTURES.resolve("report/failures"),
+            Integer.toString(failure.index()),
+            StepCodec.decodeSteps(client.downloadTargetFailure(campaignId, failure.index())));
       }
       Path bundle = root.resolve("bundle");
       client.downloadBundle(report.summary().bundleHash(), bundle);
@@ -101,6 +110,21 @@ class ReleasedDataTest {
       assertThat(client.getBestSchedule(PathUtils.getBaseName(file)))
           .isEqualTo(Json.MAPPER.readValue(file.toFile(), Counterexample.class));
     }
+  }
+
+  /** The release gave pending findings no group. */
+  private static CampaignReport removePendingGroups(CampaignReport report) {
+    List<GroupSummary> groups =
+        report.groups().stream()
+            .filter(group -> !group.caseIds().isEmpty() || !group.retests().isEmpty())
+            .toList();
+    return new CampaignReport(
+        report.summary(),
+        groups,
+        report.cases(),
+        report.pending(),
+        report.targetFailures(),
+        report.progress());
   }
 
   private static void assertReply(Path directory, String name, Object reply) throws IOException {

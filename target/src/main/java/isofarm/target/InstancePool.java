@@ -1,9 +1,9 @@
 package isofarm.target;
 
-import java.util.List;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -36,7 +36,7 @@ public final class InstancePool implements AutoCloseable {
   private final Deque<Instance> usedInstances = new ArrayDeque<>();
   private final Set<Thread> startingThreads = new HashSet<>();
   private int stoppingCount;
- private boolean isClosed;
+  private boolean isClosed;
 
   /** Creates a pool that keeps {@code spareCount} fresh instances ready after its first use. */
   public InstancePool(Target target, int spareCount) {
@@ -71,9 +71,18 @@ public final class InstancePool implements AutoCloseable {
     }
     startSpares(spareCount);
     try {
-      return awaitStart(spare); } catch (InterruptedException e) { discardWhenStarted(spare); throw e; } }
+      return awaitStart(spare);
+    } catch (InterruptedException e) {
+      discardWhenStarted(spare);
+      throw e;
+    }
+  }
 
-private static Instance awaitStart(CompletableFuture<Instance> spare) throws InterruptedException { try { return spare.get(); } catch (ExecutionException e) {
+  private static Instance awaitStart(CompletableFuture<Instance> spare)
+      throws InterruptedException {
+    try {
+      return spare.get();
+    } catch (ExecutionException e) {
       if (e.getCause() instanceof RuntimeException cause) {
         throw cause;
       }
@@ -146,7 +155,8 @@ private static Instance awaitStart(CompletableFuture<Instance> spare) throws Int
   }
 
   /** Stops {@code instance} in the background. */
-  public synchronized void discardInstance(Instance instance) { stoppingCount++;
+  public synchronized void discardInstance(Instance instance) {
+    stoppingCount++;
     if (isClosed) {
       stopInstance(instance);
     } else {
@@ -166,11 +176,13 @@ private static Instance awaitStart(CompletableFuture<Instance> spare) throws Int
     return true;
   }
 
-  private void evictIdleInstances() { while (evictIdleInstance()) {
-// Each call hands one instance to a background thread.
-} }
+  private void evictIdleInstances() {
+    while (evictIdleInstance()) {
+      // Each call hands one instance to a background thread.
+    }
+  }
 
-private synchronized @Nullable CompletableFuture<Instance> pollSpare() {
+  private synchronized @Nullable CompletableFuture<Instance> pollSpare() {
     return spares.poll();
   }
 
@@ -178,7 +190,8 @@ private synchronized @Nullable CompletableFuture<Instance> pollSpare() {
     return usedInstances.poll();
   }
 
-  private synchronized void startSpares(int count) { while (!isClosed && spares.size() < count && limit.tryAcquirePermit()) {
+  private synchronized void startSpares(int count) {
+    while (!isClosed && spares.size() < count && limit.tryAcquirePermit()) {
       CompletableFuture<Instance> spare = new CompletableFuture<>();
       spares.add(spare);
       background.execute(() -> startSpare(spare));
@@ -225,7 +238,13 @@ private synchronized @Nullable CompletableFuture<Instance> pollSpare() {
 
   private void stopInstance(Instance instance) {
     try {
-      instance.close(); } finally { limit.releasePermit(); synchronized (this) { stoppingCount--; notifyAll(); }
+      instance.close();
+    } finally {
+      limit.releasePermit();
+      synchronized (this) {
+        stoppingCount--;
+        notifyAll();
+      }
     }
   }
 

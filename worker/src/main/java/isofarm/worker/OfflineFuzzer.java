@@ -1,14 +1,15 @@
 package isofarm.worker;
 
-import java.time.Duration;
+import isofarm.api.work.Task;
+import isofarm.worker.build.SlotBuilds;
 import isofarm.worker.task.HeldTask;
+import isofarm.worker.task.TaskRunner;
 import java.io.IOException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import isofarm.worker.build.SlotBuilds;
-import isofarm.api.work.Task;
-import isofarm.worker.task.TaskRunner;
+
 /**
  * Keeps one slot fuzzing during a coordinator outage, with random seeds and the parameters of its
  * last leased seed.

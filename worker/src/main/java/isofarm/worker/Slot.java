@@ -1,25 +1,26 @@
 package isofarm.worker;
 
 import isofarm.api.ApiException;
-import isofarm.worker.outbox.CoordinatorLink;
-import java.time.Duration;
 import isofarm.api.work.FailureKind;
-import isofarm.worker.task.HeldTask;
-import java.io.IOException;
-import isofarm.base.InconclusiveException;
-import isofarm.base.InvalidInputException;
 import isofarm.api.work.LeaseReply;
 import isofarm.api.work.LeaseRequest;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import isofarm.worker.build.SlotBuilds;
-import isofarm.worker.load.StartConcurrency;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskReport;
 import isofarm.api.work.TaskResult;
+import isofarm.base.InconclusiveException;
+import isofarm.base.InvalidInputException;
+import isofarm.worker.build.SlotBuilds;
+import isofarm.worker.load.StartConcurrency;
+import isofarm.worker.outbox.CoordinatorLink;
+import isofarm.worker.task.HeldTask;
 import isofarm.worker.task.TaskRunner;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Leases and runs one task at a time. One thread uses a slot. */
 final class Slot implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Slot.class);
@@ -81,10 +82,13 @@ final class Slot implements AutoCloseable {
       reply = context.link().tryCall(api -> api.leaseTask(request));
     } catch (ApiException e) {
       CoordinatorLink.rethrowIfAccessDenied(e);
-if (previous == null) {
+      if (previous == null) {
         throw e;
       }
-      unreported = previous.result() instanceof TaskResult.Failed ? null : new TaskReport(previous.workerId(), previous.taskId(), describeFailure(e));
+      unreported =
+          previous.result() instanceof TaskResult.Failed
+              ? null
+              : new TaskReport(previous.workerId(), previous.taskId(), describeFailure(e));
       return requestLease();
     }
     if (reply.isPresent() && previous != null) {
@@ -109,7 +113,9 @@ if (previous == null) {
         Duration.ofNanos(lastWorkNanos - startNanos).toMillis());
     unreported = new TaskReport(state.getIdentity().id(), task.taskId(), result);
     if (result instanceof TaskResult.Fuzzed run && !run.sightingCounts().isEmpty()) {
-      context.outbox().queueRunReport(task.campaignId(), unreported, () -> state.forgetTask(task.taskId()));
+      context
+          .outbox()
+          .queueRunReport(task.campaignId(), unreported, () -> state.forgetTask(task.taskId()));
       unreported = null;
     } else if (result instanceof TaskResult.Failed) {
       return enterIdleState(FAILURE_BACKOFF);

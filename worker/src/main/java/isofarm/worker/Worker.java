@@ -1,27 +1,28 @@
 package isofarm.worker;
 
 import isofarm.api.ApiException;
-import isofarm.worker.build.Builds;
-import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
-import isofarm.worker.load.CoreLoad;
+import isofarm.api.work.Heartbeat;
+import isofarm.base.DirectoryLocks;
 import isofarm.target.CpuAffinity;
 import isofarm.target.DaemonThreadFactory;
-import isofarm.base.DirectoryLocks;
-import java.time.Duration;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.nio.channels.FileChannel;
-import isofarm.api.work.Heartbeat;
-import java.io.IOException;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import isofarm.worker.build.Builds;
+import isofarm.worker.load.CoreLoad;
 import isofarm.worker.load.MachineLoad;
 import isofarm.worker.load.SlotScaler;
 import isofarm.worker.load.StartConcurrency;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** The threads of one worker process. */
 public final class Worker implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
@@ -46,7 +47,9 @@ public final class Worker implements AutoCloseable {
     directoryLock =
         DirectoryLocks.lockDirectory(
             config.directory(),
-            "another worker uses " + config.directory() + "; give each worker its own --data directory");
+            "another worker uses "
+                + config.directory()
+                + "; give each worker its own --data directory");
     context = WorkerContext.openContext(config, environment);
     state = context.state();
   }
@@ -91,7 +94,9 @@ public final class Worker implements AutoCloseable {
   private void flushOutbox() throws InterruptedException {
     while (!state.isStopping()) {
       context.flushOutbox();
-      context.outbox().awaitUrgentItem(Collections.max(List.of(RETRY_DELAY, state.getHeartbeatInterval())));
+      context
+          .outbox()
+          .awaitUrgentItem(Collections.max(List.of(RETRY_DELAY, state.getHeartbeatInterval())));
     }
   }
 
@@ -143,7 +148,8 @@ public final class Worker implements AutoCloseable {
     state.beginStopping();
     threads.shutdownNow();
     Builds builds = context.builds();
-    try (directoryLock; builds) {
+    try (directoryLock;
+        builds) {
       threads.awaitTermination(STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
       context.link().tryCommand(api -> api.deregisterWorker(state.getIdentity().id()));
     } catch (IOException | ApiException e) {

@@ -2,6 +2,7 @@ package isofarm.worker;
 
 import java.time.Duration;
 import java.time.Instant;
+
 /** The worker's only source of time. */
 public interface WorkerClock {
   WorkerClock SYSTEM =

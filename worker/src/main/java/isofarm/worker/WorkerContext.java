@@ -1,13 +1,14 @@
 package isofarm.worker;
 
-import isofarm.worker.build.Builds;
-import isofarm.worker.outbox.CoordinatorLink;
 import isofarm.api.work.Heartbeat;
 import isofarm.api.work.HeartbeatReply;
+import isofarm.worker.build.Builds;
+import isofarm.worker.outbox.CoordinatorLink;
+import isofarm.worker.outbox.Outbox;
 import java.io.IOException;
 import java.util.Optional;
-import isofarm.worker.outbox.Outbox;
 import java.util.UUID;
+
 /** The components that the slots of one worker share. None of them starts a thread. */
 record WorkerContext(
     WorkerEnvironment environment,
@@ -18,7 +19,8 @@ record WorkerContext(
 
   static WorkerContext openContext(WorkerConfig config, WorkerEnvironment environment)
       throws IOException {
-    String id = new UUID(environment.random().nextLong(), environment.random().nextLong()).toString();
+    String id =
+        new UUID(environment.random().nextLong(), environment.random().nextLong()).toString();
     WorkerState state = new WorkerState(id, config.host(), config.slotCount());
     CoordinatorLink link = new CoordinatorLink(environment.api(), environment.trafficLog());
     return new WorkerContext(

@@ -1,16 +1,17 @@
 package isofarm.worker;
 
-import java.util.function.BiFunction;
 import isofarm.api.CoordinatorClient;
-import java.time.Duration;
-import java.nio.file.Path;
-import java.util.random.RandomGenerator;
-import java.security.SecureRandom;
-import isofarm.target.Target;
-import isofarm.config.TargetSpec;
-import isofarm.target.Targets;
 import isofarm.api.TrafficLog;
 import isofarm.api.WorkerApi;
+import isofarm.config.TargetSpec;
+import isofarm.target.Target;
+import isofarm.target.Targets;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.function.BiFunction;
+import java.util.random.RandomGenerator;
+
 /**
  * The effects of a worker, which simulations replace.
  *

@@ -1,18 +1,21 @@
 package isofarm.worker;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.time.Duration;
 import isofarm.api.work.Heartbeat;
 import isofarm.api.work.HeartbeatReply;
+import isofarm.api.work.Task;
+import isofarm.api.work.WorkerIdentity;
 import isofarm.worker.task.HeldTask;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
-import isofarm.api.work.Task;
-import isofarm.api.work.WorkerIdentity;
-/** What a worker tells the leader in heartbeats, and the leader's latest instructions. Thread-safe. */
+
+/**
+ * What a worker tells the leader in heartbeats, and the leader's latest instructions. Thread-safe.
+ */
 final class WorkerState {
   private final String id;
   private final String host;

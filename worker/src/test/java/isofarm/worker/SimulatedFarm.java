@@ -1,54 +1,55 @@
 package isofarm.worker;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import isofarm.config.Campaign;
-import isofarm.config.CampaignFile;
-import isofarm.api.report.CampaignReport;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import isofarm.api.CoordinatorUnavailableException;
-import java.time.Duration;
-import java.util.EnumSet;
-import java.nio.file.Files;
-import isofarm.api.report.FindingSummary;
+import isofarm.api.TrafficLog;
+import isofarm.api.WorkerApi;
+import isofarm.api.campaign.Submission;
 import isofarm.api.finding.FindingUpload;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.io.IOException;
-import isofarm.coordinator.InMemoryCoordinator;
-import isofarm.shrinker.InMemoryInstance;
-import isofarm.target.Instance;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import java.lang.reflect.InvocationTargetException;
+import isofarm.api.report.CampaignReport;
+import isofarm.api.report.FindingSummary;
 import isofarm.api.work.LeaseReply;
 import isofarm.api.work.LeaseRequest;
-import java.util.List;
-import java.util.Map;
 import isofarm.api.work.OfflineResult;
-import java.nio.file.Path;
-import java.util.function.Predicate;
-import java.util.Random;
 import isofarm.api.work.ReplayBatch;
 import isofarm.api.work.ReplayBatchReply;
 import isofarm.api.work.ResultStatus;
-import java.util.Set;
-import java.util.SplittableRandom;
-import isofarm.worker.load.StartConcurrency;
-import isofarm.api.campaign.Submission;
-import isofarm.target.Target;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskReport;
 import isofarm.api.work.TaskResult;
-import isofarm.api.TrafficLog;
-import java.util.TreeMap;
-import isofarm.api.WorkerApi;
-import static org.assertj.core.api.Assertions.assertThat;
-import isofarm.standin.server.Feature;
-import isofarm.standin.server.Database;
+import isofarm.config.Campaign;
+import isofarm.config.CampaignFile;
+import isofarm.coordinator.InMemoryCoordinator;
+import isofarm.shrinker.InMemoryInstance;
 import isofarm.standin.engine.Bug;
 import isofarm.standin.engine.EngineKind;
+import isofarm.standin.server.Database;
+import isofarm.standin.server.Feature;
+import isofarm.target.Instance;
+import isofarm.target.Target;
+import isofarm.worker.load.StartConcurrency;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Real workers and the real coordinator on one thread, in virtual time. A seed chooses the order of
@@ -152,7 +153,9 @@ final class SimulatedFarm implements WorkerClock, AutoCloseable {
   void restartWorker(int index, boolean keepsDisk) throws IOException {
     SimulatedWorker dead = workers.get(index);
     dead.slots().forEach(Slot::close);
-    workers.set(index, startWorker(keepsDisk ? dead.directory() : Files.createTempDirectory(directory, "worker")));
+    workers.set(
+        index,
+        startWorker(keepsDisk ? dead.directory() : Files.createTempDirectory(directory, "worker")));
   }
 
   private SimulatedWorker startWorker(Path workerDirectory) throws IOException {
@@ -164,9 +167,14 @@ final class SimulatedFarm implements WorkerClock, AutoCloseable {
                 (proxy, method, arguments) -> sendRequest(method, arguments));
     WorkerContext context =
         WorkerContext.openContext(
-            new WorkerConfig(workerDirectory, "host", SLOT_COUNT, SLOT_COUNT, List.of(), 1 << 30, 1 << 30),
+            new WorkerConfig(
+                workerDirectory, "host", SLOT_COUNT, SLOT_COUNT, List.of(), 1 << 30, 1 << 30),
             new WorkerEnvironment(
-                api, TrafficLog.DISABLED, this, random, (spec, unused) -> new Target(spec, this::startInstance, () -> {})));
+                api,
+                TrafficLog.DISABLED,
+                this,
+                random,
+                (spec, unused) -> new Target(spec, this::startInstance, () -> {})));
     List<Slot> slots =
         IntStream.range(0, SLOT_COUNT)
             .mapToObj(index -> new Slot(index, context, new StartConcurrency(() -> 1, () -> 1)))
@@ -177,7 +185,9 @@ final class SimulatedFarm implements WorkerClock, AutoCloseable {
   private Instance startInstance() {
     SplittableRandom engineRandom = new SplittableRandom(startCount.incrementAndGet());
     return new InMemoryInstance(
-        new Database(EngineKind.SNAPSHOT, bugs, EnumSet.allOf(Feature.class), "in-memory", engineRandom), () -> false);
+        new Database(
+            EngineKind.SNAPSHOT, bugs, EnumSet.allOf(Feature.class), "in-memory", engineRandom),
+        () -> false);
   }
 
   private Object sendRequest(Method method, Object[] arguments) throws Throwable {
@@ -249,8 +259,12 @@ final class SimulatedFarm implements WorkerClock, AutoCloseable {
   }
 
   private void checkResult(long seed, TaskResult.Fuzzed result) {
-    assertThat(result.sightingCounts().keySet()).as("keys of seed %d", seed).allMatch(storedKeys::contains);
-    assertThat(results.computeIfAbsent(seed, unused -> result)).as("result of seed %d", seed).isSameAs(result);
+    assertThat(result.sightingCounts().keySet())
+        .as("keys of seed %d", seed)
+        .allMatch(storedKeys::contains);
+    assertThat(results.computeIfAbsent(seed, unused -> result))
+        .as("result of seed %d", seed)
+        .isSameAs(result);
   }
 
   @Override

@@ -1,24 +1,25 @@
 package isofarm.worker;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.CampaignSummary;
-import java.time.Duration;
-import java.util.EnumSet;
 import isofarm.api.report.FindingSummary;
 import isofarm.api.work.HeartbeatReply;
-import isofarm.history.finding.Label;
-import java.util.List;
-import java.util.stream.LongStream;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.util.Set;
 import isofarm.api.work.Task;
-import org.junit.jupiter.api.io.TempDir;
+import isofarm.history.finding.Label;
+import isofarm.standin.engine.Bug;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import static org.assertj.core.api.Assertions.assertThat;
-import isofarm.standin.engine.Bug;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 @Timeout(300)
 class WorkerSimulationTest {
@@ -41,7 +42,9 @@ class WorkerSimulationTest {
     try (SimulatedFarm farm = new SimulatedFarm(directory, seed, BUGS, DURATION, 2)) {
       farm.runUntil(report -> report.summary().seeds().issued() >= 4);
       farm.faultProbability = 0.03;
-      farm.runUntil(report -> hasEnded(report) || report.summary().elapsedSeconds() > 2 * DURATION.toSeconds());
+      farm.runUntil(
+          report ->
+              hasEnded(report) || report.summary().elapsedSeconds() > 2 * DURATION.toSeconds());
       farm.faultProbability = 0;
       farm.runUntil(WorkerSimulationTest::hasEnded);
 
@@ -50,8 +53,12 @@ class WorkerSimulationTest {
       assertThat(summary.unfinishedTaskCount()).isZero();
       assertThat(summary.totals().seedCount()).isEqualTo(farm.results.size());
       assertThat(summary.totals().lostSightingCount()).isZero();
-      assertThat(farm.listFindings()).extracting(FindingSummary::id).hasSameElementsAs(farm.storedFindingIds);
-      assertThat(farm.getReport().cases()).isNotEmpty().allMatch(published -> published.label() != Label.FLAKY);
+      assertThat(farm.listFindings())
+          .extracting(FindingSummary::id)
+          .hasSameElementsAs(farm.storedFindingIds);
+      assertThat(farm.getReport().cases())
+          .isNotEmpty()
+          .allMatch(published -> published.label() != Label.FLAKY);
     }
   }
 
@@ -119,12 +126,17 @@ class WorkerSimulationTest {
       SimulatedFarm.SimulatedWorker worker = farm.workers.get(0);
       worker.slots().get(0).runNextTask();
       Task.Fuzz first = (Task.Fuzz) farm.listTasks().get(0);
-      worker.context().state().applyReply(
-          new HeartbeatReply(List.of(), List.of(first.taskId() + 1), List.of(), 2, Duration.ZERO));
+      worker
+          .context()
+          .state()
+          .applyReply(
+              new HeartbeatReply(
+                  List.of(), List.of(first.taskId() + 1), List.of(), 2, Duration.ZERO));
       worker.slots().get(0).runNextTask();
       worker.slots().get(0).runNextTask();
 
-      assertThat(farm.results.get(first.seed()).statistics().operationCount()).isGreaterThanOrEqualTo(600);
+      assertThat(farm.results.get(first.seed()).statistics().operationCount())
+          .isGreaterThanOrEqualTo(600);
       assertThat(farm.results.get(first.seed() + 1).statistics().operationCount()).isLessThan(200);
     }
   }

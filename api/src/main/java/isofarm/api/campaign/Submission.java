@@ -20,9 +20,9 @@ public record Submission(
     @Nullable String bundleHash,
     boolean queued,
     boolean resume) {
-/**
- * As a campaign's {@code webhook}, this stands for the URL in the leader's environment variable of
- * the same name. That keeps the URL out of the data directory.
- */
-public static final String WEBHOOK_VARIABLE = "ISOFARM_WEBHOOK";
+  /**
+   * As a campaign's {@code webhook}, this stands for the URL in the leader's environment variable
+   * of the same name. That keeps the URL out of the data directory.
+   */
+  public static final String WEBHOOK_VARIABLE = "ISOFARM_WEBHOOK";
 }

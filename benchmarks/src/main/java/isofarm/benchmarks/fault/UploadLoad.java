@@ -3,14 +3,15 @@ package isofarm.benchmarks.fault;
 import isofarm.api.CoordinatorClient;
 import isofarm.api.TrafficLog;
 import isofarm.api.finding.FindingUpload;
-import isofarm.api.finding.Shape;
 import isofarm.api.report.FindingSummary;
 import isofarm.history.finding.Finding;
+import isofarm.history.finding.Fingerprint;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.format.FindingFormat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
@@ -20,7 +21,7 @@ import java.util.function.BooleanSupplier;
  * share one shape, so only the first is shrunk.
  */
 final class UploadLoad {
-  private static final Shape SHAPE = new Shape("upload-load", true);
+  private static final Fingerprint FINGERPRINT = new Fingerprint("upload-load", List.of());
 
   private final CoordinatorClient client;
   private final Path recordDirectory;
@@ -60,7 +61,8 @@ final class UploadLoad {
         byte[] finding = FindingFormat.encodeFinding(new Finding(copy, original.counterexample()));
         client
             .withTrafficLog(log)
-            .uploadFinding(first.campaignId(), new FindingUpload(SHAPE, finding, null));
+            .uploadFinding(
+                first.campaignId(), new FindingUpload(FINGERPRINT, finding, "", "", null));
         acknowledgedCount.incrementAndGet();
         Thread.sleep(interval.toMillis());
       }

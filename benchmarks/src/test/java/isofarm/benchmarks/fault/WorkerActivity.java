@@ -11,7 +11,7 @@ enum WorkerActivity {
       "\"call\":(\\d+),\"route\":\"POST /v1/campaigns/\\w+/findings\"",
       "\"call\":%s,\"endpoint\""),
   REDUCING(20, "\"type\":\"reduce\",\"task_id\":(\\d+)", "\"task_id\":%s,\"result\""),
-PUBLISHING(500, "\"type\":\"publish\",\"task_id\":(\\d+)", "\"task_id\":%s,\"result\""),
+  PUBLISHING(500, "\"type\":\"publish\",\"task_id\":(\\d+)", "\"task_id\":%s,\"result\""),
   /** Shrinking, after the shrink has sent a checkpoint. */
   CHECKPOINTING(1500, "/checkpoints\",\"body\":\\{\"task_id\":(\\d+)", "\"task_id\":%s,\"result\""),
   CONFIRMING(500, "\"type\":\"confirm\",\"task_id\":(\\d+)", "\"task_id\":%s,\"result\"");

@@ -1,6 +1,5 @@
 package isofarm.cli.campaign;
 
-import java.util.Map;
 import isofarm.base.InconclusiveException;
 import isofarm.cli.Installation;
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,7 @@
 package isofarm.cli.campaign;
 
-import java.util.HashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.attribute.PosixFilePermissions;
-import isofarm.api.campaign.Submission;
 import isofarm.api.CoordinatorClient;
+import isofarm.api.campaign.Submission;
 import isofarm.api.status.Member;
 import isofarm.base.DirectoryLocks;
 import isofarm.coordinator.setup.ClusterConfig;
@@ -17,9 +13,13 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Three coordinator processes and some workers on loopback. Their state is in one directory; their
@@ -44,7 +44,8 @@ public final class LocalCluster implements AutoCloseable {
   public LocalCluster(Path directory) throws IOException {
     this.directory = Files.createDirectories(directory).toAbsolutePath();
     Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
-directoryLock = DirectoryLocks.lockDirectory(
+    directoryLock =
+        DirectoryLocks.lockDirectory(
             directory, "another run uses " + directory + "; choose another --out");
     configDirectory = new SecretDirectory();
     Runtime.getRuntime().addShutdownHook(new Thread(this::close, "cluster-shutdown"));
@@ -57,24 +58,27 @@ directoryLock = DirectoryLocks.lockDirectory(
 
   /** Starts the replicas and returns a client with the admin token. */
   public synchronized CoordinatorClient startReplicas(@Nullable String webhook) throws IOException {
-Map<String, String> environment = new HashMap<>(System.getenv());
-environment.merge("ISOFARM_JAVA_OPTS", REPLICA_JAVA_OPTIONS, (inherited, own) -> own + " " + inherited);
-if (webhook != null) { environment.put(Submission.WEBHOOK_VARIABLE, webhook); }
+    Map<String, String> environment = new HashMap<>(System.getenv());
+    environment.merge(
+        "ISOFARM_JAVA_OPTS", REPLICA_JAVA_OPTIONS, (inherited, own) -> own + " " + inherited);
+    if (webhook != null) {
+      environment.put(Submission.WEBHOOK_VARIABLE, webhook);
+    }
     List<Member> members = ClusterInitializer.allocateLoopbackMembers(REPLICA_COUNT);
     ClusterDirectory cluster =
         ClusterInitializer.initializeDirectory(
             getConfigDirectory(), ClusterConfig.forMembers(members, false));
     for (Member member : members) {
       replicas.add(
-          startChild(
-              "coordinator", member.id(), List.of("--id", member.id()), environment));
+          startChild("coordinator", member.id(), List.of("--id", member.id()), environment));
     }
     return cluster.openClient(Role.ADMIN);
   }
 
   public synchronized void startWorkers(WorkerLayout layout) throws IOException {
     for (int index = 0; index < layout.workerCount(); index++) {
-      workers.add(startChild("worker", "w" + (index + 1), layout.listWorkerOptions(index), Map.of()));
+      workers.add(
+          startChild("worker", "w" + (index + 1), layout.listWorkerOptions(index), Map.of()));
     }
   }
 
@@ -95,7 +99,8 @@ if (webhook != null) { environment.put(Submission.WEBHOOK_VARIABLE, webhook); }
   }
 
   private ChildProcess startChild(
-      String command, String name, List<Object> options, Map<String, String> environment) throws IOException {
+      String command, String name, List<Object> options, Map<String, String> environment)
+      throws IOException {
     List<Object> arguments =
         new ArrayList<>(
             List.of(command, "--config", getConfigDirectory(), "--data", directory.resolve(name)));

@@ -1,6 +1,5 @@
 package isofarm.cli.command;
 
-import isofarm.report.ReportWriter;
 import isofarm.api.CoordinatorClient;
 import isofarm.api.campaign.Submission;
 import isofarm.api.report.CampaignSummary;
@@ -10,6 +9,7 @@ import isofarm.cli.campaign.Demonstration;
 import isofarm.cli.campaign.LocalCluster;
 import isofarm.cli.campaign.WorkerLayout;
 import isofarm.config.Campaign;
+import isofarm.report.ReportWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDateTime;
@@ -70,7 +70,7 @@ public final class RunCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ReportWriter.checkDirectory(outputDirectory);
-Path file = campaignFile != null ? campaignFile : Demonstration.writeCampaign(outputDirectory);
+    Path file = campaignFile != null ? campaignFile : Demonstration.writeCampaign(outputDirectory);
     Campaign campaign = campaignOptions.readCampaign(file);
     int coreCount =
         Math.min(
@@ -78,7 +78,8 @@ Path file = campaignFile != null ? campaignFile : Demonstration.writeCampaign(ou
             campaignFile == null ? Demonstration.CORE_LIMIT : Integer.MAX_VALUE);
     try (LocalCluster cluster = new LocalCluster(outputDirectory.resolve("cluster"))) {
       CampaignFollower follower =
-          new CampaignFollower(cluster.startReplicas(campaign.webhook()), cluster::superviseProcesses);
+          new CampaignFollower(
+              cluster.startReplicas(campaign.webhook()), cluster::superviseProcesses);
       cluster.startWorkers(
           WorkerLayout.chooseLayout(
               workerCount, slotCount, coreCount, campaign.target().maxInstances() != null));
@@ -102,7 +103,9 @@ Path file = campaignFile != null ? campaignFile : Demonstration.writeCampaign(ou
       }
     }
     return new Submission(
-        UUID.randomUUID().toString(), campaign.withWebhook(campaign.webhook() == null ? null : Submission.WEBHOOK_VARIABLE), campaignOptions.chooseBaseSeed(),
+        UUID.randomUUID().toString(),
+        campaign.withWebhook(campaign.webhook() == null ? null : Submission.WEBHOOK_VARIABLE),
+        campaignOptions.chooseBaseSeed(),
         BundleUpload.uploadBundle(client, campaign.target(), outputDirectory),
         false,
         false);

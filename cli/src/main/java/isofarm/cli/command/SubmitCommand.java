@@ -1,6 +1,5 @@
 package isofarm.cli.command;
 
-import isofarm.report.ReportWriter;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -13,6 +12,7 @@ import isofarm.cli.campaign.BundleUpload;
 import isofarm.cli.campaign.CampaignFollower;
 import isofarm.config.Campaign;
 import isofarm.coordinator.setup.Role;
+import isofarm.report.ReportWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -74,8 +74,11 @@ public final class SubmitCommand implements Callable<Integer> {
     if ((campaignFile == null) == (attachedId == null)) {
       throw new InvalidInputException("expected either CAMPAIGN or --attach ID");
     }
-    if (outputDirectory != null) { ReportWriter.checkDirectory(outputDirectory); }
-if (campaignFile == null) { CoordinatorClient client = clusterOptions.openClient(Role.READ);
+    if (outputDirectory != null) {
+      ReportWriter.checkDirectory(outputDirectory);
+    }
+    if (campaignFile == null) {
+      CoordinatorClient client = clusterOptions.openClient(Role.READ);
       return followCampaign(
           client, client.getReport(requireNonNull(attachedId)).summary().id(), List.of());
     }

@@ -1,6 +1,5 @@
 package isofarm.cli.command;
 
-import isofarm.worker.WorkerEnvironment;
 import static java.util.Objects.requireNonNullElse;
 
 import isofarm.api.TrafficLog;
@@ -10,6 +9,7 @@ import isofarm.coordinator.setup.Role;
 import isofarm.target.CpuAffinity;
 import isofarm.worker.Worker;
 import isofarm.worker.WorkerConfig;
+import isofarm.worker.WorkerEnvironment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,7 +94,9 @@ public final class WorkerCommand implements Callable<Integer> {
             trafficLogFile == null ? TrafficLog.DISABLED : TrafficLog.openLog(trafficLogFile);
         Worker worker =
             Worker.startWorker(
-                buildConfig(), WorkerEnvironment.forClient(clusterOptions.openClient(Role.WORKER).withTrafficLog(trafficLog)))) {
+                buildConfig(),
+                WorkerEnvironment.forClient(
+                    clusterOptions.openClient(Role.WORKER).withTrafficLog(trafficLog)))) {
       Runtime.getRuntime().addShutdownHook(new Thread(worker::close, "worker-shutdown"));
       worker.awaitTermination();
     }

@@ -56,12 +56,18 @@ final class WebhookSender {
   /** The URL is often a secret, so it is never logged. */
   private CompletableFuture<?> sendNotification(
       String groupId, Notification notification, int number) {
-    String url = notification.url().equals(Submission.WEBHOOK_VARIABLE) ? System.getenv(Submission.WEBHOOK_VARIABLE) : notification.url();
-if (url == null) {
-LOG.warn("group {} gets no notification, because {} is not set", groupId, Submission.WEBHOOK_VARIABLE);
-return state.submitCommand(new Command.DismissNotification(groupId), Boolean.class);
-}
-if (http == null) {
+    String url =
+        notification.url().equals(Submission.WEBHOOK_VARIABLE)
+            ? System.getenv(Submission.WEBHOOK_VARIABLE)
+            : notification.url();
+    if (url == null) {
+      LOG.warn(
+          "group {} gets no notification, because {} is not set",
+          groupId,
+          Submission.WEBHOOK_VARIABLE);
+      return state.submitCommand(new Command.DismissNotification(groupId), Boolean.class);
+    }
+    if (http == null) {
       http =
           HttpClient.newBuilder()
               .version(HttpClient.Version.HTTP_1_1)

@@ -1,21 +1,24 @@
 package isofarm.worker.build;
 
-import isofarm.target.InstancePool;
-import isofarm.execution.doctor.Preflight;
-import java.util.concurrent.locks.ReentrantLock;
 import isofarm.api.campaign.CampaignDefinition;
+import isofarm.execution.doctor.Preflight;
 import isofarm.shrinker.cause.CauseClassifier;
-import org.jspecify.annotations.Nullable;
+import isofarm.target.InstancePool;
 import isofarm.target.Target;
 import isofarm.target.TargetInfo;
-/** A campaign, its opened target, and what the worker's slots have learned about it. Thread-safe. */
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A campaign, its opened target, and what the worker's slots have learned about it. Thread-safe.
+ */
 public final class Build {
   private final CampaignDefinition definition;
   private final Target target;
   private volatile @Nullable TargetInfo info;
   private @Nullable CauseClassifier classifier;
-private final ReentrantLock setupLock = new ReentrantLock();
-private boolean isSetupChecked;
+  private final ReentrantLock setupLock = new ReentrantLock();
+  private boolean isSetupChecked;
 
   Build(CampaignDefinition definition, Target target) {
     this.definition = definition;
@@ -31,12 +34,19 @@ private boolean isSetupChecked;
   }
 
   /** Checks the set-up on a fresh instance of {@code pool}, unless a slot has done so. */
-void checkSetup(InstancePool pool) throws InterruptedException {
-setupLock.lockInterruptibly();
-try { if (!isSetupChecked) { Preflight.checkTarget(pool, definition.campaign()); isSetupChecked = true; } } finally { setupLock.unlock(); }
-}
+  void checkSetup(InstancePool pool) throws InterruptedException {
+    setupLock.lockInterruptibly();
+    try {
+      if (!isSetupChecked) {
+        Preflight.checkTarget(pool, definition.campaign());
+        isSetupChecked = true;
+      }
+    } finally {
+      setupLock.unlock();
+    }
+  }
 
-/** Returns null until an instance has reported it. */
+  /** Returns null until an instance has reported it. */
   @Nullable TargetInfo getInfo() {
     return info;
   }

@@ -1,11 +1,9 @@
 package isofarm.worker.build;
 
-import java.util.function.BiFunction;
-import isofarm.target.Target;
 import isofarm.api.campaign.CampaignDefinition;
 import isofarm.config.TargetSpec;
 import isofarm.target.InstanceLimit;
-import isofarm.target.Targets;
+import isofarm.target.Target;
 import isofarm.worker.outbox.CoordinatorLink;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -22,7 +21,7 @@ import java.util.stream.Collectors;
 public final class Builds implements AutoCloseable {
   private final CoordinatorLink link;
   private final BiFunction<TargetSpec, Path, Target> targetOpener;
-private final BundleCache bundles;
+  private final BundleCache bundles;
   private final Path instanceDirectory;
   private final ReentrantLock lock = new ReentrantLock();
   private final Map<String, Build> builds = new ConcurrentHashMap<>();
@@ -33,8 +32,13 @@ private final BundleCache bundles;
    */
   private final Map<Integer, InstanceLimit> instanceLimits = new ConcurrentHashMap<>();
 
-  public Builds(CoordinatorLink link, BiFunction<TargetSpec, Path, Target> targetOpener, Path workerDirectory, long cacheLimit) {
-    this.link = link; this.targetOpener = targetOpener;
+  public Builds(
+      CoordinatorLink link,
+      BiFunction<TargetSpec, Path, Target> targetOpener,
+      Path workerDirectory,
+      long cacheLimit) {
+    this.link = link;
+    this.targetOpener = targetOpener;
     bundles = new BundleCache(workerDirectory.resolve("bundles"), link, cacheLimit);
     instanceDirectory = workerDirectory.resolve("instances");
   }
@@ -83,7 +87,8 @@ private final BundleCache bundles;
     }
     return new Build(
         definition,
-        targetOpener.apply(spec, instanceDirectory)
+        targetOpener
+            .apply(spec, instanceDirectory)
             .withInstanceLimit(
                 instanceLimits.computeIfAbsent(spec.getMaxInstanceCount(), InstanceLimit::new)));
   }

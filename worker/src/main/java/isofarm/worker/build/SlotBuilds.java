@@ -1,9 +1,10 @@
 package isofarm.worker.build;
 
+import isofarm.worker.load.StartConcurrency;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import isofarm.worker.load.StartConcurrency;
+
 /** The builds that one slot used last. Two stay open, because a retest needs a control. */
 public final class SlotBuilds implements AutoCloseable {
   private static final int OPEN_BUILD_LIMIT = 2;

@@ -1,17 +1,19 @@
 package isofarm.worker.build;
 
+import static java.util.Objects.requireNonNull;
+
 import isofarm.config.Campaign;
-import java.time.Duration;
-import isofarm.target.Instance;
-import isofarm.target.InstancePool;
-import java.util.List;
 import isofarm.execution.replay.LocalReplayer;
 import isofarm.execution.replay.Replay;
 import isofarm.history.run.ReplayMode;
-import isofarm.worker.load.StartConcurrency;
 import isofarm.history.step.Step;
+import isofarm.target.Instance;
+import isofarm.target.InstancePool;
 import isofarm.target.TargetInfo;
-import static java.util.Objects.requireNonNull;
+import isofarm.worker.load.StartConcurrency;
+import java.time.Duration;
+import java.util.List;
+
 /**
  * One slot's instances of one build. The last used one stays for accelerated replays, across tasks.
  * No instance starts or stops during a fresh replay, since that would change its timing.
@@ -49,7 +51,8 @@ public final class SlotInstances implements AutoCloseable {
   /** Returns a fresh instance, which the caller passes to {@link #returnInstance}. */
   public Instance acquireInstanceForRun() throws InterruptedException {
     startConcurrency.startBatch(MAX_BATCH_FOR_RUNS, pool::prepareFreshInstances);
-    build.checkSetup(pool); return pool.acquireFreshInstance();
+    build.checkSetup(pool);
+    return pool.acquireFreshInstance();
   }
 
   public void returnInstance(Instance instance, boolean isReusable) {

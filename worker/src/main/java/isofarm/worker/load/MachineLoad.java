@@ -1,17 +1,17 @@
 package isofarm.worker.load;
 
-import java.util.List;
-import java.io.UncheckedIOException;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -31,13 +31,19 @@ public final class MachineLoad {
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad());
   }
 
-  /** Returns the available share of the machine's memory, or of the cgroup's limit if it is lower. */
+  /**
+   * Returns the available share of the machine's memory, or of the cgroup's limit if it is lower.
+   */
   public static double measureMemoryShare() {
     OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    return computeMemoryShare(readLines("/proc/meminfo"), system.getFreeMemorySize(), system.getTotalMemorySize());
+    return computeMemoryShare(
+        readLines("/proc/meminfo"), system.getFreeMemorySize(), system.getTotalMemorySize());
   }
 
-  /** Without a cgroup limit, {@code limitBytes} is the machine's size and {@code freeBytes} omits its caches. */
+  /**
+   * Without a cgroup limit, {@code limitBytes} is the machine's size and {@code freeBytes} omits
+   * its caches.
+   */
   static double computeMemoryShare(List<String> meminfoLines, long freeBytes, long limitBytes) {
     Map<String, Long> kibibytes =
         meminfoLines.stream()
@@ -45,7 +51,9 @@ public final class MachineLoad {
             .collect(Collectors.toMap(fields -> fields[0], fields -> Long.parseLong(fields[1])));
     long totalKibibytes = requireNonNull(kibibytes.get("MemTotal"));
     double machineShare = (double) requireNonNull(kibibytes.get("MemAvailable")) / totalKibibytes;
-    return limitBytes / 1024 < totalKibibytes ? Math.min(machineShare, (double) freeBytes / limitBytes) : machineShare;
+    return limitBytes / 1024 < totalKibibytes
+        ? Math.min(machineShare, (double) freeBytes / limitBytes)
+        : machineShare;
   }
 
   static List<String> readLines(String file) {

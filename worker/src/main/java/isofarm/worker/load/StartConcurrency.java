@@ -1,7 +1,8 @@
 package isofarm.worker.load;
 
-import java.util.function.DoubleSupplier;
 import java.util.List;
+import java.util.function.DoubleSupplier;
+
 /**
  * Chooses how many instances a slot starts at once. Starts that mostly wait overlap at no cost;
  * starts that compute would only delay the first.
@@ -31,7 +32,8 @@ public final class StartConcurrency {
   }
 
   public static StartConcurrency forCores(List<Integer> cores) {
-    return new StartConcurrency(new CoreLoad(cores)::measureBusyShare, MachineLoad::measureMemoryShare);
+    return new StartConcurrency(
+        new CoreLoad(cores)::measureBusyShare, MachineLoad::measureMemoryShare);
   }
 
   /** Calls {@code starter} with a count from 1 to {@code maxCount}, and measures its load. */

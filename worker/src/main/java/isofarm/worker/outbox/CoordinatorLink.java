@@ -1,14 +1,11 @@
 package isofarm.worker.outbox;
 
-import isofarm.api.WorkerApi;
 import isofarm.api.ApiException;
-import isofarm.api.CoordinatorClient;
 import isofarm.api.CoordinatorUnavailableException;
 import isofarm.api.ErrorCode;
 import isofarm.api.TrafficLog;
-import java.time.Duration;
+import isofarm.api.WorkerApi;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +38,8 @@ public final class CoordinatorLink {
 
   /** A refused token is no verdict on the request, and ends the worker. */
   public static void rethrowIfAccessDenied(ApiException refusal) {
-    if (refusal.getCode() == ErrorCode.UNAUTHENTICATED || refusal.getCode() == ErrorCode.FORBIDDEN) {
+    if (refusal.getCode() == ErrorCode.UNAUTHENTICATED
+        || refusal.getCode() == ErrorCode.FORBIDDEN) {
       throw refusal;
     }
   }
@@ -52,7 +50,12 @@ public final class CoordinatorLink {
 
   /** Returns false during an outage. */
   public boolean tryCommand(Command command) throws InterruptedException {
-    return tryCall(api -> { command.sendRequest(api); return true; }).isPresent();
+    return tryCall(
+            api -> {
+              command.sendRequest(api);
+              return true;
+            })
+        .isPresent();
   }
 
   /** Returns the reply, or nothing during an outage. */
@@ -83,7 +86,6 @@ public final class CoordinatorLink {
       if (reply.isPresent()) {
         return reply.get();
       }
-      
     }
   }
 }

@@ -1,23 +1,24 @@
 package isofarm.worker.outbox;
 
 import isofarm.api.ApiException;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
 import isofarm.api.work.OfflineResult;
-import java.nio.file.Path;
-import java.util.function.Predicate;
-import java.util.Queue;
-import java.util.concurrent.Semaphore;
-import isofarm.search.Sighting;
 import isofarm.api.work.TaskReport;
 import isofarm.api.work.TaskResult;
+import isofarm.search.Sighting;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * What slots hand over without waiting: sightings, and results. A run's result is sent only after
  * the coordinator has stored a finding for each of its fingerprint keys, so the death of the worker
@@ -75,7 +76,8 @@ public final class Outbox {
   public void queueRunReport(String campaignId, TaskReport report, Runnable onDelivered) {
     QueuedResult queued = new QueuedResult(api -> api.reportResult(report), onDelivered);
     finishedRuns.add(
-        new FinishedRun(campaignId, (TaskResult.Fuzzed) report.result(), () -> results.add(queued)));
+        new FinishedRun(
+            campaignId, (TaskResult.Fuzzed) report.result(), () -> results.add(queued)));
     urgentItems.release();
   }
 
@@ -84,7 +86,8 @@ public final class Outbox {
     Runnable onSettled =
         () -> {
           OfflineResult offline = new OfflineResult(workerId, offlineResultCount++, seed, result);
-          results.add(new QueuedResult(api -> api.reportOfflineResult(campaignId, offline), () -> {}));
+          results.add(
+              new QueuedResult(api -> api.reportOfflineResult(campaignId, offline), () -> {}));
         };
     finishedRuns.add(new FinishedRun(campaignId, result, onSettled));
   }
@@ -124,7 +127,8 @@ public final class Outbox {
     }
     for (int index = 0; index < finishedCount; index++) {
       FinishedRun run = finishedRuns.remove();
-      if (run.result().sightingCounts().keySet().stream().anyMatch(getSender(run.campaignId())::isPending)) {
+      if (run.result().sightingCounts().keySet().stream()
+          .anyMatch(getSender(run.campaignId())::isPending)) {
         finishedRuns.add(run);
       } else {
         run.onSettled().run();

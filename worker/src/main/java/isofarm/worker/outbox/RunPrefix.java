@@ -1,9 +1,10 @@
 package isofarm.worker.outbox;
 
-import java.time.Instant;
-import java.util.List;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.step.Step;
+import java.time.Instant;
+import java.util.List;
+
 /**
  * The steps of a run up to a check, and what else an upload of their sightings states.
  *

@@ -1,19 +1,20 @@
 package isofarm.worker.outbox;
 
-import java.util.ArrayList;
-import java.util.Comparator;
+import isofarm.api.finding.FindingUpload;
 import isofarm.history.finding.Finding;
 import isofarm.history.format.FindingFormat;
-import isofarm.api.finding.FindingUpload;
-import java.util.HashSet;
 import isofarm.history.run.KnownGroup;
+import isofarm.search.Novelty;
+import isofarm.search.Sighting;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import isofarm.search.Novelty;
 import java.util.Set;
-import isofarm.search.Sighting;
-import java.util.stream.Stream;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+
 /**
  * The most novel sightings of one campaign that the coordinator has not stored, a few for each
  * fingerprint key. It performs no I/O. Thread-safe.
@@ -33,7 +34,9 @@ final class SightingSample {
 
   private final Map<String, List<Candidate>> candidatesByKey = new TreeMap<>();
 
-  /** Candidates that were sampled out. The coordinator may admit them once its backlog is shorter. */
+  /**
+   * Candidates that were sampled out. The coordinator may admit them once its backlog is shorter.
+   */
   private final List<Candidate> retained = new ArrayList<>();
 
   private final Set<String> seenKeys = new HashSet<>();
@@ -50,7 +53,11 @@ final class SightingSample {
     FindingUpload encodeUpload() {
       Finding finding = new Finding(run.origin(), sighting.cutCounterexample(run.steps()));
       return new FindingUpload(
-          sighting.fingerprint(), FindingFormat.encodeFinding(finding), run.host(), run.targetLog(), run.checkedAt());
+          sighting.fingerprint(),
+          FindingFormat.encodeFinding(finding),
+          run.host(),
+          run.targetLog(),
+          run.checkedAt());
     }
   }
 
@@ -118,7 +125,8 @@ final class SightingSample {
   }
 
   private Candidate scoreSighting(RunPrefix run, Sighting sighting) {
-    return new Candidate(run, sighting, Novelty.scoreFingerprint(sighting.fingerprint(), knownGroups));
+    return new Candidate(
+        run, sighting, Novelty.scoreFingerprint(sighting.fingerprint(), knownGroups));
   }
 
   private static void insertCandidate(List<Candidate> best, Candidate candidate, int limit) {

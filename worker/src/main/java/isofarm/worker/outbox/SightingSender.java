@@ -1,20 +1,20 @@
 package isofarm.worker.outbox;
 
 import isofarm.api.ApiException;
+import isofarm.api.finding.FindingUpload;
+import isofarm.api.finding.Offer;
+import isofarm.api.finding.OfferReply;
+import isofarm.api.finding.OfferReply.Decision;
+import isofarm.history.finding.Fingerprint;
+import isofarm.worker.outbox.SightingSample.Candidate;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import isofarm.api.finding.FindingUpload;
-import isofarm.history.finding.Fingerprint;
-import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import isofarm.api.finding.Offer;
-import isofarm.api.finding.OfferReply;
-import java.util.Optional;
-import isofarm.api.finding.OfferReply.Decision;
-import isofarm.worker.outbox.SightingSample.Candidate;
 
 /**
  * Offers the sample and the spooled findings of one campaign, and uploads those that the
@@ -33,12 +33,14 @@ record SightingSender(String campaignId, SightingSample sample, CoordinatorLink 
     List<Candidate> candidates = sample.takeCandidates();
     for (Candidate candidate : candidates) {
       RunPrefix run = candidate.run();
-      link.getTrafficLog().recordSighting(campaignId, run.origin().seed(), candidate.getKey(), run.checkedAt());
+      link.getTrafficLog()
+          .recordSighting(campaignId, run.origin().seed(), candidate.getKey(), run.checkedAt());
     }
     List<Decision> decisions =
         offerFingerprints(candidates.stream().map(each -> each.sighting().fingerprint()).toList());
     int sentCount = 0;
-    while (sentCount < decisions.size() && applyDecision(candidates.get(sentCount), decisions.get(sentCount))) {
+    while (sentCount < decisions.size()
+        && applyDecision(candidates.get(sentCount), decisions.get(sentCount))) {
       sentCount++;
     }
     candidates.subList(sentCount, candidates.size()).forEach(this::spoolCandidate);
@@ -62,7 +64,8 @@ record SightingSender(String campaignId, SightingSample sample, CoordinatorLink 
   }
 
   /** Returns false if the coordinator is unavailable. */
-  private boolean applyDecision(Candidate candidate, Decision decision) throws InterruptedException {
+  private boolean applyDecision(Candidate candidate, Decision decision)
+      throws InterruptedException {
     if (decision == Decision.UPLOAD) {
       return uploadFinding(candidate.encodeUpload());
     } else if (decision == Decision.DUPLICATE) {
@@ -74,11 +77,16 @@ record SightingSender(String campaignId, SightingSample sample, CoordinatorLink 
   }
 
   /** Returns the decisions in order. They end where the coordinator became unavailable. */
-  private List<Decision> offerFingerprints(List<Fingerprint> fingerprints) throws InterruptedException {
+  private List<Decision> offerFingerprints(List<Fingerprint> fingerprints)
+      throws InterruptedException {
     List<Decision> decisions = new ArrayList<>();
-    for (int start = 0; start < fingerprints.size() && start == decisions.size(); start += FINGERPRINTS_PER_OFFER) {
+    for (int start = 0;
+        start < fingerprints.size() && start == decisions.size();
+        start += FINGERPRINTS_PER_OFFER) {
       decisions.addAll(
-          sendOffer(fingerprints.subList(start, Math.min(fingerprints.size(), start + FINGERPRINTS_PER_OFFER))));
+          sendOffer(
+              fingerprints.subList(
+                  start, Math.min(fingerprints.size(), start + FINGERPRINTS_PER_OFFER))));
     }
     for (int index = 0; index < decisions.size(); index++) {
       if (decisions.get(index) == Decision.DUPLICATE) {

@@ -1,26 +1,26 @@
 package isofarm.worker.outbox;
 
-import java.util.Comparator;
-import java.util.concurrent.CopyOnWriteArrayList;
-import org.apache.commons.codec.digest.DigestUtils;
-import isofarm.base.DurableFiles;
-import java.io.File;
-import org.apache.commons.io.FileUtils;
-import java.nio.file.Files;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import isofarm.api.finding.FindingUpload;
-import isofarm.history.finding.Fingerprint;
-import java.io.IOException;
+import isofarm.base.DurableFiles;
 import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
-import com.fasterxml.jackson.databind.JsonNode;
+import isofarm.history.finding.Fingerprint;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.zip.CRC32C;
+import org.apache.commons.codec.digest.DigestUtils;
+import org.apache.commons.io.FileUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.Optional;
-import java.nio.file.Path;
-import java.util.TreeSet;
-import java.util.zip.CRC32C;
 
 /**
  * Findings that wait on disk for the coordinator. Each is one checksummed file, and survives a
@@ -53,7 +53,9 @@ final class Spool {
 
   /** Returns once the finding is on disk. A finding that is spooled already changes nothing. */
   void addFinding(String campaignId, FindingUpload upload, double novelty) throws IOException {
-    Path file = directory.resolve(DigestUtils.sha256Hex(campaignId + DigestUtils.sha256Hex(upload.finding())) + SUFFIX);
+    Path file =
+        directory.resolve(
+            DigestUtils.sha256Hex(campaignId + DigestUtils.sha256Hex(upload.finding())) + SUFFIX);
     if (entries.stream().noneMatch(entry -> entry.file().equals(file))) {
       Content content = new Content(FORMAT, campaignId, upload, novelty, computeChecksum(upload));
       DurableFiles.writeAtomically(file, Json.MAPPER.writeValueAsBytes(content));
@@ -90,7 +92,11 @@ final class Spool {
   private void registerEntry(Path file, Content content) {
     entries.add(
         new Entry(
-            file, content.campaignId(), content.upload().fingerprint(), content.novelty(), file.toFile().length()));
+            file,
+            content.campaignId(),
+            content.upload().fingerprint(),
+            content.novelty(),
+            file.toFile().length()));
   }
 
   private static Optional<Content> readContent(Path file) {
@@ -106,7 +112,9 @@ final class Spool {
         ((ObjectNode) tree).put("novelty", 1);
       }
       Content content = Json.MAPPER.treeToValue(tree, Content.class);
-      if (content == null || content.upload() == null || content.checksum() != computeChecksum(content.upload())) {
+      if (content == null
+          || content.upload() == null
+          || content.checksum() != computeChecksum(content.upload())) {
         throw new IOException("checksum mismatch");
       }
       return Optional.of(content);
@@ -120,7 +128,10 @@ final class Spool {
   private static void migrateUpload(ObjectNode upload) {
     Fingerprint fingerprint = new Fingerprint(upload.at("/shape/key").asText(), List.of());
     upload.remove("shape");
-    upload.put("host", "").put("target_log", "").set("fingerprint", Json.MAPPER.valueToTree(fingerprint));
+    upload
+        .put("host", "")
+        .put("target_log", "")
+        .set("fingerprint", Json.MAPPER.valueToTree(fingerprint));
   }
 
   private static long computeChecksum(FindingUpload upload) {

@@ -1,13 +1,14 @@
 package isofarm.worker.replay;
 
-import java.io.IOException;
 import isofarm.base.Json;
-import java.util.List;
 import isofarm.execution.replay.Replay;
+import isofarm.history.format.StepCodec;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Step;
-import isofarm.history.format.StepCodec;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
+
 /** The content of a replay job and of its result. */
 public final class ReplayCodec {
   /** A replay job; {@code schedule} is in {@code StepCodec} form. */
@@ -31,7 +32,8 @@ public final class ReplayCodec {
   }
 
   public static byte[] encodeReplay(Replay replay) {
-    return writeJson(new Result(StepCodec.encodeSteps(replay.steps()), replay.withSteps(List.of())));
+    return writeJson(
+        new Result(StepCodec.encodeSteps(replay.steps()), replay.withSteps(List.of())));
   }
 
   static Replay decodeReplay(byte[] content) {

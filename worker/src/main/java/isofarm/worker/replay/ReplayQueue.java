@@ -1,21 +1,22 @@
 package isofarm.worker.replay;
 
+import isofarm.execution.replay.Replay;
+import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Step;
+import isofarm.worker.WorkerClock;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
 import java.util.Deque;
-import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import isofarm.execution.replay.Replay;
-import isofarm.history.run.ReplayMode;
 import java.util.Set;
-import isofarm.history.step.Step;
-import isofarm.worker.WorkerClock;
+import java.util.concurrent.CompletableFuture;
+
 /**
  * The replays of one task that are waiting or posted to the coordinator, oldest first. A replay's
  * result comes only from where it is now: taking the faster of two would bias the counts behind
@@ -50,7 +51,7 @@ final class ReplayQueue {
   private long entryCount;
   private int helperCount;
   private boolean isHelperCountStale = true;
-private boolean isLocalSlotIdle = true;
+  private boolean isLocalSlotIdle = true;
 
   ReplayQueue(WorkerClock clock) {
     this.clock = clock;
@@ -74,7 +75,7 @@ private boolean isLocalSlotIdle = true;
   synchronized Optional<Entry> pollLocalEntry() {
     Optional<Entry> next = entries.values().stream().filter(this::mayRunLocally).findFirst();
     next.ifPresent(entry -> removeEntry(entry.id()));
-isLocalSlotIdle = next.isEmpty();
+    isLocalSlotIdle = next.isEmpty();
     return next;
   }
 
@@ -92,7 +93,9 @@ isLocalSlotIdle = next.isEmpty();
     if (durations.size() > DURATION_COUNT) {
       durations.remove();
     }
-    isHelperCountStale = true; isLocalSlotIdle = true; if (isSpread(mode)) {
+    isHelperCountStale = true;
+    isLocalSlotIdle = true;
+    if (isSpread(mode)) {
       notifyAll();
     }
   }
@@ -101,12 +104,15 @@ isLocalSlotIdle = next.isEmpty();
   synchronized Optional<Changes> pollChanges() {
     List<Entry> added =
         entries.values().stream()
-            .filter(entry -> !postNanosById.containsKey(entry.id())).skip(isLocalSlotIdle ? 1 : 0)
+            .filter(entry -> !postNanosById.containsKey(entry.id()))
+            .skip(isLocalSlotIdle ? 1 : 0)
             .filter(entry -> !localOnlyIds.contains(entry.id()) && isSpread(entry.mode()))
             .limit(Math.max(0, helperCount - postNanosById.size()))
             .toList();
     added.forEach(entry -> postNanosById.put(entry.id(), clock.getNanos()));
-    if (postNanosById.isEmpty() && cancelledIds.isEmpty() && !(isHelperCountStale && isSpread(latestMode))) {
+    if (postNanosById.isEmpty()
+        && cancelledIds.isEmpty()
+        && !(isHelperCountStale && isSpread(latestMode))) {
       return Optional.empty();
     }
     Changes changes =
@@ -152,14 +158,17 @@ isLocalSlotIdle = next.isEmpty();
     Long postNanos = postNanosById.get(entry.id());
     return postNanos == null
         || getDurations(entry.mode()).stream()
-            .allMatch(duration -> clock.hasElapsed(postNanos, duration.multipliedBy(OVERDUE_FACTOR)));
+            .allMatch(
+                duration -> clock.hasElapsed(postNanos, duration.multipliedBy(OVERDUE_FACTOR)));
   }
 
   /** One slow accelerated replay is no evidence, because it may have started an instance. */
   private boolean isSpread(ReplayMode mode) {
     Deque<Duration> durations = getDurations(mode);
     return mode == ReplayMode.FRESH
-        || durations.stream().filter(duration -> duration.compareTo(MIN_REMOTE_DURATION) >= 0).count()
+        || durations.stream()
+                .filter(duration -> duration.compareTo(MIN_REMOTE_DURATION) >= 0)
+                .count()
             > Math.max(1, durations.size() / 2);
   }
 

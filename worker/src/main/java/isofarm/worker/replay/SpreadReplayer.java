@@ -1,21 +1,22 @@
 package isofarm.worker.replay;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import isofarm.worker.outbox.CoordinatorLink;
-import isofarm.target.DaemonThreadFactory;
-import java.time.Duration;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import isofarm.execution.replay.Replay;
 import isofarm.api.work.ReplayBatch;
 import isofarm.api.work.ReplayBatchReply;
-import isofarm.history.run.ReplayMode;
+import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
+import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Step;
-import java.util.concurrent.TimeUnit;
+import isofarm.target.DaemonThreadFactory;
 import isofarm.worker.WorkerClock;
+import isofarm.worker.outbox.CoordinatorLink;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Replays on the local slot, and posts slow replays that queue up behind it as jobs for other
  * slots. The local slot takes back a job that is lost or overdue, so progress never depends on a
@@ -33,10 +34,11 @@ public final class SpreadReplayer implements Replayer, AutoCloseable {
   private final ReplayQueue queue;
   private final List<Thread> threads = new ArrayList<>();
   private final CompletableFuture<Void> localTermination;
-  /** Completes when the latest local replay has returned its instance. */
- private volatile CompletableFuture<Void> localReplay = CompletableFuture.completedFuture(null);
 
-private volatile boolean isClosed;
+  /** Completes when the latest local replay has returned its instance. */
+  private volatile CompletableFuture<Void> localReplay = CompletableFuture.completedFuture(null);
+
+  private volatile boolean isClosed;
 
   /** Runs one replay on the calling thread. */
   public interface LocalSlot {
@@ -58,7 +60,8 @@ private volatile boolean isClosed;
 
   /** Lets other slots run replays, as jobs of the lease {@code taskId}. */
   public void startExchange(CoordinatorLink link, String workerId, long taskId) {
-    var unused = startLoop(() -> exchangeReplays(link, createBatch(workerId, taskId, queue.takeChanges())));
+    var unused =
+        startLoop(() -> exchangeReplays(link, createBatch(workerId, taskId, queue.takeChanges())));
   }
 
   @Override
@@ -82,7 +85,8 @@ private volatile boolean isClosed;
           } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
           } catch (RuntimeException e) {
-            LOGGER.warn("replaying locally, because an exchange of replays failed: {}", e.toString());
+            LOGGER.warn(
+                "replaying locally, because an exchange of replays failed: {}", e.toString());
           }
         },
         loop -> {
@@ -94,27 +98,35 @@ private volatile boolean isClosed;
 
   private void replayLocally(ReplayQueue.Entry entry) throws InterruptedException {
     long startNanos = clock.getNanos();
-localReplay = new CompletableFuture<>();
+    localReplay = new CompletableFuture<>();
     try {
       Replay replay = local.replaySchedule(entry.schedule(), entry.mode());
       queue.recordLocalDuration(entry.mode(), Duration.ofNanos(clock.getNanos() - startNanos));
       completeEntry(entry, replay);
     } catch (RuntimeException | Error e) {
       entry.result().completeExceptionally(e);
-    } finally { entry.result().cancel(false); localReplay.complete(null);
+    } finally {
+      entry.result().cancel(false);
+      localReplay.complete(null);
     }
   }
 
-  private static ReplayBatch createBatch(String workerId, long taskId, ReplayQueue.Changes changes) {
+  private static ReplayBatch createBatch(
+      String workerId, long taskId, ReplayQueue.Changes changes) {
     List<ReplayBatch.Entry> added =
         changes.added().stream()
-            .map(entry -> new ReplayBatch.Entry(entry.id(), ReplayCodec.encodeRequest(entry.schedule(), entry.mode())))
+            .map(
+                entry ->
+                    new ReplayBatch.Entry(
+                        entry.id(), ReplayCodec.encodeRequest(entry.schedule(), entry.mode())))
             .toList();
     Duration maxWait = changes.awaitedIds().isEmpty() ? Duration.ZERO : POLL_WAIT;
-    return new ReplayBatch(workerId, taskId, added, changes.cancelledIds(), changes.awaitedIds(), maxWait);
+    return new ReplayBatch(
+        workerId, taskId, added, changes.cancelledIds(), changes.awaitedIds(), maxWait);
   }
 
-  private void exchangeReplays(CoordinatorLink link, ReplayBatch batch) throws InterruptedException {
+  private void exchangeReplays(CoordinatorLink link, ReplayBatch batch)
+      throws InterruptedException {
     ReplayBatchReply reply =
         link.tryCall(api -> api.exchangeReplays(batch))
             .orElseGet(() -> new ReplayBatchReply(List.of(), batch.awaitedIds(), 0));
@@ -136,7 +148,9 @@ localReplay = new CompletableFuture<>();
     isClosed = true;
     queue.listEntries().forEach(entry -> entry.result().cancel(false));
     // An interrupt discards the instance, which costs more than the rest of a fast replay.
-    localReplay.completeOnTimeout(null, ReplayQueue.MIN_REMOTE_DURATION.toMillis(), TimeUnit.MILLISECONDS).join();
+    localReplay
+        .completeOnTimeout(null, ReplayQueue.MIN_REMOTE_DURATION.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
     threads.forEach(Thread::interrupt);
     localTermination.join();
   }

@@ -7,7 +7,6 @@ import isofarm.api.finding.Checkpoint;
 import isofarm.api.finding.ScheduleSize;
 import isofarm.api.work.Task;
 import isofarm.history.finding.Counterexample;
-import isofarm.history.finding.ReplayCounts;
 import isofarm.shrinker.ShrinkListener;
 import isofarm.target.DaemonThreadFactory;
 import isofarm.worker.outbox.CoordinatorLink;
@@ -41,7 +40,7 @@ final class CheckpointSender implements ShrinkListener, AutoCloseable {
 
   @Override
   public void acceptCheckpoint(Counterexample checkpoint) {
-if (unsent.getAndSet(new Checkpoint(task.taskId(), checkpoint, null)) == null) {
+    if (unsent.getAndSet(new Checkpoint(task.taskId(), checkpoint, null)) == null) {
       sender.execute(() -> saveCheckpoint(requireNonNull(unsent.getAndSet(null))));
     }
   }

@@ -1,27 +1,28 @@
 package isofarm.worker.task;
 
-import isofarm.shrinker.Confirmation;
-import isofarm.worker.outbox.CoordinatorLink;
-import isofarm.history.finding.Counterexample;
-import isofarm.history.finding.Finding;
-import isofarm.history.format.FindingFormat;
-import isofarm.shrinker.LabeledSchedule;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import isofarm.shrinker.MinimalCase;
-import isofarm.history.finding.Minimality;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import isofarm.shrinker.ReducedFinding;
-import isofarm.history.finding.ReplayCounts;
-import isofarm.execution.replay.Replayer;
-import isofarm.shrinker.ShrinkListener;
-import isofarm.shrinker.Shrinker;
 import isofarm.api.work.ShrunkCase;
-import isofarm.worker.build.SlotInstances;
-import isofarm.target.TargetInfo;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
+import isofarm.execution.replay.Replayer;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Finding;
+import isofarm.history.finding.Minimality;
+import isofarm.history.finding.ReplayCounts;
+import isofarm.history.format.FindingFormat;
+import isofarm.shrinker.Confirmation;
+import isofarm.shrinker.LabeledSchedule;
+import isofarm.shrinker.MinimalCase;
+import isofarm.shrinker.ReducedFinding;
+import isofarm.shrinker.ShrinkListener;
+import isofarm.shrinker.Shrinker;
+import isofarm.target.TargetInfo;
+import isofarm.worker.build.SlotInstances;
+import isofarm.worker.outbox.CoordinatorLink;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** The tasks that turn a stored finding into a case. */
 record FindingTasks(CoordinatorLink link, SlotInstances instances, Replayer replayer) {
   private static final Logger LOGGER = LoggerFactory.getLogger(FindingTasks.class);
@@ -65,13 +66,20 @@ record FindingTasks(CoordinatorLink link, SlotInstances instances, Replayer repl
   private Shrinker createShrinker(ShrinkListener listener) throws InterruptedException {
     TargetInfo info = instances.fetchTargetInfo();
     return new Shrinker(
-        instances.getCampaign().model(), info, instances.getBuild().getClassifier(info), replayer, listener);
+        instances.getCampaign().model(),
+        info,
+        instances.getBuild().getClassifier(info),
+        replayer,
+        listener);
   }
 
-  private static TaskResult createResult(Task task, Shrinker shrinker, Optional<TaskResult> success) {
+  private static TaskResult createResult(
+      Task task, Shrinker shrinker, Optional<TaskResult> success) {
     LOGGER.debug("{}: {}", task.getJobId(), shrinker.getCost());
     return success.orElseGet(
-        () -> new TaskResult.NotReproduced(new ReplayCounts((int) shrinker.getCost().freshReplayCount(), 0)));
+        () ->
+            new TaskResult.NotReproduced(
+                new ReplayCounts((int) shrinker.getCost().freshReplayCount(), 0)));
   }
 
   private static TaskResult convertCase(MinimalCase minimal) {
@@ -82,13 +90,19 @@ record FindingTasks(CoordinatorLink link, SlotInstances instances, Replayer repl
         minimal.retained() == null ? null : convertSchedule(minimal.retained(), null));
   }
 
-  private static ShrunkCase convertSchedule(LabeledSchedule schedule, @Nullable Minimality minimality) {
+  private static ShrunkCase convertSchedule(
+      LabeledSchedule schedule, @Nullable Minimality minimality) {
     return new ShrunkCase(
-        schedule.counterexample(), schedule.label(), schedule.replays(), minimality, schedule.targetLog());
+        schedule.counterexample(),
+        schedule.label(),
+        schedule.replays(),
+        minimality,
+        schedule.targetLog());
   }
 
   private Finding downloadFinding(Task.FindingTask task) throws InterruptedException {
-    return FindingFormat.decodeFinding(link.awaitCall(api -> api.downloadFinding(task.findingId())));
+    return FindingFormat.decodeFinding(
+        link.awaitCall(api -> api.downloadFinding(task.findingId())));
   }
 
   private Counterexample downloadCheckpoint(Task.FindingTask task) throws InterruptedException {

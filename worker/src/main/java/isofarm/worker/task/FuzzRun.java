@@ -1,21 +1,22 @@
 package isofarm.worker.task;
 
-import isofarm.config.Campaign;
-import isofarm.target.Instance;
-import isofarm.base.Json;
-import java.util.List;
-import java.util.Map;
-import isofarm.search.RunListener;
-import isofarm.history.finding.RunOrigin;
-import isofarm.worker.outbox.RunPrefix;
-import isofarm.search.RunResult;
-import isofarm.history.run.RunStatistics;
-import isofarm.search.Sighting;
-import isofarm.history.step.Step;
-import isofarm.history.proof.TargetFailure;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
+import isofarm.base.Json;
+import isofarm.config.Campaign;
+import isofarm.history.finding.RunOrigin;
+import isofarm.history.proof.TargetFailure;
+import isofarm.history.run.RunStatistics;
+import isofarm.history.step.Step;
+import isofarm.search.RunListener;
+import isofarm.search.RunResult;
+import isofarm.search.Sighting;
+import isofarm.target.Instance;
+import isofarm.worker.outbox.RunPrefix;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+
 /** One seed on one fresh instance. It hands its sightings to the outbox and never waits for I/O. */
 final class FuzzRun implements RunListener {
   private final TaskRunner runner;
@@ -44,11 +45,17 @@ final class FuzzRun implements RunListener {
 
   @Override
   public void acceptSightings(List<Step> steps, List<Sighting> sightings) {
-    sightings.forEach(sighting -> sightingCounts.merge(sighting.fingerprint().key(), 1, Integer::sum));
-    boolean needsLog = sightings.stream().anyMatch(sighting -> sighting.failure() instanceof TargetFailure);
+    sightings.forEach(
+        sighting -> sightingCounts.merge(sighting.fingerprint().key(), 1, Integer::sum));
+    boolean needsLog =
+        sightings.stream().anyMatch(sighting -> sighting.failure() instanceof TargetFailure);
     RunPrefix prefix =
         new RunPrefix(
-            origin, steps, runner.worker().host(), needsLog ? instance.readLog() : "", runner.clock().getWallTime());
+            origin,
+            steps,
+            runner.worker().host(),
+            needsLog ? instance.readLog() : "",
+            runner.clock().getWallTime());
     runner.outbox().addSightings(task.campaignId(), prefix, sightings);
   }
 
@@ -61,6 +68,11 @@ final class FuzzRun implements RunListener {
 
   TaskResult.Fuzzed createResult(RunResult run) {
     return new TaskResult.Fuzzed(
-        origin.build(), run.statistics(), run.feedback(), sightingCounts, run.failure() instanceof TargetFailure.Crash || run.failure() instanceof TargetFailure.Hang);
+        origin.build(),
+        run.statistics(),
+        run.feedback(),
+        sightingCounts,
+        run.failure() instanceof TargetFailure.Crash
+            || run.failure() instanceof TargetFailure.Hang);
   }
 }

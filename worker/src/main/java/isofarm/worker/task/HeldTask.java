@@ -1,8 +1,9 @@
 package isofarm.worker.task;
 
-import java.util.concurrent.atomic.AtomicLong;
 import isofarm.api.work.Heartbeat;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+
 /** A leased task, from its lease reply until its result is acknowledged. Thread-safe. */
 public final class HeldTask {
   private final long taskId;

@@ -1,23 +1,24 @@
 package isofarm.worker.task;
 
-import isofarm.history.finding.Case;
-import isofarm.history.finding.Counterexample;
-import isofarm.history.finding.Finding;
-import isofarm.history.format.FindingFormat;
 import isofarm.api.finding.FindingUpload;
-import isofarm.history.finding.Fingerprint;
-import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import isofarm.execution.replay.Replayer;
-import isofarm.shrinker.Retest;
-import isofarm.shrinker.RetestResult;
-import isofarm.history.finding.RunOrigin;
-import isofarm.worker.build.SlotInstances;
-import isofarm.worker.replay.SpreadReplayer;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
+import isofarm.execution.replay.Replayer;
+import isofarm.history.finding.Case;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Finding;
+import isofarm.history.finding.Fingerprint;
+import isofarm.history.finding.RunOrigin;
+import isofarm.history.format.FindingFormat;
+import isofarm.shrinker.Retest;
+import isofarm.shrinker.RetestResult;
+import isofarm.worker.build.SlotInstances;
+import isofarm.worker.replay.SpreadReplayer;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Replays an earlier campaign's schedule on the build of {@code instances}. */
 record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) {
 
@@ -39,12 +40,15 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
   }
 
   /** The control's replays stay on this slot, because replay jobs run on the task's own build. */
-  private @Nullable SpreadReplayer openControl(HeldTask held) throws IOException, InterruptedException {
+  private @Nullable SpreadReplayer openControl(HeldTask held)
+      throws IOException, InterruptedException {
     String controlId = task.controlCampaignId();
     return controlId == null
         ? null
         : new SpreadReplayer(
-            runner.builds().getInstances(controlId)::replaySchedule, runner.clock(), held::recordProgress);
+            runner.builds().getInstances(controlId)::replaySchedule,
+            runner.clock(),
+            held::recordProgress);
   }
 
   /** The coordinator judges the control's replays itself. */

@@ -1,23 +1,28 @@
 package isofarm.worker.task;
 
-import isofarm.config.Campaign;
-import isofarm.worker.outbox.CoordinatorLink;
-import java.io.IOException;
-import isofarm.target.Instance;
-import isofarm.worker.outbox.Outbox;
-import isofarm.worker.replay.ReplayCodec;
-import isofarm.search.RunResult;
-import isofarm.search.SeedRunner;
-import isofarm.worker.build.SlotBuilds;
-import isofarm.worker.build.SlotInstances;
-import isofarm.worker.replay.SpreadReplayer;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
-import isofarm.worker.WorkerClock;
 import isofarm.api.work.WorkerIdentity;
+import isofarm.config.Campaign;
+import isofarm.search.RunResult;
+import isofarm.search.SeedRunner;
+import isofarm.target.Instance;
+import isofarm.worker.WorkerClock;
+import isofarm.worker.build.SlotBuilds;
+import isofarm.worker.build.SlotInstances;
+import isofarm.worker.outbox.CoordinatorLink;
+import isofarm.worker.outbox.Outbox;
+import isofarm.worker.replay.ReplayCodec;
+import isofarm.worker.replay.SpreadReplayer;
+import java.io.IOException;
+
 /** Runs the tasks of one slot. */
 public record TaskRunner(
-    CoordinatorLink link, Outbox outbox, SlotBuilds builds, WorkerIdentity worker, WorkerClock clock) {
+    CoordinatorLink link,
+    Outbox outbox,
+    SlotBuilds builds,
+    WorkerIdentity worker,
+    WorkerClock clock) {
 
   public TaskResult runTask(Task task, HeldTask held) throws IOException, InterruptedException {
     if (task instanceof Task.Fuzz fuzz) {
@@ -29,7 +34,8 @@ public record TaskRunner(
       return runReplay(replay, held, instances);
     }
     held.allowInterrupts();
-    try (SpreadReplayer replayer = new SpreadReplayer(instances::replaySchedule, clock, held::recordProgress)) {
+    try (SpreadReplayer replayer =
+        new SpreadReplayer(instances::replaySchedule, clock, held::recordProgress)) {
       replayer.startExchange(link, worker.id(), task.taskId());
       FindingTasks findings = new FindingTasks(link, instances, replayer);
       if (task instanceof Task.Reduce reduce) {
@@ -70,7 +76,8 @@ public record TaskRunner(
     held.allowInterrupts();
     try {
       return new TaskResult.ReplayOutput(
-          ReplayCodec.encodeReplay(instances.replaySchedule(request.decodeSchedule(), request.mode())));
+          ReplayCodec.encodeReplay(
+              instances.replaySchedule(request.decodeSchedule(), request.mode())));
     } finally {
       held.forbidInterrupts();
     }

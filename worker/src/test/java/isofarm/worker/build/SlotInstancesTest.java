@@ -1,39 +1,47 @@
 package isofarm.worker.build;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import isofarm.config.Campaign;
-import isofarm.api.campaign.CampaignDefinition;
-import isofarm.config.CampaignFile;
-import java.util.EnumSet;
-import java.nio.file.Files;
-import isofarm.shrinker.InMemoryInstance;
-import isofarm.target.Instance;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import isofarm.history.run.ReplayMode;
-import java.util.Set;
-import java.util.SplittableRandom;
-import isofarm.worker.load.StartConcurrency;
-import isofarm.history.step.Step;
-import isofarm.target.Target;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.provider.ValueSource;
-import isofarm.history.step.Verb;
 import static org.assertj.core.api.Assertions.assertThat;
-import isofarm.standin.server.Feature;
-import isofarm.standin.server.Database;
-import isofarm.standin.engine.EngineKind;
+
+import isofarm.api.campaign.CampaignDefinition;
+import isofarm.config.Campaign;
+import isofarm.config.CampaignFile;
+import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import isofarm.shrinker.InMemoryInstance;
+import isofarm.standin.engine.EngineKind;
+import isofarm.standin.server.Database;
+import isofarm.standin.server.Feature;
+import isofarm.target.Instance;
+import isofarm.target.Target;
+import isofarm.worker.load.StartConcurrency;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class SlotInstancesTest {
   private static final List<Step> SCHEDULE =
-      List.of(new Step(1, new Request(Verb.BEGIN, "snapshot-isolation", ""), new Reply.Status("OK"), 0, false, null));
+      List.of(
+          new Step(
+              1,
+              new Request(Verb.BEGIN, "snapshot-isolation", ""),
+              new Reply.Status("OK"),
+              0,
+              false,
+              null));
 
   /** The instances that are starting or stopping. */
   private final AtomicInteger transitionCount = new AtomicInteger();
@@ -49,11 +57,15 @@ class SlotInstancesTest {
         CampaignFile.readCampaign(
             Files.writeString(
                 directory.resolve("c.yaml"),
-                "target: {command: [unused, '{port}'], max_instances: %d}\nisolation: serializable".formatted(maxInstances)));
+                "target: {command: [unused, '{port}'], max_instances: %d}\nisolation: serializable"
+                    .formatted(maxInstances)));
     Build build =
-        new Build(new CampaignDefinition("c1", campaign, null), new Target(campaign.target(), this::startInstance, () -> {}));
+        new Build(
+            new CampaignDefinition("c1", campaign, null),
+            new Target(campaign.target(), this::startInstance, () -> {}));
 
-    try (SlotInstances instances = new SlotInstances(build, new StartConcurrency(() -> 0, () -> 1))) {
+    try (SlotInstances instances =
+        new SlotInstances(build, new StartConcurrency(() -> 0, () -> 1))) {
       for (int index = 0; index < 10; index++) {
         instances.replaySchedule(SCHEDULE, ReplayMode.FRESH);
       }
@@ -66,7 +78,13 @@ class SlotInstancesTest {
     simulateTransition();
     Instance engine =
         new InMemoryInstance(
-            new Database(EngineKind.SNAPSHOT, Set.of(), EnumSet.allOf(Feature.class), "", new SplittableRandom(1)), () -> false);
+            new Database(
+                EngineKind.SNAPSHOT,
+                Set.of(),
+                EnumSet.allOf(Feature.class),
+                "",
+                new SplittableRandom(1)),
+            () -> false);
     return (Instance)
         Proxy.newProxyInstance(
             Instance.class.getClassLoader(),

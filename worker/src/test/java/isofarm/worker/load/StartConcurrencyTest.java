@@ -1,10 +1,12 @@
 package isofarm.worker.load;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
-import org.junit.jupiter.params.provider.CsvSource;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.provider.CsvSource;
+
 class StartConcurrencyTest {
   @ParameterizedTest
   @CsvSource({"1.0, 0.9, 1", "0.3, 0.9, 2", "0.0, 0.9, 4", "0.0, 0.3, 1"})
@@ -14,7 +16,12 @@ class StartConcurrencyTest {
     List<Integer> counts = new ArrayList<>();
 
     for (int batch = 0; batch < 2; batch++) {
-      concurrency.startBatch(4, count -> { counts.add(count); return count; });
+      concurrency.startBatch(
+          4,
+          count -> {
+            counts.add(count);
+            return count;
+          });
     }
 
     assertThat(counts).containsExactly(1, expected);

@@ -1,18 +1,22 @@
 package isofarm.worker.outbox;
 
-import isofarm.history.finding.Fingerprint;
-import isofarm.history.run.KnownGroup;
-import java.util.List;
-import isofarm.search.Sighting;
-import isofarm.history.proof.TargetFailure;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.history.finding.Fingerprint;
+import isofarm.history.proof.TargetFailure;
+import isofarm.history.run.KnownGroup;
+import isofarm.search.Sighting;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
 class SightingSampleTest {
   private final SightingSample sample = new SightingSample();
 
   private boolean addSighting(String key, String feature, int stepCount) {
     return sample.addSighting(
-        null, new Sighting(new TargetFailure.Crash(key), new Fingerprint(key, List.of(feature)), stepCount));
+        null,
+        new Sighting(
+            new TargetFailure.Crash(key), new Fingerprint(key, List.of(feature)), stepCount));
   }
 
   private List<Integer> takeStepCounts() {
@@ -21,9 +25,12 @@ class SightingSampleTest {
 
   @Test
   void keepsNovelSightingAndEachKeyInFlood() {
-    sample.setKnownGroups(List.of(new KnownGroup("g").addSample(new Fingerprint("a", List.of("common")))), 1);
+    sample.setKnownGroups(
+        List.of(new KnownGroup("g").addSample(new Fingerprint("a", List.of("common")))), 1);
     for (int stepCount = 1; stepCount <= 1000; stepCount++) {
-      boolean isFirst = addSighting(stepCount == 700 ? "b" : "a", stepCount == 500 ? "rare" : "common", stepCount);
+      boolean isFirst =
+          addSighting(
+              stepCount == 700 ? "b" : "a", stepCount == 500 ? "rare" : "common", stepCount);
       assertThat(isFirst).isEqualTo(stepCount == 1 || stepCount == 700);
     }
 

@@ -1,24 +1,25 @@
 package isofarm.worker.outbox;
 
-import java.io.File;
-import org.apache.commons.io.FileUtils;
-import isofarm.history.finding.Finding;
-import isofarm.history.format.FindingFormat;
-import isofarm.history.finding.Fingerprint;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import isofarm.api.finding.FindingUpload;
+import isofarm.history.finding.Finding;
+import isofarm.history.finding.Fingerprint;
+import isofarm.history.format.FindingFormat;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SpoolTest {
   private static final FindingUpload UPLOAD =
-      new FindingUpload(new Fingerprint("lost-update", List.of("a")), new byte[] {1, 2, 3}, "host", "", null);
+      new FindingUpload(
+          new Fingerprint("lost-update", List.of("a")), new byte[] {1, 2, 3}, "host", "", null);
 
   @TempDir Path directory;
 
@@ -34,27 +35,35 @@ class SpoolTest {
   }
 
   @Test
-void opensReleasedSpool() throws IOException {
-FileUtils.copyDirectory(new File("../testdata/format-1/spool"), directory.toFile());
-Spool spool = new Spool(directory);
-
-assertThat(spool.listEntries("c3")).hasSize(4).extracting(entry -> entry.fingerprint().key()).contains("late-read|read-skew");
-for (Spool.Entry entry : spool.listEntries()) {
-Finding finding = FindingFormat.decodeFinding(spool.readUpload(entry).orElseThrow().finding());
-assertThat(finding.counterexample().countOperations()).isPositive();
-}
-}
-
-@Test void detectsCorruptFinding() throws IOException {
+  void opensReleasedSpool() throws IOException {
+    FileUtils.copyDirectory(new File("../testdata/format-1/spool"), directory.toFile());
     Spool spool = new Spool(directory);
-    spool.addFinding("c1", UPLOAD, 1); Spool.Entry entry = spool.listEntries().get(0);
+
+    assertThat(spool.listEntries("c3"))
+        .hasSize(4)
+        .extracting(entry -> entry.fingerprint().key())
+        .contains("late-read|read-skew");
+    for (Spool.Entry entry : spool.listEntries()) {
+      Finding finding =
+          FindingFormat.decodeFinding(spool.readUpload(entry).orElseThrow().finding());
+      assertThat(finding.counterexample().countOperations()).isPositive();
+    }
+  }
+
+  @Test
+  void detectsCorruptFinding() throws IOException {
+    Spool spool = new Spool(directory);
+    spool.addFinding("c1", UPLOAD, 1);
+    Spool.Entry entry = spool.listEntries().get(0);
     Files.writeString(entry.file(), Files.readString(entry.file()).replace("AQID", "AQIE"));
     assertThat(spool.readUpload(entry)).isEmpty();
   }
 
   @Test
   void refusesUnknownFormat() throws IOException {
-    Spool spool = new Spool(directory); spool.addFinding("c1", UPLOAD, 1); Path file = spool.listEntries().get(0).file();
+    Spool spool = new Spool(directory);
+    spool.addFinding("c1", UPLOAD, 1);
+    Path file = spool.listEntries().get(0).file();
     Files.writeString(file, Files.readString(file).replace("\"format\":2", "\"format\":3"));
     assertThatThrownBy(() -> new Spool(directory)).hasMessageContaining("has format 3");
   }

@@ -1,13 +1,15 @@
 package isofarm.worker.replay;
 
-import java.util.List;
-import isofarm.execution.replay.Replay;
-import isofarm.history.step.Step;
-import isofarm.history.proof.TargetFailure;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.execution.replay.Replay;
+import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
 class ReplayCodecTest {
   @Test
   void preservesStepsAndFailures() {
@@ -20,6 +22,8 @@ class ReplayCodecTest {
             false,
             "log");
 
-    assertThat(ReplayCodec.decodeReplay(ReplayCodec.encodeReplay(replay))).usingRecursiveComparison().isEqualTo(replay);
+    assertThat(ReplayCodec.decodeReplay(ReplayCodec.encodeReplay(replay)))
+        .usingRecursiveComparison()
+        .isEqualTo(replay);
   }
 }

@@ -1,15 +1,17 @@
 package isofarm.worker.replay;
 
-import java.util.concurrent.CompletableFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.execution.replay.Replay;
+import isofarm.history.run.ReplayMode;
+import isofarm.worker.WorkerClock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import isofarm.execution.replay.Replay;
-import isofarm.history.run.ReplayMode;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import isofarm.worker.WorkerClock;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class ReplayQueueTest implements WorkerClock {
   private static final Duration SLOW = Duration.ofSeconds(1);
 
@@ -78,7 +80,8 @@ class ReplayQueueTest implements WorkerClock {
     queue.applyReply(List.of(3L), 2);
     results.get(1).cancel(false);
 
-    assertThat(queue.pollChanges()).contains(new ReplayQueue.Changes(List.of(), List.of(2L), List.of()));
+    assertThat(queue.pollChanges())
+        .contains(new ReplayQueue.Changes(List.of(), List.of(2L), List.of()));
     assertThat(queue.pollLocalEntry().orElseThrow().id()).isEqualTo(3);
   }
 }

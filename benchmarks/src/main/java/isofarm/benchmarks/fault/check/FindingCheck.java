@@ -176,7 +176,7 @@ final class FindingCheck {
 
   private boolean isKeySaved(String campaignId, JsonNode key, long micros) {
     return !record.isBefore(
-        micros, firstUploadMicros.getOrDefault(formatKey(campaignId, fingerprint key), RecordedCall.NEVER));
+        micros, firstUploadMicros.getOrDefault(formatKey(campaignId, key), RecordedCall.NEVER));
   }
 
   private static String formatKey(String campaignId, JsonNode key) {

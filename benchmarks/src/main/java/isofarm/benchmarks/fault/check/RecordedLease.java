@@ -73,9 +73,11 @@ record RecordedLease(RecordedCall grant, List<Report> reports) {
     return getTask().path("type").asText();
   }
 
-  boolean isShrink() { return getType().equals("reduce") || getType().equals("publish"); }
+  boolean isShrink() {
+    return getType().equals("reduce") || getType().equals("publish");
+  }
 
-String getCampaignId() {
+  String getCampaignId() {
     return getTask().path("campaign_id").asText();
   }
 
@@ -95,7 +97,10 @@ String getCampaignId() {
         + " "
         + getTask().path("seed").asText()
         + getFindingId()
-        + getTask().path("retained").asText() + getTask().path("owner_task_id").asText() + " " + getTask().path("replay_id").asText();
+        + getTask().path("retained").asText()
+        + getTask().path("owner_task_id").asText()
+        + " "
+        + getTask().path("replay_id").asText();
   }
 
   /** Returns the first acknowledged report whose result has {@code resultType}. */

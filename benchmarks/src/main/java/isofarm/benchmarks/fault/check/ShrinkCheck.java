@@ -63,8 +63,7 @@ final class ShrinkCheck {
                       false));
       long checkpointMicros =
           firstCheckpointMicros.getOrDefault(lease.getFindingId(), RecordedCall.NEVER);
-      if (lease.isShrink()
-          && record.isBefore(checkpointMicros, lease.grant().sentMicros())) {
+      if (lease.isShrink() && record.isBefore(checkpointMicros, lease.grant().sentMicros())) {
         verdict.checkRule(
             "P5 a reassigned shrink resumes from the checkpoint",
             lease.getTask().path("has_checkpoint").asBoolean(),
