@@ -44,6 +44,8 @@
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
           <outputDirectory>${project.build.directory}/lib</outputDirectory>
+          <!-- The class path in the manifest depends on the profile. -->
+          <forceCreation>true</forceCreation>
           <archive>
             <manifest>
               <mainClass>isofarm.yardstick.Yardstick</mainClass>
@@ -70,4 +72,31 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- Adds the 140 MB of native code that two real bugs need. -->
+    <profile>
+      <id>native-engines</id>
+      <dependencies>
+        <dependency>
+          <groupId>isofarm</groupId>
+          <artifactId>isofarm-rocksdb-shim</artifactId>
+          <version>${project.version}</version>
+          <scope>runtime</scope>
+        </dependency>
+        <dependency>
+          <groupId>org.rocksdb</groupId>
+          <artifactId>rocksdbjni</artifactId>
+          <version>7.6.0</version>
+          <scope>runtime</scope>
+        </dependency>
+        <dependency>
+          <groupId>org.duckdb</groupId>
+          <artifactId>duckdb_jdbc</artifactId>
+          <version>1.5.6.0</version>
+          <scope>runtime</scope>
+        </dependency>
+      </dependencies>
+    </profile>
+  </profiles>
 </project>

@@ -42,36 +42,40 @@ final class CampaignOptions {
   int commitThreshold = 275;
 
   String formatCampaign(Build build) {
-    var command = JsonNodeFactory.instance.arrayNode();
-    buildServerCommand(build).forEach(command::add);
-    return """
-        name: yardstick
-        target:
-          command: %s
-        isolation: %s
-        duration: %s
-        drain_timeout: %s
-        """
-        .formatted(
-            command, EngineType.parsePrefix(build.engine()).getIsolation(), duration, drainTimeout);
+    return formatCampaign(build, drift);
   }
 
-  private List<String> buildServerCommand(Build build) {
-    var command = new ArrayList<String>();
+  String formatCampaign(Build build, double abortProbability) {
+    return "name: yardstick\nduration: %s\ndrain_timeout: %s\n".formatted(duration, drainTimeout)
+        + switch (build.name()) {
+          case Catalog.H2_WRITE_SKEW ->
+              "target:\n  protocol: h2\nisolation: serializable\nmodel: serializable\n";
+          case Catalog.ROCKSDB_BUG ->
+              formatJavaTarget(
+                  List.of("isofarm.rocksdb.ShimServer", "optimistic", "{port}", "{data_dir}"),
+                  "snapshot-isolation");
+          default -> formatServerTarget(build, abortProbability);
+        };
+  }
+
+  private String formatServerTarget(Build build, double abortProbability) {
+    EngineType engine = EngineType.parsePrefix(build.name());
+    var arguments =
+        new ArrayList<>(List.of(Server.class.getName(), engine.getName(), "{port}", "{data_dir}"));
+    arguments.add(Double.toString(abortProbability));
+    arguments.add(Integer.toString(commitThreshold));
+    arguments.addAll(build.bugNames());
+    return formatJavaTarget(arguments, engine.getIsolation());
+  }
+
+  private static String formatJavaTarget(List<String> arguments, String isolation) {
+    var command = JsonNodeFactory.instance.arrayNode();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(JVM_OPTIONS);
-    command.addAll(
-        List.of(
-            "-cp",
-            getAbsoluteClassPath(),
-            Server.class.getName(),
-            build.engine(),
-            "{port}",
-            "{data_dir}",
-            Double.toString(drift),
-            Integer.toString(commitThreshold)));
-    command.addAll(build.bugNames());
-    return command;
+    JVM_OPTIONS.forEach(command::add);
+    // Native libraries are extracted to the temporary directory, and a killed process leaves them.
+    command.add("-Djava.io.tmpdir={data_dir}").add("-cp").add(getAbsoluteClassPath());
+    arguments.forEach(command::add);
+    return "target:\n  command: %s\nisolation: %s\n".formatted(command, isolation);
   }
 
   private static String getAbsoluteClassPath() {

@@ -4,7 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import isofarm.yardstick.embedded.JeEngine;
 import isofarm.yardstick.engine.InjectedBug;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -20,18 +24,15 @@ final class Catalog {
    *
    * @param cause equal for bugs with the same behavior, which share a part and never a build
    * @param stratum the set of bugs of which a third of the causes is reserved
+   * @param isCombinable false if the bug can mask another, or be masked
    */
-  record Bug(String name, String cause, String stratum) {
-    String getEngine() {
-      return parseEngine(name);
-    }
+  record Bug(String name, String cause, String engine, String stratum, boolean isCombinable) {}
 
-    boolean isSwitchOf(String engine) {
-      return !stratum.equals(REAL_STRATUM) && getEngine().equals(engine);
-    }
-  }
+  static final String H2_WRITE_SKEW = "h2-write-skew";
+  static final String ROCKSDB_BUG = "rocksdb-7.6.0";
 
-  private static final String REAL_STRATUM = "real";
+  /** The engine name of all real bugs. They have no switch, and so no clean or combined build. */
+  private static final String REAL = "real";
 
   private Catalog() {}
 
@@ -40,7 +41,22 @@ final class Catalog {
     for (InjectedBug bug : InjectedBug.values()) {
       String name = bug.getName();
       // The late bugs form a stratum of their own, so that each part has one.
-      bugs.add(new Bug(name, name, name.contains("-late-") ? "late" : parseEngine(name)));
+      String engine = parseEngine(name);
+      bugs.add(new Bug(name, name, engine, name.contains("-late-") ? "late" : engine, true));
+    }
+    for (String line : readMutantLines()) {
+      String[] fields = line.split("\t", -1);
+      bugs.add(
+          new Bug(
+              fields[0],
+              fields[1],
+              parseEngine(line),
+              parseEngine(line),
+              line.endsWith("\talone")));
+    }
+    for (String name :
+        List.of(H2_WRITE_SKEW, ROCKSDB_BUG, JeEngine.LOCK_WAIT_BUG, "duckdb-lost-update")) {
+      bugs.add(new Bug(name, name, REAL, REAL, false));
     }
     return bugs;
   }
@@ -66,13 +82,17 @@ final class Catalog {
   static List<Build> listBuilds(Part part) {
     List<Bug> bugs = listBugs(part);
     var builds = new ArrayList<Build>();
-    bugs.forEach(bug -> builds.add(Build.combineBugs(bug.getEngine(), List.of(bug.name()))));
+    bugs.forEach(bug -> builds.add(Build.combineBugs(bug.engine(), List.of(bug.name()))));
     for (String engine : listSwitchableEngines()) {
       builds.addAll(
           combineCauses(
               engine,
               part,
-              groupByCause(bugs.stream().filter(bug -> bug.isSwitchOf(engine)).toList())));
+              groupByCause(
+                  bugs.stream()
+                      .filter(Bug::isCombinable)
+                      .filter(bug -> bug.engine().equals(engine))
+                      .toList())));
     }
     return builds;
   }
@@ -89,7 +109,7 @@ final class Catalog {
     List<String> bugNames = List.of(name.split("\\+", -1));
     long causeCount =
         listBugs().stream()
-            .filter(bug -> bug.isSwitchOf(engine) && bugNames.contains(bug.name()))
+            .filter(bug -> bug.engine().equals(engine) && bugNames.contains(bug.name()))
             .map(Bug::cause)
             .distinct()
             .count();
@@ -110,8 +130,8 @@ final class Catalog {
 
   private static List<String> listSwitchableEngines() {
     return listBugs().stream()
-        .filter(bug -> bug.isSwitchOf(bug.getEngine()))
-        .map(Bug::getEngine)
+        .filter(bug -> !bug.engine().equals(REAL))
+        .map(Bug::engine)
         .distinct()
         .toList();
   }
@@ -143,6 +163,17 @@ final class Catalog {
             Comparator.comparing(
                 group -> UUID.nameUUIDFromBytes(group.get(0).cause().getBytes(UTF_8)).toString()))
         .toList();
+  }
+
+  private static List<String> readMutantLines() {
+    try (InputStream input = Catalog.class.getResourceAsStream("mutants.tsv")) {
+      return new String(input.readAllBytes(), UTF_8)
+          .lines()
+          .filter(line -> !line.startsWith("#"))
+          .toList();
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
   }
 
   private static String parseEngine(String name) {

@@ -1,5 +1,7 @@
 package isofarm.yardstick;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -9,7 +11,11 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.ScopeType;
 
 /** The command line. */
-@Command(name = "yardstick", mixinStandardHelpOptions = true, scope = ScopeType.INHERIT)
+@Command(
+    name = "yardstick",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    subcommands = RunCommand.class)
 public final class Yardstick {
   private Yardstick() {}
 
@@ -44,5 +50,13 @@ public final class Yardstick {
           Build build,
       @Mixin CampaignOptions options) {
     System.out.print(options.formatCampaign(build));
+  }
+
+  @Command(
+      name = "summarize",
+      description = "Print the summary of the score files of several runs.")
+  void printSummary(@Parameters(paramLabel = "SCORES", arity = "1..*") List<Path> scoreFiles)
+      throws IOException {
+    System.out.print(new Summary(Score.readScores(scoreFiles)).formatTable());
   }
 }

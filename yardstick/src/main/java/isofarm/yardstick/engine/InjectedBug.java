@@ -20,7 +20,7 @@ public enum InjectedBug {
   LSM_LATE_LOG_BUFFER_REUSE,
   /** The process exits when it flushes a key with two consecutive tombstones. */
   LSM_DOUBLE_TOMBSTONE_CRASH,
-  /** An append to a key that its own transaction has deleted returns an error. */
+  /** A second append to a key that is absent from the snapshot returns an error. */
   LSM_MERGE_ERROR,
 
   /** A scan does not roll forward the secondary locks of committed transactions. */

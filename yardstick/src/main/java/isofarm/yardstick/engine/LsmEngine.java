@@ -99,7 +99,9 @@ public final class LsmEngine implements Engine {
 
     @Override
     public void appendValue(String key, String suffix) throws Exception {
-      if (Optional.empty().equals(writes.get(key)) && bugs.isEnabled(InjectedBug.LSM_MERGE_ERROR)) {
+      if (bugs.isEnabled(InjectedBug.LSM_MERGE_ERROR)
+          && writes.containsKey(key)
+          && tree.findVersion(key, snapshot).value() == null) {
         throw new IllegalStateException("merge operand of key " + key + " has no base value");
       }
       Transaction.super.appendValue(key, suffix);

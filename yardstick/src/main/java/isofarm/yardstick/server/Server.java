@@ -1,9 +1,12 @@
 package isofarm.yardstick.server;
 
+import isofarm.yardstick.mutation.Mutant;
+import isofarm.yardstick.mutation.MutatingClassLoader;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The target process. Arguments: ENGINE PORT DATA_DIRECTORY DRIFT COMMIT_THRESHOLD BUG... */
@@ -32,8 +35,15 @@ public final class Server {
     }
   }
 
-  static Engine openEngine(ServerOptions options) throws ReflectiveOperationException {
-    return Class.forName(options.engineType().getClassName())
+  static Engine openEngine(ServerOptions options) throws IOException, ReflectiveOperationException {
+    var mutants = new ArrayList<Mutant>();
+    for (String bugName : options.bugNames()) {
+      Mutant.parseName(bugName).ifPresent(mutants::add);
+    }
+    ClassLoader loader =
+        mutants.isEmpty() ? Server.class.getClassLoader() : new MutatingClassLoader(mutants);
+    return loader
+        .loadClass(options.engineType().getClassName())
         .asSubclass(Engine.class)
         .getConstructor(ServerOptions.class)
         .newInstance(options);

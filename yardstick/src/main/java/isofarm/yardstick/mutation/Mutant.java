@@ -1,0 +1,59 @@
+package isofarm.yardstick.mutation;
+
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.LineNumberNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/**
+ * A mutation of one instruction.
+ *
+ * @param index the position among the instructions of {@code line} that {@code operator} accepts
+ */
+public record Mutant(String className, int line, Operator operator, int index) {
+  record Site(MethodNode method, AbstractInsnNode instruction, Operator operator) {
+    void replaceInstruction() {
+      method.instructions.insert(instruction, operator.buildReplacement(instruction));
+      method.instructions.remove(instruction);
+      method.maxStack++;
+    }
+  }
+
+  private static final Pattern NAME = Pattern.compile("(h2|je)-([\\w.]+)-(\\d+)-([a-z]+)-(\\d+)");
+
+  /** Parses ENGINE-CLASS-LINE-OPERATOR-INDEX. CLASS has _ for $, and omits the root package. */
+  public static Optional<Mutant> parseName(String name) {
+    Matcher match = NAME.matcher(name);
+    if (!match.matches()) {
+      return Optional.empty();
+    }
+    String rootPackage = match.group(1).equals("h2") ? "org.h2." : "com.sleepycat.je.";
+    return Optional.of(
+        new Mutant(
+            rootPackage + match.group(2).replace('_', '$'),
+            Integer.parseInt(match.group(3)),
+            Operator.valueOf(match.group(4).toUpperCase(Locale.ROOT)),
+            Integer.parseInt(match.group(5))));
+  }
+
+  Site findSite(ClassNode classNode) {
+    int matchCount = 0;
+    for (MethodNode method : classNode.methods) {
+      int currentLine = 0;
+      for (AbstractInsnNode instruction : method.instructions) {
+        if (instruction instanceof LineNumberNode lineNumber) {
+          currentLine = lineNumber.line;
+        } else if (currentLine == line
+            && operator.acceptsInstruction(instruction)
+            && matchCount++ == index) {
+          return new Site(method, instruction, operator);
+        }
+      }
+    }
+    throw new IllegalArgumentException("no instruction matches " + this);
+  }
+}
