@@ -52,7 +52,7 @@ final class Catalog {
               fields[1],
               parseEngine(line),
               parseEngine(line),
-              line.endsWith("\talone")));
+              !line.endsWith("\talone")));
     }
     for (String name :
         List.of(H2_WRITE_SKEW, ROCKSDB_BUG, JeEngine.LOCK_WAIT_BUG, "duckdb-lost-update")) {

@@ -33,6 +33,19 @@ class CatalogTest {
                     .hasSameSizeAs(build.bugNames()));
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void combinesBugsOfEveryEngineWithoutMaskingMutants(Part part) {
+    List<Build> combined =
+        Catalog.listBuilds(part).stream().filter(build -> build.bugNames().size() > 1).toList();
+    assertThat(combined)
+        .extracting(Build::engine)
+        .containsOnly("lsm", "sharded", "locking", "h2", "je");
+    assertThat(combined)
+        .flatExtracting(Build::bugNames)
+        .doesNotContain("h2-mvstore.tx.TransactionMap-372-drop-0", "je-txn.Txn-1704-return-0");
+  }
+
   @Test
   void refusesBugsOfDifferentEngines() {
     assertThat(Catalog.findBuild("lsm-phantom-insert+lsm-merge-error").bugNames()).hasSize(2);
