@@ -17,6 +17,7 @@ import isofarm.history.finding.Finding;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.finding.RunOrigin;
+import isofarm.history.proof.Anomaly;
 import isofarm.replication.BlobHash;
 import isofarm.search.Novelty;
 import java.io.IOException;
@@ -68,7 +69,7 @@ public final class FindingIntake {
     verifySchedule(findingId, counterexample);
     // A reliable schedule without a cycle is witnessed, and serves only as a checkpoint.
     ReplayCounts confirmation =
-        counterexample.anomaly().isConfirmable() ? checkpoint.confirmation() : null;
+        counterexample.failure().isConfirmable() ? checkpoint.confirmation() : null;
     if (confirmation != null) {
       LabelRules.validateCaseLabel(Label.CONFIRMED, confirmation, true);
     }
@@ -110,17 +111,20 @@ public final class FindingIntake {
             ScheduleSize.measureSchedule(counterexample)),
         upload.finding().length,
         origin,
-        counterexample.anomaly().anomaly(),
-        counterexample.anomaly().signature(),
-        counterexample.anomaly().isConfirmable(),
+        counterexample.failure().anomaly(),
+        counterexample.failure().signature(),
+        counterexample.failure().isConfirmable(),
         Inputs.keepHead(upload.host(), Inputs.MAX_NAME_LENGTH),
         Inputs.keepTail(upload.targetLog(), keepsLog ? Inputs.MAX_LOG_LENGTH : 0),
         upload.sightedAt());
   }
 
+  /** A failure of the target has no proof: the worker observed it directly. */
   private static void verifyProof(Counterexample counterexample, ConsistencyModel model) {
     Optional<String> rejection =
-        ProofVerifier.verifyProof(counterexample.steps(), model, counterexample.anomaly());
+        counterexample.failure() instanceof Anomaly anomaly
+            ? ProofVerifier.verifyProof(counterexample.steps(), model, anomaly)
+            : Optional.empty();
     if (rejection.isPresent()) {
       throw new ApiException(ErrorCode.INVALID, "the proof is rejected: " + rejection.get());
     }

@@ -37,11 +37,15 @@ public final class CampaignQueue {
   /** The mean time for which a slot has worked for the campaign. */
   private final double slotMillis;
 
+  /** The mean core time that a group's first case has taken. */
+  private final long caseMillis;
+
   /** Creates an empty queue for a campaign that can expect {@code slotCount} slots. */
   public CampaignQueue(
       String campaignId,
       boolean isFuzzing,
       int slotCount,
+      int caseCount,
       Map<Priority, CoreUsage> usage,
       long nowMillis) {
     this.campaignId = campaignId;
@@ -49,6 +53,8 @@ public final class CampaignQueue {
     this.slotCount = Math.max(1, slotCount);
     this.nowMillis = nowMillis;
     this.usage.putAll(usage);
+    this.caseMillis =
+        getUsage(Priority.FIRST_CASE).computeCoreMillis(nowMillis) / Math.max(1, caseCount);
     this.slotMillis =
         (double) usage.values().stream().mapToLong(each -> each.computeCoreMillis(nowMillis)).sum()
             / this.slotCount;
@@ -71,7 +77,10 @@ public final class CampaignQueue {
     }
     double decay = priority.isRequired() ? 1 : Math.sqrt(Math.max(1, slotMillis / DECAY_MILLIS));
     double budgetMillis = priority.getBudget() * slotCount * (slotMillis + CREDIT_MILLIS) / decay;
-    return getUsage(priority).computeCoreMillis(nowMillis) > budgetMillis
+    // On a few cores, one publication can cost several times the budget, so it must be saved first.
+    long reserveMillis =
+        priority == Priority.VARIANT && getUsage(priority).coreCount() == 0 ? caseMillis : 0;
+    return getUsage(priority).computeCoreMillis(nowMillis) + reserveMillis > budgetMillis
         ? 0
         : Math.min(slotCount, (int) Math.ceil(BURST_FACTOR * priority.getBudget() * slotCount));
   }

@@ -203,7 +203,8 @@ public final class SchedulingPolicy {
     // A campaign starts at the next lease request, and until then can preempt to cause one.
     boolean isFuzzing = campaign.isFuzzing(state.getNow()) || isStartable(campaign);
     CampaignQueue queue =
-        new CampaignQueue(id, isFuzzing, slotCount, campaign.usage, state.getNow());
+        new CampaignQueue(
+            id, isFuzzing, slotCount, campaign.caseIds.size(), campaign.usage, state.getNow());
     Set<String> grantedIds = new HashSet<>();
     for (Command.GrantLease grant : pendingGrants) {
       if (grant.task().campaignId().equals(id)) {
