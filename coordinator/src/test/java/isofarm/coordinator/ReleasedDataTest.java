@@ -35,11 +35,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ReleasedDataTest {
   private static final Path FIXTURES = Path.of("../testdata/format-1");
 
-  /** The values that change because c3 continues without its worker, and a redefined count. */
+  /** The values that change because c3 continues without its worker, and redefined counts. */
   private static final Pattern VOLATILE_PATH =
       Pattern.compile(
           "c3-.*/(elapsed_seconds|fuzz_seconds|progress|fuzzing_slot_count|\\d+/state"
-              + "|(seeds|counts)/(leased|pending))|.*/skipped_sighting_count");
+              + "|groups/\\d+/sighting_count|(seeds|counts)/(leased|pending))|.*/skipped_sighting_count");
 
   @TempDir Path root;
 
