@@ -43,7 +43,8 @@ public final class MarkdownReport {
     for (GroupRow row : GroupRow.listGroups(report)) {
       String caseText = caseTexts.get(row.group().id());
       if (caseText != null && row.isOpen()) {
-        text.append("\n## ").append(escapeText(row.getAnomaly() + " " + row.group().id()));
+        text.append("\n## ").append(escapeText(row.group().id() + ": " + row.group().title()));
+        text.append("\n\n").append(escapeText(row.group().description()));
         // Unlike a fenced code block, an indented one cannot be ended by its content.
         text.append("\n\n").append(caseText.indent(4));
       }

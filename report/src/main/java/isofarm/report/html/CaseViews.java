@@ -30,18 +30,26 @@ public final class CaseViews {
     if (!row.describeRetest().isEmpty()) {
       facts.add(0, new Fact("Group's retest", row.describeRetest()));
     }
+    facts.add(0, new Fact("Group", row.group().description()));
+    if (!row.describeRegressionRange().isEmpty()) {
+      facts.add(1, new Fact("Since", row.describeRegressionRange()));
+    }
     if (!row.group().note().isEmpty()) {
       facts.add(new Fact("Note", row.group().note()));
     }
     return new CaseView(
         summary.id(),
-        CaseFacts.describeFailure(shownCase.counterexample().failure()),
-        List.of(row.group().status().toString(), summary.label().toString()),
+        row.group().title(),
+        List.of(
+            row.group().muted() ? "muted" : row.group().status().toString(),
+            summary.label().toString()),
         "Case "
             + summary.id()
             + " of group "
             + row.group().id()
             + ": "
+            + CaseFacts.describeFailure(shownCase.counterexample().failure())
+            + ", "
             + CaseFacts.describeStrength(shownCase),
         ScheduleView.viewSchedule(shownCase.counterexample()),
         facts,

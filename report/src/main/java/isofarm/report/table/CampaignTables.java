@@ -44,8 +44,7 @@ public final class CampaignTables {
     List<String> headers =
         List.of(
             "Status",
-            "Anomaly",
-            "Cycle",
+            "Bug",
             "Group",
             "Best case",
             "Txns",
@@ -55,6 +54,7 @@ public final class CampaignTables {
             "Cases",
             "Sightings",
             "Retest",
+            "Since",
             "Note");
     return new Table(
             "Groups",
@@ -120,9 +120,8 @@ public final class CampaignTables {
               formatCount(totals.sightingCount())
                   + " in the histories"
                   + formatPart(summary.findingCount(), "saved for shrinking")
-                  + formatPart(
-                      totals.skippedSightingCount(),
-                      "only counted (over the triage time budget)")));
+                  + formatPart(totals.skippedSightingCount(), "only counted")
+                  + formatPart(totals.lostSightingCount(), "lost")));
     }
     if (summary.unfinishedTaskCount() > 0) {
       facts.add(
@@ -217,8 +216,7 @@ public final class CampaignTables {
         formatter -> best.map(formatter).orElse(Cell.ofText(""));
     return List.of(
         Cell.ofBadge(group.muted() ? "muted" : group.status()),
-        Cell.ofText(row.getAnomaly()),
-        formatBest.apply(each -> Cell.ofText(formatCycle(each.signature()))),
+        Cell.ofText(group.title()),
         Cell.ofText(group.id()),
         formatBest.apply(each -> Cell.ofLink(each.id(), ReportPaths.getCasePage(each.id()))),
         formatBest.apply(each -> Cell.ofCount(each.size().transactionCount())),
@@ -231,13 +229,8 @@ public final class CampaignTables {
         Cell.ofCount(group.caseIds().size()),
         Cell.ofCount(group.sightingCount()),
         Cell.ofText(row.describeRetest()),
+        Cell.ofText(row.describeRegressionRange()),
         Cell.ofText(group.note()));
-  }
-
-  /** Returns the edge types of a signature such as {@code write-skew:rw,rw}; empty for no cycle. */
-  private static String formatCycle(String signature) {
-    int colonIndex = signature.indexOf(':');
-    return colonIndex < 0 ? "" : signature.substring(colonIndex + 1).replace(',', ' ');
   }
 
   private static List<Cell> formatFinding(FindingSummary finding) {

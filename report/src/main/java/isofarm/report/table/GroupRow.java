@@ -3,9 +3,11 @@ package isofarm.report.table;
 import static java.util.stream.Collectors.toMap;
 
 import isofarm.api.finding.ScheduleSize;
+import isofarm.api.report.BuildSummary;
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.CaseSummary;
 import isofarm.api.report.CaseVerdict;
+import isofarm.api.report.GroupStatus;
 import isofarm.api.report.GroupSummary;
 import isofarm.api.report.RetestSummary;
 import java.util.Comparator;
@@ -42,11 +44,6 @@ public record GroupRow(GroupSummary group, List<CaseSummary> cases) {
     return cases.stream().findFirst();
   }
 
-  /** Returns the best case's anomaly type, which may differ from that of the group's first case. */
-  public String getAnomaly() {
-    return findBestCase().map(CaseSummary::anomaly).orElse(group.anomaly());
-  }
-
   public boolean hasAnomaly(String anomaly) {
     return group.anomaly().equals(anomaly)
         || cases.stream().anyMatch(each -> each.anomaly().equals(anomaly));
@@ -55,6 +52,20 @@ public record GroupRow(GroupSummary group, List<CaseSummary> cases) {
   /** Returns whether the group fails on this campaign's build and is not muted. */
   public boolean isOpen() {
     return group.status().isFailing() && !group.muted();
+  }
+
+  /** Names the first bad and the last good build; empty if no earlier campaign is involved. */
+  public String describeRegressionRange() {
+    BuildSummary lastGood = group.lastGoodBuild();
+    if (!group.status().isFailing() || (lastGood == null && group.status() == GroupStatus.NEW)) {
+      return "";
+    }
+    return formatBuild(group.firstBadBuild())
+        + (lastGood == null ? "" : "; absent on " + formatBuild(lastGood));
+  }
+
+  private static String formatBuild(BuildSummary build) {
+    return build.name() + " (" + build.campaignId() + ")";
   }
 
   /** Describes the retest that matters most; empty if there is none. */
