@@ -75,7 +75,11 @@ class BrowserTest {
     assertThat(getTexts("table[aria-label=Groups] td:first-child"))
         .containsExactly("new", "still-failing");
     browser.findElement(By.linkText("b")).click();
-    assertThat(getTexts("h3")).containsExactly("write-skew (G2-item)");
+    assertThat(getTexts("h3")).containsExactly("write-skew");
+    assertThat(getTexts(".case header p"))
+        .singleElement()
+        .asString()
+        .contains("write-skew (G2-item)");
     assertThat(getTexts(".timeline th")).containsExactly("Step", "Session 1", "Session 2");
     assertThat(browser.manage().logs().get(LogType.BROWSER).getAll()).isEmpty();
   }
