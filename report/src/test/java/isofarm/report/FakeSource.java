@@ -55,6 +55,7 @@ public final class FakeSource implements ReportSource {
   public long committedCount = 8000;
   public long targetFailureCount;
   public long sightingCount;
+  public long lostSightingCount;
   public TaskResult.Failed failure;
   public int downloadCount;
   public int caseFetchCount;
@@ -99,6 +100,11 @@ public final class FakeSource implements ReportSource {
     return this;
   }
 
+  /** Adds a group whose only finding is pending. */
+  public FakeSource addPendingGroup(Case best, GroupStatus status, boolean muted) {
+    return addPending(best).addGroup(best, status, muted, List.of(), List.of());
+  }
+
   private FakeSource addGroup(
       Case member,
       GroupStatus status,
@@ -127,7 +133,7 @@ public final class FakeSource implements ReportSource {
             12,
             caseIds,
             retests,
-            List.of(),
+            pending.stream().map(FindingSummary::id).filter(member.id()::equals).toList(),
             Map.of()));
     return this;
   }
@@ -169,7 +175,15 @@ public final class FakeSource implements ReportSource {
             new RunEvidence(Map.of(Verb.GET, 5_000L, Verb.PUT, 15_000L), List.of()));
     CampaignTotals totals =
         new CampaignTotals(
-            seeds.completed(), 0, statistics, sightingCount, 0, 0, targetFailureCount, 0, 60);
+            seeds.completed(),
+            0,
+            statistics,
+            sightingCount,
+            0,
+            lostSightingCount,
+            targetFailureCount,
+            0,
+            60);
     Instant start = Instant.parse("2026-01-01T22:00:00Z");
     CampaignSummary summary =
         new CampaignSummary(

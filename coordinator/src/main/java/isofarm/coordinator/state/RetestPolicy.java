@@ -1,6 +1,7 @@
 package isofarm.coordinator.state;
 
 import isofarm.api.campaign.CampaignState;
+import isofarm.api.report.FindingState;
 import isofarm.api.work.Task;
 import isofarm.coordinator.command.CampaignPlan;
 import isofarm.coordinator.command.Command;
@@ -63,12 +64,22 @@ final class RetestPolicy {
       for (ScheduleRow row : rows) {
         boolean isFirst = variantKeys.add(row.getVariantKey());
         boolean isFirstReliable = row.isReliableCase() && reliableKeys.add(row.getVariantKey());
-        if (isFirst || isFirstReliable || (!row.isCase() && !row.isAbsent())) {
+        if (isFirst
+            || isFirstReliable
+            || (!row.isCase() && !row.isAbsent())
+            || isUnexamined(state, row.finding())) {
           selected.add(row);
         }
       }
     }
     return selected;
+  }
+
+  /** An equal fingerprint does not prove an equal cause, so nothing stands for such a finding. */
+  private static boolean isUnexamined(FarmState state, FindingRecord finding) {
+    return finding.findLatestCause().isEmpty()
+        && state.getBacklog(state.getCampaign(finding)).getState(finding)
+            != FindingState.NOT_REPRODUCED;
   }
 
   private static Task.Retest createTask(FarmState state, CampaignRecord campaign, ScheduleRow row) {

@@ -1,8 +1,10 @@
 package isofarm.coordinator.state;
 
+import isofarm.api.campaign.CampaignState;
 import isofarm.api.campaign.GroupEdit;
 import isofarm.api.campaign.Identifier;
 import isofarm.api.report.CampaignReport;
+import isofarm.api.work.ResultStatus;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
@@ -12,9 +14,13 @@ import isofarm.coordinator.command.Outcome;
 import isofarm.coordinator.command.Timeouts;
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.ReplayCounts;
+import isofarm.history.run.RunEvidence;
+import isofarm.history.run.RunStatistics;
+import isofarm.history.step.Verb;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 
 /** Runs successive campaigns of one name on a {@link FarmDriver}. */
 final class NightDriver {
@@ -35,6 +41,32 @@ final class NightDriver {
     farm.machine
         .readState(view -> view.getScheduling(Timeouts.DEFAULT).planStarts())
         .forEach(start -> farm.apply(start, Boolean.class));
+  }
+
+  /** Records a seed with enough evidence for exit code 0, and finishes the campaign. */
+  void finishNight() {
+    Map<Verb, Long> counts = Map.of(Verb.GET, 20_000L, Verb.PUT, 20_000L);
+    RunStatistics statistics =
+        new RunStatistics(
+            60_000,
+            40_000,
+            10_000,
+            9_000,
+            1_000,
+            0,
+            0,
+            0,
+            counts,
+            new RunEvidence(counts, List.of()));
+    farm.apply(
+        new Command.RecordOffline(
+            campaignId, "worker", 0, 1, new Outcome.Seed("build-1", statistics, Map.of(), false)),
+        ResultStatus.class);
+    farm.advanceSeconds(1);
+    farm.apply(
+        new Command.ChangePhase(
+            campaignId, CampaignState.FUZZING, CampaignState.FINISHED, null, null),
+        Boolean.class);
   }
 
   /** Returns the unfinished retests, in the order of their findings' acknowledgement. */

@@ -47,7 +47,14 @@ public final class JunitReport {
     for (GroupRow row : GroupRow.listGroups(report)) {
       tests.add(judgeGroup(row, failOn, caseTexts.getOrDefault(row.group().id(), "")));
     }
-    report.pending().forEach(finding -> tests.add(judgeFinding(finding, report, failOn)));
+    for (FindingSummary finding : report.pending()) {
+      tests.add(
+          new TestCase(
+              finding.anomaly() + " finding " + finding.id(),
+              Result.SKIPPED,
+              finding.state() + ": " + Formats.formatSize(finding.bestSize()),
+              ""));
+    }
     StringWriter text = new StringWriter();
     try {
       writeSuite(XMLOutputFactory.newDefaultFactory().createXMLStreamWriter(text), report, tests);
@@ -87,15 +94,6 @@ public final class JunitReport {
                 .map(best -> ": " + best.label() + ", " + Formats.formatSize(best.size()))
                 .orElse("");
     return new TestCase(group.anomaly() + " " + group.id(), result, message, caseText);
-  }
-
-  private static TestCase judgeFinding(
-      FindingSummary finding, CampaignReport report, Collection<FailOn> failOn) {
-    return new TestCase(
-        finding.anomaly() + " finding " + finding.id(),
-        ReportVerdict.failsBuild(finding, report, failOn) ? Result.FAILURE : Result.SKIPPED,
-        finding.state() + ": " + Formats.formatSize(finding.bestSize()),
-        "");
   }
 
   private static void writeSuite(XMLStreamWriter xml, CampaignReport report, List<TestCase> tests)

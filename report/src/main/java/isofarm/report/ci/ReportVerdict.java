@@ -10,15 +10,12 @@ import isofarm.api.campaign.CampaignState;
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.CampaignSummary;
 import isofarm.api.report.CampaignTotals;
-import isofarm.api.report.CaseVerdict;
-import isofarm.api.report.FindingSummary;
 import isofarm.api.report.GroupStatus;
 import isofarm.api.report.GroupSummary;
-import isofarm.api.report.RetestSummary;
 import isofarm.api.report.SeedCounts;
 import isofarm.api.work.FailureKind;
+import isofarm.api.work.Verdict;
 import isofarm.history.run.EvidenceRules;
-import isofarm.report.table.GroupRow;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -76,15 +73,6 @@ public record ReportVerdict(Outcome outcome, String reason) {
     if (!groups.isEmpty()) {
       return new ReportVerdict(Outcome.ANOMALY, "Anomalies found: " + countByStatus(groups) + ".");
     }
-    long findingCount =
-        report.pending().stream().filter(finding -> failsBuild(finding, report, failOn)).count();
-    if (findingCount > 0) {
-      return new ReportVerdict(
-          Outcome.ANOMALY,
-          "Anomalies found: "
-              + formatCount(findingCount, "proved finding")
-              + " without a published case.");
-    }
     CampaignSummary summary = report.summary();
     if (summary.failure() != null) {
       boolean isInvalid = summary.failure().kind() == FailureKind.INVALID_SETUP;
@@ -93,26 +81,13 @@ public record ReportVerdict(Outcome outcome, String reason) {
           "The campaign failed: " + summary.failure().cause());
     }
     return findIncompleteRun(summary)
-        .or(() -> findUnclassifiedAnomaly(report))
+        .or(() -> findUndecidedFailure(report))
         .map(cause -> new ReportVerdict(Outcome.INCONCLUSIVE, "Inconclusive: " + cause + "."))
         .orElseGet(() -> new ReportVerdict(Outcome.NO_ANOMALY, describePass(report)));
   }
 
   static boolean failsBuild(GroupSummary group, Collection<FailOn> failOn) {
-    return !group.muted() && matchesAny(failOn, group.status());
-  }
-
-  /** A finding has no group yet; it is certainly new if no failing group has its anomaly type. */
-  static boolean failsBuild(
-      FindingSummary finding, CampaignReport report, Collection<FailOn> failOn) {
-    return matchesAny(failOn, GroupStatus.NEW)
-        && GroupRow.listGroups(report).stream()
-            .noneMatch(
-                row -> row.group().status().isFailing() && row.hasAnomaly(finding.anomaly()));
-  }
-
-  private static boolean matchesAny(Collection<FailOn> failOn, GroupStatus status) {
-    return failOn.stream().anyMatch(rule -> rule.matchesStatus(status));
+    return !group.muted() && failOn.stream().anyMatch(rule -> rule.matchesStatus(group.status()));
   }
 
   /** Returns why the campaign did not check enough for the absence of anomalies to count. */
@@ -150,19 +125,16 @@ public record ReportVerdict(Outcome outcome, String reason) {
     return EvidenceRules.findCampaignDeficit(totals.statistics());
   }
 
-  private static Optional<String> findUnclassifiedAnomaly(CampaignReport report) {
-    if (!report.pending().isEmpty()) {
-      return Optional.of(
-          formatCount(report.pending().size(), "proved finding")
-              + " could not be assigned to a group");
-    }
+  private static Optional<String> findUndecidedFailure(CampaignReport report) {
     long undecidedCount = report.groups().stream().filter(ReportVerdict::isUndecided).count();
     if (undecidedCount > 0) {
       return Optional.of(
-          "the retest of " + formatCount(undecidedCount, "group") + " diverged or did not finish");
+          "the retest of "
+              + formatCount(undecidedCount, "group")
+              + " gave no evidence or did not finish");
     }
-    long sightingCount = report.summary().totals().sightingCount();
-    if (sightingCount > 0 && listFailingGroups(report).isEmpty()) {
+    long sightingCount = report.summary().totals().lostSightingCount();
+    if (sightingCount > 0) {
       return Optional.of(formatCount(sightingCount, "sighting") + " led to no saved finding");
     }
     return Optional.empty();
@@ -172,9 +144,7 @@ public record ReportVerdict(Outcome outcome, String reason) {
   static boolean isUndecided(GroupSummary group) {
     return !group.muted()
         && group.status() == GroupStatus.INCONCLUSIVE
-        && group.retests().stream()
-            .map(RetestSummary::result)
-            .anyMatch(result -> result == null || result.verdict() == CaseVerdict.INCONCLUSIVE);
+        && group.verdict() != Verdict.ABSENT;
   }
 
   private static String describePass(CampaignReport report) {

@@ -44,11 +44,6 @@ public record GroupRow(GroupSummary group, List<CaseSummary> cases) {
     return cases.stream().findFirst();
   }
 
-  public boolean hasAnomaly(String anomaly) {
-    return group.anomaly().equals(anomaly)
-        || cases.stream().anyMatch(each -> each.anomaly().equals(anomaly));
-  }
-
   /** Returns whether the group fails on this campaign's build and is not muted. */
   public boolean isOpen() {
     return group.status().isFailing() && !group.muted();

@@ -5,18 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.report.CaseVerdict;
 import isofarm.api.report.GroupStatus;
-import isofarm.api.report.GroupSummary;
 import isofarm.api.report.RetestSummary;
 import isofarm.api.report.SeedCounts;
 import isofarm.api.work.FailureKind;
 import isofarm.api.work.TaskResult;
-import isofarm.api.work.Verdict;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.report.Cases;
 import isofarm.report.FakeSource;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -57,43 +54,11 @@ class ReportVerdictTest {
     assertVerdict(FailOn.ANY, 1, "1 new group");
   }
 
-  @Test
-  void pendingFindingOfUnseenTypeIsNew() {
-    source.addPending(writeSkew);
-    assertVerdict(FailOn.NEW, 1, "1 proved finding");
-  }
-
-  @Test
-  void pendingFindingThatMayBelongToExcludedGroupIsInconclusive() {
-    source.publishCase(writeSkew, GroupStatus.STILL_FAILING, false);
-    source.addPending(Cases.createCase("b", Cases.WRITE_SKEW));
-    assertVerdict(FailOn.NEW, 3, "could not be assigned");
-  }
-
-  @Test
-  void pendingFindingMayBelongToGroupThatIsNamedAfterAnotherType() {
-    source.publishCase(writeSkew, GroupStatus.STILL_FAILING, false);
-    source.groups.set(
-        0,
-        new GroupSummary(
-            writeSkew.group(),
-            "read-skew",
-            "read skew",
-            "",
-            GroupStatus.STILL_FAILING,
-            Verdict.REPRODUCED,
-            false,
-            "",
-            FakeSource.CAMPAIGN_ID,
-            null,
-            source.groups.get(0).firstBadBuild(),
-            1,
-            List.of(writeSkew.id()),
-            List.of(),
-            List.of(),
-            Map.of()));
-    source.addPending(Cases.createCase("b", Cases.WRITE_SKEW));
-    assertVerdict(FailOn.NEW, 3, "could not be assigned");
+  @ParameterizedTest
+  @CsvSource({"NEW,false,1", "NEW,true,0", "STILL_FAILING,false,0"})
+  void pendingFindingCountsAsItsGroup(GroupStatus status, boolean muted, int expectedExitCode) {
+    source.addPendingGroup(writeSkew, status, muted);
+    assertVerdict(FailOn.NEW, expectedExitCode, "1 " + status + " group");
   }
 
   @Test
@@ -105,7 +70,8 @@ class ReportVerdictTest {
 
   @Test
   void sightingWithoutFindingIsInconclusive() {
-    source.sightingCount = 2;
+    source.publishCase(writeSkew, GroupStatus.NEW, true);
+    source.lostSightingCount = 2;
     assertVerdict(FailOn.ANY, 3, "2 sightings");
   }
 

@@ -47,7 +47,7 @@ class SummaryTextTest {
 
   @Test
   void summaryListsSeedsPendingFindingsAndTargetFailures() {
-    source.addPending(Cases.createCase("a", Cases.WRITE_SKEW));
+    source.addPendingGroup(Cases.createCase("a", Cases.WRITE_SKEW), GroupStatus.NEW, false);
     source.targetFailures.add(
         new TargetFailureSummary(
             0, "exit\u001b 139", 4, 7, "node1", "started\nassertion failed\n"));
