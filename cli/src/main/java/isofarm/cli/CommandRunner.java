@@ -70,6 +70,8 @@ public final class CommandRunner {
         failure instanceof InvalidInputException || failure instanceof ApiException;
     if (isInvalidInput || failure instanceof InconclusiveException) {
       System.err.println("isofarm: " + failure.getMessage());
+    } else if (failure instanceof InterruptedException) {
+      System.err.println("isofarm: interrupted");
     } else if (failure instanceof AccessDeniedException denied) {
       System.err.println("isofarm: " + denied.getFile() + ": permission denied");
     } else if (failure instanceof IOException) {

@@ -2,6 +2,8 @@ package isofarm.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.github.luben.zstd.util.ZstdVersion;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** The location of the running product, which the launcher scripts pass in. */
@@ -15,5 +17,18 @@ public final class Installation {
   /** Returns the command with which the user started isofarm, for printing commands to copy. */
   public static String getProgramName() {
     return requireNonNullElse(System.getenv("ISOFARM_PROGRAM"), "isofarm");
+  }
+
+  /** Keeps zstd-jni from unpacking its library in the temporary directory, which may be noexec. */
+  static void selectNativeLibrary() {
+    Path library =
+        Path.of(
+            System.getProperty("isofarm.home", ""),
+            "lib/zstd/linux",
+            System.getProperty("os.arch"),
+            "libzstd-jni-" + ZstdVersion.VERSION + ".so");
+    if (Files.exists(library)) {
+      System.setProperty("ZstdNativePath", library.toAbsolutePath().toString());
+    }
   }
 }

@@ -72,6 +72,7 @@ public final class Main {
   }
 
   public static void main(String[] arguments) {
+    Installation.selectNativeLibrary();
     CommandLine commandLine = new CommandLine(new Main());
     Map<String, Class<?>> commands = listSubcommands();
     // Building a subcommand's model takes reflection, so omit the ones that cannot be needed.

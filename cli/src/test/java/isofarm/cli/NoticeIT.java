@@ -37,11 +37,23 @@ class NoticeIT {
         assertThat(jars).as(line).isNotEmpty();
         for (Path jar : jars) {
           assertLicenceText(textLocation, jar);
+          assertEmbeddedProtobufIsListed(line, jar);
         }
         unlistedJars.removeAll(jars);
       }
     }
     assertThat(unlistedJars).isEmpty();
+  }
+
+  private static void assertEmbeddedProtobufIsListed(String libraryLine, Path jar)
+      throws IOException {
+    try (ZipFile zip = new ZipFile(jar.toFile())) {
+      if (zip.stream().anyMatch(entry -> entry.getName().endsWith("/CodedInputStream.class"))) {
+        assertThat(HOME.resolve("NOTICE"))
+            .content()
+            .containsPattern(Pattern.quote(libraryLine) + "(\n {6}.*)+Protocol Buffers");
+      }
+    }
   }
 
   private static void assertLicenceText(String location, Path jar) throws IOException {

@@ -38,10 +38,15 @@ public final class CampaignFile {
    * Returns the campaign, or throws {@link InvalidInputException} with the file, line and cause.
    */
   public static Campaign readCampaign(Path file) {
-    return readCampaign(file, ZonedDateTime.now(ZoneId.systemDefault()));
+    return readCampaign(file, SettingReader.DECLARED);
   }
 
-  static Campaign readCampaign(Path file, ZonedDateTime now) {
+  /** Reads a campaign whose default model may depend on {@code settings}. */
+  public static Campaign readCampaign(Path file, SettingReader settings) {
+    return readCampaign(file, settings, ZonedDateTime.now(ZoneId.systemDefault()));
+  }
+
+  static Campaign readCampaign(Path file, SettingReader settings, ZonedDateTime now) {
     YamlSection root = YamlSection.readFile(file, KEYS);
     Path directory = requireNonNull(file.toAbsolutePath().normalize().getParent());
     TargetSpec target =
@@ -65,7 +70,7 @@ public final class CampaignFile {
         target,
         isolation,
         root.findValue("model", ConsistencyModel::parseName)
-            .orElse(PromisedModels.getPromisedModel(target, isolation)),
+            .orElseGet(() -> PromisedModels.getPromisedModel(target, isolation, settings)),
         readSearchSettings(root)
             .withDisabledFeatures(PromisedModels.listUnsoundFeatures(target, isolation)),
         root.findValue("duration", Durations::parseDuration).orElse(defaultDuration),

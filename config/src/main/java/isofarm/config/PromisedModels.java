@@ -1,18 +1,17 @@
 package isofarm.config;
 
 import java.util.List;
-import java.util.Locale;
-import java.util.Set;
 
 /** The model that each kind of target promises at each isolation level. */
 public final class PromisedModels {
   private PromisedModels() {}
 
-  public static ConsistencyModel getPromisedModel(TargetSpec target, IsolationLevel isolation) {
+  public static ConsistencyModel getPromisedModel(
+      TargetSpec target, IsolationLevel isolation, SettingReader settings) {
     return switch (isolation) {
       case READ_COMMITTED -> ConsistencyModel.READ_COMMITTED;
       case REPEATABLE_READ, SNAPSHOT_ISOLATION ->
-          providesSnapshotIsolation(target, isolation)
+          providesSnapshotIsolation(target, isolation, settings)
               ? ConsistencyModel.SNAPSHOT_ISOLATION
               : ConsistencyModel.READ_COMMITTED;
       // H2 documents that its serializable level permits write skew.
@@ -30,22 +29,18 @@ public final class PromisedModels {
    */
   public static List<String> listUnsoundFeatures(TargetSpec target, IsolationLevel isolation) {
     return target.protocol() == Protocol.RESP
-            || getPromisedModel(target, isolation) == ConsistencyModel.SERIALIZABLE
+            || getPromisedModel(target, isolation, SettingReader.DECLARED)
+                == ConsistencyModel.SERIALIZABLE
         ? List.of()
         : List.of("delete");
   }
 
-  private static boolean providesSnapshotIsolation(TargetSpec target, IsolationLevel isolation) {
+  private static boolean providesSnapshotIsolation(
+      TargetSpec target, IsolationLevel isolation, SettingReader settings) {
     return switch (target.protocol()) {
       case RESP, POSTGRESQL -> true;
       case MYSQL -> false;
-      case MARIADB ->
-          Set.of("on", "true", "1")
-              .contains(
-                  target
-                      .settings()
-                      .getOrDefault("innodb_snapshot_isolation", "")
-                      .toLowerCase(Locale.ROOT));
+      case MARIADB -> settings.isSettingEnabled(target, "innodb_snapshot_isolation");
       case H2 -> isolation == IsolationLevel.SNAPSHOT_ISOLATION;
     };
   }

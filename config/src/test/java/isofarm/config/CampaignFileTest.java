@@ -28,7 +28,7 @@ class CampaignFileTest {
 
   private Campaign readText(String text) throws IOException {
     return CampaignFile.readCampaign(
-        Files.writeString(directory.resolve("nightly.yaml"), text), NOW);
+        Files.writeString(directory.resolve("nightly.yaml"), text), SettingReader.DECLARED, NOW);
   }
 
   @Test

@@ -25,11 +25,11 @@ final class ErrorReplyLog {
     Verb verb = session.state.getStatementVerb();
     if (!(reply instanceof Reply.Failure error)) {
       if (verb == Verb.BEGIN) {
-        acceptedLevels.add(session.request.first());
+        acceptedLevels.add(session.statement.first());
       }
     } else if (session.isRequestValid
         && !isTransactionOutcome(verb, error)
-        && (verb != Verb.BEGIN || acceptedLevels.contains(session.request.first()))
+        && (verb != Verb.BEGIN || acceptedLevels.contains(session.statement.first()))
         && stepCountsByFailure.size() < MAX_FAILURE_COUNT) {
       // The cause omits the verb, because one defect often fails several kinds of statement.
       stepCountsByFailure.putIfAbsent(

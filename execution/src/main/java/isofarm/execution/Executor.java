@@ -250,6 +250,10 @@ public final class Executor {
   }
 
   private void recordReply(Session session, Reply reply) {
+    if (ReplySizeCheck.isOversized(session.statement, reply, this::getSteps)) {
+      session.reply = Reply.CLOSED;
+      throw new TargetFailureException(ReplySizeCheck.FAILURE);
+    }
     session.reply = null;
     steps.setStep(session.stepIndex, createStep(session, reply));
     if (session.request.verb() == Verb.COMMIT && !session.state.isClosed()) {

@@ -12,6 +12,10 @@ final class Session {
 
   int stepIndex;
   Request request = Request.ROLLBACK;
+
+  /** The latest request other than RESUME. */
+  Request statement = Request.ROLLBACK;
+
   boolean isRequestValid;
 
   /** Set by an error that leaves the transaction's state open, until the transaction ends. */

@@ -60,6 +60,9 @@ final class Sessions implements ReplyConsumer {
     session.stepIndex = stepIndex;
     session.isRequestValid = validator.isValid(session, release.request());
     session.request = release.request();
+    if (session.request.verb() != Verb.RESUME) {
+      session.statement = session.request;
+    }
     session.isRaced = release.raced();
     session.releaseNanos = System.nanoTime();
     instance.sendRequest(session.number, release.request());

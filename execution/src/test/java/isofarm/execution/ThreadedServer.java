@@ -110,6 +110,9 @@ public final class ThreadedServer {
 
   private String accessKey(List<String> words) throws InterruptedException {
     String key = words.get(1);
+    if (key.equals("huge")) {
+      return encodeBulk("h".repeat(30 << 20));
+    }
     if (key.startsWith("corrupt")) {
       return "-ERR checksum mismatch in page " + key.hashCode();
     }

@@ -1,6 +1,9 @@
 package isofarm.target;
 
+import isofarm.base.InconclusiveException;
+import isofarm.base.InvalidInputException;
 import isofarm.config.Protocol;
+import isofarm.config.SettingReader;
 import isofarm.config.TargetSpec;
 import isofarm.target.process.ProcessLauncher;
 import isofarm.target.resp.RespInstanceFactory;
@@ -9,11 +12,15 @@ import isofarm.target.sql.SqlInstanceFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Chooses the protocol adapter for a {@link TargetSpec}. */
 public final class Targets {
   /** Long enough for a server that is stopped at a breakpoint. */
   private static final Duration ATTACHED_STATEMENT_TIMEOUT = Duration.ofDays(1);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Targets.class);
 
   private Targets() {}
 
@@ -55,8 +62,31 @@ public final class Targets {
             ? () ->
                 RespInstanceFactory.attachInstance(address, ATTACHED_STATEMENT_TIMEOUT, resetsData)
             : new AttachedSqlServer(
-                spec.protocol(), address, ATTACHED_STATEMENT_TIMEOUT, resetsData);
+                spec.protocol(),
+                AttachedSqlServer.readEndpoint(spec.protocol(), address),
+                ATTACHED_STATEMENT_TIMEOUT,
+                resetsData);
     // With this limit a pool closes an idle instance, and its open transactions, before the next.
     return new Target(spec, factory, () -> {}, new InstanceLimit(1));
+  }
+
+  /**
+   * Asks a temporary instance of {@code spec} for the Boolean setting {@code name}. A machine that
+   * only submits campaigns may lack the server, and gets the declared value.
+   */
+  public static boolean querySetting(TargetSpec spec, String name) {
+    try (ProcessLauncher launcher =
+        new ProcessLauncher(spec, Path.of(System.getProperty("java.io.tmpdir")), false)) {
+      return new SqlInstanceFactory(spec, launcher).querySetting(name);
+    } catch (InvalidInputException | InconclusiveException e) {
+      LOGGER.warn(
+          "cannot ask the server for {}, so target.settings decides the model: {}",
+          name,
+          e.getMessage());
+      return SettingReader.DECLARED.isSettingEnabled(spec, name);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InconclusiveException("interrupted while reading " + name, e);
+    }
   }
 }

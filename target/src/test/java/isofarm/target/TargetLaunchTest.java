@@ -68,12 +68,13 @@ class TargetLaunchTest {
     return false;
   }
 
-  /** Children that ignore SIGTERM, leave the session, or drop the environment. */
+  /** Children that ignore SIGTERM, leave the session, drop the environment, or do both. */
   private static final String PROCESS_TREE_SCRIPT =
       """
       (trap '' TERM; exec sleep 600) & echo $! >> pids
       (setsid sleep 600 & echo $! >> pids)
       (env -i sleep 600 & echo $! >> pids)
+      (env -i setsid sleep 600 <&- >&- 2>&- & echo $! >> pids)
       "$@" & echo $! >> pids
       wait
       """;

@@ -58,7 +58,7 @@ final class AnomalyRow {
     this.level = level;
     this.outputDirectory = outputDirectory;
     spec = database.readExample().target();
-    promise = PromisedModels.getPromisedModel(spec, level);
+    promise = PromisedModels.getPromisedModel(spec, level, Targets::querySetting);
   }
 
   void fuzzDatabase(Duration duration, long firstSeed) throws InterruptedException {

@@ -4,6 +4,7 @@ import isofarm.base.InvalidInputException;
 import isofarm.config.Campaign;
 import isofarm.config.CampaignFile;
 import isofarm.search.SearchGuide;
+import isofarm.target.Targets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
@@ -28,7 +29,7 @@ final class CampaignOptions {
 
   /** Reads a campaign and also checks its strategy, whose names only the search knows. */
   static Campaign readSearchCampaign(Path file) {
-    Campaign campaign = CampaignFile.readCampaign(file);
+    Campaign campaign = CampaignFile.readCampaign(file, Targets::querySetting);
     try {
       SearchGuide.validateStrategy(campaign.search().strategy());
     } catch (InvalidInputException e) {

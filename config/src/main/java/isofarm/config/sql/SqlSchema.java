@@ -16,7 +16,10 @@ public record SqlSchema(String createTable, List<String> sessionSetup) {
   /** Starts the reply to a statement that the adapter cancelled because it closed a lock cycle. */
   public static final String DEADLOCK_VICTIM_REPLY = "ABORTED deadlock victim";
 
-  /** Lock timeouts are disabled, because they would make a schedule depend on timing. */
+  /**
+   * Lock timeouts are disabled, because they would make a schedule depend on timing. InnoDB without
+   * deadlock detection needs one, and gets the shortest.
+   */
   public static SqlSchema forProtocol(Protocol protocol) {
     String create = "CREATE TABLE IF NOT EXISTS " + TABLE;
     return switch (protocol) {
@@ -27,7 +30,7 @@ public record SqlSchema(String createTable, List<String> sessionSetup) {
       case MYSQL, MARIADB ->
           new SqlSchema(
               create + " (k VARBINARY(256) PRIMARY KEY, v MEDIUMBLOB NOT NULL) ENGINE = InnoDB",
-              List.of("SET innodb_lock_wait_timeout = 86400"));
+              List.of("SET innodb_lock_wait_timeout = IF(@@innodb_deadlock_detect, 86400, 1)"));
       // Only on an integer primary key does H2 wait for a concurrent insert of the same key. On any
       // other unique index it retries in a busy loop, which no probe can tell from progress.
       case H2 ->

@@ -12,6 +12,7 @@ import isofarm.execution.RandomTransactionSource;
 import isofarm.execution.TestTargets;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
+import isofarm.history.step.KeyPrefix;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
@@ -246,6 +247,24 @@ class ScheduleReplayTest {
   }
 
   @Test
+  void reusedInstanceWithoutResetShowsNoKeyOfAPackedSchedule() throws Exception {
+    try (Target target =
+            Targets.openTarget(TestTargets.createThreadedSpec(LONG_TIMEOUT), workDirectory);
+        Instance instance = target.startInstance()) {
+      String packedKey = KeyPrefix.forRange(1).text() + "x";
+      ScheduleReplay.replaySchedule(
+          instance,
+          parseSteps("1 BEGIN\n1 PUT " + packedKey + " 1\n1 COMMIT"),
+          ReplayObserver.NONE);
+      List<Step> read = parseSteps("1 BEGIN\n1 GET x -> nil");
+
+      assertThat(instance.resetData()).isTrue();
+      assertThat(ScheduleReplay.replaySchedule(instance, read, ReplayObserver.NONE).steps())
+          .isEqualTo(read);
+    }
+  }
+
+  @Test
   void surplusResumeIsDropped() throws Exception {
     Replay replay =
         replayOnStandin(
@@ -324,5 +343,19 @@ class ScheduleReplayTest {
             .isEqualTo(IntStream.range(0, replay.steps().size()).toArray());
       }
     }
+  }
+
+  @Test
+  void largeReplyIsAFailureUnlessAsMuchWasWritten() throws Exception {
+    String value = "v".repeat(2 << 20);
+    List<Step> schedule = parseSteps("1 BEGIN\n1 GET x\n1 GET huge\n1 COMMIT");
+    schedule.add(1, new Step(1, new Request(Verb.PUT, "x", value), Reply.OK, 0));
+
+    Replay replay = replaySteps(TestTargets.createThreadedSpec(LONG_TIMEOUT), schedule);
+
+    assertThat(replay.failure().cause()).contains("reply of over 1 MiB");
+    assertThat(replay.steps())
+        .extracting(Step::reply)
+        .containsExactly(Reply.OK, Reply.OK, new Reply.Value(value), Reply.CLOSED);
   }
 }

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -87,9 +86,9 @@ public final class BundleUnpacker {
         if (entry.isDirectory()) {
           Files.createDirectories(path);
         } else if (entry.isSymbolicLink()) {
-          symbolicLinks.put(path, entry.getLinkName());
+          deferSymbolicLink(path, entry.getLinkName());
         } else if (entry.isLink()) {
-          Files.createLink(path, prepareEntry(entry.getLinkName()));
+          createHardLink(path, prepareEntry(entry.getLinkName()));
         } else {
           writeFile(path, tar, entry.getMode());
         }
@@ -104,7 +103,7 @@ public final class BundleUnpacker {
         if (entry.isDirectory()) {
           Files.createDirectories(path);
         } else if (entry.isUnixSymlink()) {
-          symbolicLinks.put(path, zip.getUnixSymlink(entry));
+          deferSymbolicLink(path, zip.getUnixSymlink(entry));
         } else {
           try (InputStream content = zip.getInputStream(entry)) {
             // An archive made on Windows has no modes, so any of its files may be the program.
@@ -129,15 +128,40 @@ public final class BundleUnpacker {
     return path;
   }
 
+  /** A later entry replaces an earlier one of the same name, as in tar(1). */
+  private void removeEarlierEntry(Path path) throws IOException {
+    if (path.equals(root)) {
+      throw describeError("an entry that is not a directory has the name of the bundle itself");
+    }
+    symbolicLinks.remove(path);
+    Files.deleteIfExists(path);
+  }
+
+  private void deferSymbolicLink(Path path, String linkTarget) throws IOException {
+    removeEarlierEntry(path);
+    symbolicLinks.put(path, linkTarget);
+  }
+
+  private void createHardLink(Path path, Path existing) throws IOException {
+    String linkTarget = symbolicLinks.get(existing);
+    if (linkTarget != null) {
+      deferSymbolicLink(path, linkTarget);
+    } else if (!path.equals(existing)) {
+      // GNU tar stores a file that is named twice as a hard link to itself, which needs no action.
+      removeEarlierEntry(path);
+      Files.createLink(path, existing);
+    }
+  }
+
   private void writeFile(Path path, InputStream content, int mode) throws IOException {
+    removeEarlierEntry(path);
     byteCount +=
         Files.copy(
             BoundedInputStream.builder()
                 .setInputStream(content)
                 .setMaxCount(byteLimit - byteCount + 1)
                 .get(),
-            path,
-            StandardCopyOption.REPLACE_EXISTING);
+            path);
     if (byteCount > byteLimit) {
       throw describeError("unpacks to more than the limit of " + byteLimit + " bytes");
     }

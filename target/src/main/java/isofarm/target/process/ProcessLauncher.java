@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Starts the processes of one target, none of which outlives this launcher. Thread-safe. */
@@ -20,7 +19,7 @@ public final class ProcessLauncher implements AutoCloseable {
   private final boolean keepsData;
   private final Path directory;
   private final Path workingDirectory;
-  private final String marker = UUID.randomUUID().toString();
+  private final ProcessMarker marker = ProcessMarker.createLauncherMarker();
   private final Watchdog watchdog;
   private final Thread shutdownHook = new Thread(this::stopProcesses, "target-cleanup");
   private final AtomicInteger processCount = new AtomicInteger();
@@ -92,7 +91,7 @@ public final class ProcessLauncher implements AutoCloseable {
         new TargetProcess(
             this,
             directory.resolve(Integer.toString(processNumber)),
-            marker + "/" + processNumber + "/");
+            marker.createCommandMarker(processNumber));
     try {
       process.startCommand(command, values, initializer);
       checkOpen();

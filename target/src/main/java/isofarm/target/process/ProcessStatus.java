@@ -62,17 +62,13 @@ record ProcessStatus(long pid, long parentPid, long sessionId, long startTicks) 
     return current != null && current.startTicks == startTicks;
   }
 
-  String readEnvironment() {
-    return readProcessFile(pid, "environ");
-  }
-
   /** Applies {@code signal} to this process, and never to a later one with the same identifier. */
   void sendSignal(Consumer<ProcessHandle> signal) {
     // A handle checks at each signal that the process is still the one for which it was created.
     ProcessHandle.of(pid).filter(handle -> isAlive()).ifPresent(signal);
   }
 
-  private static String readProcessFile(long pid, String name) {
+  static String readProcessFile(long pid, String name) {
     try (InputStream input = new FileInputStream("/proc/" + pid + "/" + name)) {
       return new String(input.readAllBytes(), ISO_8859_1);
     } catch (IOException e) {

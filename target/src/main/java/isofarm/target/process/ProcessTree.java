@@ -9,10 +9,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * The processes that one command started: its session, every process with its marker in the
- * environment, and their descendants.
+ * The processes that one command started: its session, every process with its marker, and their
+ * descendants.
  */
-record ProcessTree(ProcessSession session, String marker) {
+record ProcessTree(ProcessSession session, ProcessMarker marker) {
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
   private static final Duration KILL_TIMEOUT = Duration.ofSeconds(2);
 
@@ -25,7 +25,7 @@ record ProcessTree(ProcessSession session, String marker) {
     for (ProcessStatus status : candidates) {
       if (sessionMembers.contains(status)
           || memberPids.contains(status.parentPid())
-          || status.readEnvironment().contains(marker)) {
+          || marker.marksProcess(status.pid())) {
         members.add(status);
         memberPids.add(status.pid());
       }

@@ -16,6 +16,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,7 +25,16 @@ import org.slf4j.LoggerFactory;
 /** One started command with its descendants, directory, ports and log. */
 public final class TargetProcess implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(TargetProcess.class);
-  private static final String MARKER_VARIABLE = "ISOFARM_PROCESS";
+
+  /** Resolved here, because {@code target.env} may replace the PATH on which it would be found. */
+  private static final String SETSID =
+      Stream.of(System.getenv().getOrDefault("PATH", "").split(":", -1))
+          .map(directory -> Path.of(directory, "setsid").toAbsolutePath())
+          .filter(Files::isExecutable)
+          .findFirst()
+          .map(Path::toString)
+          .orElse("setsid");
+
   private static final int SIGNAL_EXIT_BASE = 128;
   private static final int MESSAGE_LOG_LINES = 15;
 
@@ -33,7 +43,7 @@ public final class TargetProcess implements AutoCloseable {
 
   private final ProcessLauncher launcher;
   private final Path directory;
-  private final String marker;
+  private final ProcessMarker marker;
   private final Placeholders placeholders = new Placeholders();
   private final PidWindow pidWindow = PidWindow.openWindow();
   private final LogTail log = new LogTail();
@@ -44,7 +54,7 @@ public final class TargetProcess implements AutoCloseable {
   private @Nullable Process process;
   private @Nullable ProcessTree tree;
 
-  TargetProcess(ProcessLauncher launcher, Path directory, String marker) {
+  TargetProcess(ProcessLauncher launcher, Path directory, ProcessMarker marker) {
     this.launcher = launcher;
     this.directory = directory;
     this.marker = marker;
@@ -57,17 +67,21 @@ public final class TargetProcess implements AutoCloseable {
     initializer.initializeDirectory(Files.createDirectory(getDataDirectory()));
     values.forEach(placeholders::defineValue);
     placeholders.defineValue("data_dir", getDataDirectory().toString());
-    ProcessBuilder builder = new ProcessBuilder("setsid", "--");
+    ProcessBuilder builder = new ProcessBuilder(SETSID, "--");
     for (String argument : template) {
       builder.command().add(placeholders.substituteValues(argument));
     }
     command = List.copyOf(builder.command().subList(2, builder.command().size()));
+    if (launcher.getSpec().env().keySet().stream().anyMatch(name -> name.matches("LANG|LC_.*"))) {
+      // bin/isofarm sets LC_ALL, which would override the locale in target.env.
+      builder.environment().remove("LC_ALL");
+    }
     for (Map.Entry<String, String> variable : launcher.getSpec().env().entrySet()) {
       builder
           .environment()
           .put(variable.getKey(), placeholders.substituteValues(variable.getValue()));
     }
-    builder.environment().put(MARKER_VARIABLE, marker);
+    marker.markCommand(builder);
     usesPort = placeholders.isDefined("port");
     port = Integer.parseInt(placeholders.substituteValues("{port}"));
     process =

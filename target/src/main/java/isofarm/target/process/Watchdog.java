@@ -16,7 +16,7 @@ final class Watchdog {
 
   private final Process process;
 
-  Watchdog(Path directory, String marker, Duration stopTimeout, boolean keepsData)
+  Watchdog(Path directory, ProcessMarker marker, Duration stopTimeout, boolean keepsData)
       throws IOException {
     process =
         new ProcessBuilder(
@@ -26,7 +26,7 @@ final class Watchdog {
                 readScript(),
                 "isofarm-watchdog",
                 directory.toString(),
-                marker,
+                String.join("\n", marker.listTexts()),
                 Long.toString(stopTimeout.toMillis() / POLL_MILLIS),
                 keepsData ? "keep" : "remove")
             .directory(new File("/"))

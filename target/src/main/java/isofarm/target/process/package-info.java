@@ -1,7 +1,7 @@
 /**
  * Starts and stops the processes of a target on Linux.
  *
- * <p>Each command runs in a session of its own, with a marker in its environment, so that {@link
+ * <p>Each command runs in a session of its own, with an inherited marker, so that {@link
  * isofarm.target.process.ProcessTree} finds its descendants even if they detach. A watchdog shell
  * reads a pipe from this process; when the pipe closes, for whatever reason, it stops what is left
  * and removes the directories.

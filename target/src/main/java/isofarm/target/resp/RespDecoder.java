@@ -17,7 +17,12 @@ import org.jspecify.annotations.Nullable;
 public final class RespDecoder {
   static final int MAX_MESSAGE_BYTES = 64 << 20;
 
-  private byte[] buffer = new byte[256];
+  private static final int INITIAL_BUFFER_BYTES = 256;
+
+  /** A larger buffer is released after its message, because each connection has a decoder. */
+  private static final int MAX_RETAINED_BUFFER_BYTES = 1 << 20;
+
+  private byte[] buffer = new byte[INITIAL_BUFFER_BYTES];
   private int position;
   private int limit;
 
@@ -59,6 +64,9 @@ public final class RespDecoder {
         elements != null || (hasInput() && buffer[position] == '*') ? pollArray() : pollScalar();
     if (value != null) {
       messageByteCount = limit - position;
+      if (buffer.length > MAX_RETAINED_BUFFER_BYTES && !hasInput()) {
+        buffer = new byte[INITIAL_BUFFER_BYTES];
+      }
     }
     return value;
   }

@@ -22,22 +22,28 @@ public final class AttachedSqlServer implements InstanceFactory {
   private @Nullable SqlInstance latestInstance;
 
   /**
-   * Creates a factory for the account that the environment names.
+   * Creates a factory for the server at {@code endpoint}.
    *
    * @param resetsData whether each instance removes the table's rows; otherwise it must have none
    */
   public AttachedSqlServer(
-      Protocol protocol, InetSocketAddress address, Duration statementTimeout, boolean resetsData) {
+      Protocol protocol, Endpoint endpoint, Duration statementTimeout, boolean resetsData) {
     database = SqlDatabase.forProtocol(protocol);
-    Map<String, String> environment = System.getenv();
-    endpoint =
-        new Endpoint(
-            address,
-            environment.getOrDefault("ISOFARM_SQL_DATABASE", database.commands().getDatabaseName()),
-            environment.getOrDefault("ISOFARM_SQL_USER", ServerCommands.USER),
-            environment.getOrDefault("ISOFARM_SQL_PASSWORD", ""));
+    this.endpoint = endpoint;
     this.statementTimeout = statementTimeout;
     this.resetsData = resetsData;
+  }
+
+  /** Returns {@code address} with the account that the environment names. */
+  public static Endpoint readEndpoint(Protocol protocol, InetSocketAddress address) {
+    Map<String, String> environment = System.getenv();
+    return new Endpoint(
+        address,
+        environment.getOrDefault(
+            "ISOFARM_SQL_DATABASE", SqlDatabase.forProtocol(protocol).commands().getDatabaseName()),
+        environment.getOrDefault("ISOFARM_SQL_USER", ServerCommands.USER),
+        environment.getOrDefault("ISOFARM_SQL_PASSWORD", ""),
+        Map.of());
   }
 
   /** Closes the previous instance, whose open transactions would block TRUNCATE. */

@@ -33,11 +33,16 @@ final class ControlConnection implements AutoCloseable {
   ControlConnection(
       Dialect dialect, Endpoint endpoint, @Nullable TargetProcess process, Duration timeout)
       throws SQLException {
+
     this.dialect = dialect;
     this.endpoint = endpoint;
     this.process = process;
     this.timeout = timeout;
     connection = dialect.openConnection(endpoint, timeout);
+  }
+
+  boolean supportsWaitProbe() throws SQLException {
+    return dialect.supportsWaitProbe(connection);
   }
 
   DatabaseMetaData getMetadata() throws SQLException {

@@ -14,14 +14,16 @@ import isofarm.target.sql.server.PostgresqlCommands;
 import isofarm.target.sql.server.ServerCommands;
 
 /** The parts that make up the adapter for one SQL protocol. */
-public record SqlDatabase(Protocol protocol, Dialect dialect, ServerCommands commands) {
+public record SqlDatabase(
+    Protocol protocol, Dialect dialect, ServerCommands commands, String minimumVersion) {
   public static SqlDatabase forProtocol(Protocol protocol) {
     return switch (protocol) {
       case POSTGRESQL ->
-          new SqlDatabase(protocol, new PostgresqlDialect(), new PostgresqlCommands());
-      case MYSQL -> new SqlDatabase(protocol, new MysqlDialect(), new MysqlCommands());
-      case MARIADB -> new SqlDatabase(protocol, new MariadbDialect(), new MariadbCommands());
-      case H2 -> new SqlDatabase(protocol, new H2Dialect(), new H2Commands());
+          new SqlDatabase(protocol, new PostgresqlDialect(), new PostgresqlCommands(), "11");
+      case MYSQL -> new SqlDatabase(protocol, new MysqlDialect(), new MysqlCommands(), "8.0.18");
+      case MARIADB ->
+          new SqlDatabase(protocol, new MariadbDialect(), new MariadbCommands(), "10.6");
+      case H2 -> new SqlDatabase(protocol, new H2Dialect(), new H2Commands(), "2.0");
       case RESP -> throw new IllegalArgumentException("protocol resp is not a SQL protocol");
     };
   }

@@ -92,6 +92,9 @@ final class SqlInstance implements Instance {
     if (formatter.listTaskNames().isEmpty()) {
       features.remove(Feature.MAINTAIN);
     }
+    if (!control.supportsWaitProbe()) {
+      features.remove(Feature.WAITS);
+    }
     info =
         new TargetInfo(
             database.protocol() + " " + metadata.getDatabaseProductVersion(),

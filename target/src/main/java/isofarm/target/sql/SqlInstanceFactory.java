@@ -1,20 +1,33 @@
 package isofarm.target.sql;
 
+import isofarm.base.InvalidInputException;
 import isofarm.config.TargetSpec;
 import isofarm.target.Instance;
 import isofarm.target.InstanceFactory;
 import isofarm.target.process.ProcessLauncher;
 import isofarm.target.process.TargetProcess;
+import isofarm.target.sql.dialect.InnodbDialect;
 import isofarm.target.sql.server.SqlServerLauncher;
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.regex.Pattern;
 
 /** Starts SQL servers. */
 public final class SqlInstanceFactory implements InstanceFactory {
+  /** No connection (class 08; H2's 90067), or PostgreSQL is starting up. */
+  private static final Pattern NOT_READY_STATE = Pattern.compile("08...|90067|57P03");
+
   private final SqlDatabase database;
   private final SqlServerLauncher servers;
   private final Duration statementTimeout;
+  private volatile boolean hasConnected;
+
+  @FunctionalInterface
+  private interface SqlConnector<T> {
+    T connectToServer(TargetProcess process) throws SQLException, InterruptedException;
+  }
 
   public SqlInstanceFactory(TargetSpec spec, ProcessLauncher launcher) {
     database = SqlDatabase.forProtocol(spec.protocol());
@@ -24,16 +37,47 @@ public final class SqlInstanceFactory implements InstanceFactory {
 
   @Override
   public Instance startInstance() throws InterruptedException {
-    return servers.startServer((process, timeout) -> connectToProcess(process));
+    return startServer(
+        process ->
+            SqlInstance.openInstance(
+                database, servers.getEndpoint(process), process, statementTimeout));
   }
 
-  private Instance connectToProcess(TargetProcess process)
-      throws IOException, InterruptedException {
-    try {
-      return SqlInstance.openInstance(
-          database, servers.getEndpoint(process), process, statementTimeout);
-    } catch (SQLException e) {
-      throw new IOException(SqlErrors.describeError(e), e);
-    }
+  /**
+   * Starts a MySQL or MariaDB server, asks whether the variable {@code name} is ON, and stops it.
+   */
+  public boolean querySetting(String name) throws InterruptedException {
+    return startServer(
+        process -> {
+          boolean isEnabled;
+          try (Connection connection =
+              database.dialect().openConnection(servers.getEndpoint(process), statementTimeout)) {
+            isEnabled = InnodbDialect.isSettingEnabled(connection, name);
+          }
+          process.close();
+          return isEnabled;
+        });
+  }
+
+  private <T> T startServer(SqlConnector<T> connector) throws InterruptedException {
+    return servers.startServer(
+        (process, timeout) -> {
+          try {
+            T result = connector.connectToServer(process);
+            hasConnected = true;
+            return result;
+          } catch (SQLException e) {
+            if (hasConnected
+                || e.getSQLState() == null
+                || NOT_READY_STATE.matcher(e.getSQLState()).matches()) {
+              throw new IOException(SqlErrors.describeError(e), e);
+            }
+            throw new InvalidInputException(
+                "the server refused the connection: %s; check target.settings, and that %s is version %s or later"
+                    .formatted(
+                        SqlErrors.describeError(e), database.protocol(), database.minimumVersion()),
+                e);
+          }
+        });
   }
 }

@@ -1,5 +1,6 @@
 # Waits until standard input closes, then stops the launcher's processes and removes its directory.
-# Arguments: the launcher's directory, its marker, stop_timeout in units of 20 ms, "keep" or "remove".
+# Arguments: the launcher's directory, its marker texts (one per line), stop_timeout in units of
+# 20 ms, "keep" or "remove".
 directory=$1 marker=$2 remaining_polls=$3 data_policy=$4
 trap '' HUP INT TERM
 read -r _
@@ -21,7 +22,7 @@ list_processes() {
       rm -f -- "$pid_file"
     fi
   done
-  grep -lsF "$marker" /proc/[0-9]*/environ | cut -d/ -f3
+  grep -lsF "$marker" /proc/[0-9]*/environ /proc/[0-9]*/limits | cut -d/ -f3 | sort -u
 }
 
 processes=$(list_processes)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
@@ -75,6 +76,42 @@ class BundleTest {
     assertThatThrownBy(() -> BundleUnpacker.unpackArchive(archive, directory.resolve("copy")))
         .isInstanceOf(IOException.class);
     assertThat(directory.resolve("escaped")).doesNotExist();
+  }
+
+  private static TarArchiveEntry createLink(String name, byte type, String linkTarget) {
+    TarArchiveEntry link = new TarArchiveEntry(name, type);
+    link.setLinkName(linkTarget);
+    return link;
+  }
+
+  @Test
+  void acceptsRepeatedEntriesAndHardLinksToSymbolicLinks() throws IOException {
+    Path copy = directory.resolve("copy");
+    BundleUnpacker.unpackArchive(
+        writeTar(
+            new TarArchiveEntry("file"),
+            createLink("file", TarConstants.LF_LINK, "file"),
+            createLink("hard", TarConstants.LF_LINK, "file"),
+            createLink("hard", TarConstants.LF_LINK, "file"),
+            new TarArchiveEntry("symbolic"),
+            createLink("symbolic", TarConstants.LF_SYMLINK, "file"),
+            createLink("hard-to-symbolic", TarConstants.LF_LINK, "symbolic"),
+            createLink("replaced", TarConstants.LF_SYMLINK, "file"),
+            new TarArchiveEntry("replaced")),
+        copy);
+
+    assertThat(Files.isSameFile(copy.resolve("hard"), copy.resolve("file"))).isTrue();
+    assertThat(Files.readSymbolicLink(copy.resolve("symbolic"))).hasToString("file");
+    assertThat(Files.readSymbolicLink(copy.resolve("hard-to-symbolic"))).hasToString("file");
+    assertThat(Files.isRegularFile(copy.resolve("replaced"), LinkOption.NOFOLLOW_LINKS)).isTrue();
+  }
+
+  @Test
+  void refusesLinkThatReplacesTheDirectory() throws IOException {
+    Path archive = writeTar(createLink(".", TarConstants.LF_SYMLINK, "."));
+
+    assertThatThrownBy(() -> BundleUnpacker.unpackArchive(archive, directory.resolve("copy")))
+        .hasMessageContaining("name of the bundle itself");
   }
 
   @Test

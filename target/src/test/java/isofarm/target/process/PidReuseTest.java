@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PidReuseTest {
   private static final Duration STOP_TIMEOUT = Duration.ofMillis(300);
 
-  private final String marker = UUID.randomUUID().toString();
+  private final ProcessMarker marker = ProcessMarker.createLauncherMarker();
   private final PidWindow window = PidWindow.openWindow();
   @TempDir Path directory;
   private Path pidFile;

@@ -21,6 +21,11 @@ public interface Dialect {
    */
   Connection openConnection(Endpoint endpoint, Duration timeout) throws SQLException;
 
+  /** Returns whether {@link #probeWaits} works under the settings of the connected server. */
+  default boolean supportsWaitProbe(Connection connection) throws SQLException {
+    return true;
+  }
+
   /** Returns a literal for a byte string that has one byte in each character. */
   String formatLiteral(String bytes);
 

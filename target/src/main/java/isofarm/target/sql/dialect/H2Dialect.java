@@ -14,20 +14,26 @@ import org.h2.Driver;
 
 /** H2 2.x as a TCP server. A byte is stored as the character with the same code. */
 public final class H2Dialect implements Dialect {
-  /** Deadlock or serialization failure, duplicate key, lock timeout and concurrent update. */
-  private static final Set<String> CONFLICT_STATES = Set.of("40001", "23505", "HYT00", "90131");
+  /**
+   * Deadlock or serialization failure, duplicate key, lock timeout, concurrent update and statement
+   * timeout.
+   */
+  private static final Set<String> CONFLICT_STATES =
+      Set.of("40001", "23505", "HYT00", "90131", "57014");
 
   /** A waiter keeps its blocker_id until it runs again, so the blocker must still be in flight. */
   private static final String WAITS_QUERY =
       """
-      SELECT waiter.session_id, holder.session_id
-      FROM information_schema.sessions AS waiter
-      JOIN information_schema.sessions AS holder ON holder.session_id = waiter.blocker_id
-      WHERE holder.contains_uncommitted""";
+      SELECT waiter.SESSION_ID, holder.SESSION_ID
+      FROM INFORMATION_SCHEMA.SESSIONS AS waiter
+      JOIN INFORMATION_SCHEMA.SESSIONS AS holder ON holder.SESSION_ID = waiter.BLOCKER_ID
+      WHERE holder.CONTAINS_UNCOMMITTED""";
 
   @Override
   public Connection openConnection(Endpoint endpoint, Duration timeout) throws SQLException {
     Properties properties = endpoint.createLoginProperties();
+    // H2 does not store settings such as MODE and QUERY_CACHE_SIZE in the database.
+    properties.putAll(endpoint.settings());
     properties.setProperty("NETWORK_TIMEOUT", Long.toString(timeout.toMillis()));
     String url = "jdbc:h2:tcp://" + endpoint.formatAddress() + "/" + endpoint.database();
     return new Driver().connect(url, properties);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import isofarm.config.IsolationLevel;
 import isofarm.history.step.Verb;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,9 +16,13 @@ import java.util.Set;
 import org.mariadb.jdbc.Driver;
 
 /** What MySQL and MariaDB have in common. MariaDB's driver connects to both. */
-abstract class InnodbDialect implements Dialect {
-  /** Record changed since the snapshot, duplicate key, lock timeout and deadlock. */
-  private static final Set<Integer> CONFLICT_CODES = Set.of(1020, 1062, 1205, 1213);
+public abstract class InnodbDialect implements Dialect {
+  /**
+   * Record changed since the snapshot, duplicate key, lock timeout, full lock table, deadlock, and
+   * the statement timeouts of MariaDB and MySQL.
+   */
+  private static final Set<Integer> CONFLICT_CODES =
+      Set.of(1020, 1062, 1205, 1206, 1213, 1969, 3024);
 
   @Override
   public Connection openConnection(Endpoint endpoint, Duration timeout) throws SQLException {
@@ -73,5 +78,14 @@ abstract class InnodbDialect implements Dialect {
   @Override
   public boolean isConflict(SQLException error) {
     return CONFLICT_CODES.contains(error.getErrorCode());
+  }
+
+  /** Returns whether the server has the variable {@code name}, with the value ON. */
+  public static boolean isSettingEnabled(Connection connection, String name) throws SQLException {
+    try (PreparedStatement query =
+        connection.prepareStatement("SHOW VARIABLES WHERE variable_name = ? AND value = 'ON'")) {
+      query.setString(1, name);
+      return query.executeQuery().next();
+    }
   }
 }

@@ -7,7 +7,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.regex.Pattern;
 
-/** MariaDB 10.6 and later. */
+/** MariaDB. */
 public final class MariadbDialect extends InnodbDialect {
   /** The report of the latest deadlock, which also has LOCK WAIT lines, precedes this heading. */
   private static final String TRANSACTIONS_HEADING = "\nLIST OF TRANSACTIONS FOR EACH SESSION:";

@@ -11,7 +11,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 
-/** MySQL 8.0.18 and later. */
+/** MySQL. */
 public final class MysqlDialect extends InnodbDialect {
   /**
    * The thread columns of data_lock_waits name the thread that created a lock object, which is not
@@ -32,6 +32,11 @@ public final class MysqlDialect extends InnodbDialect {
   /** The number of waiters that the deadlock detector's latest pass examined. */
   private static final String EXAMINED_COUNT_QUERY =
       "SELECT count FROM information_schema.innodb_metrics WHERE name = 'lock_threads_waiting'";
+
+  @Override
+  public boolean supportsWaitProbe(Connection connection) throws SQLException {
+    return isSettingEnabled(connection, "performance_schema");
+  }
 
   /**
    * Deadlock detection is asynchronous, so the executor needs holders to see that an abort is

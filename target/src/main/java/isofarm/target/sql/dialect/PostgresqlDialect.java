@@ -13,14 +13,17 @@ import java.util.Properties;
 import java.util.Set;
 import org.postgresql.Driver;
 
-/** PostgreSQL 11 and later. */
+/** PostgreSQL. */
 public final class PostgresqlDialect implements Dialect {
   private static final int FIRST_VERSION_WITH_MERGE = 15;
   private static final int FIRST_VERSION_WITH_VACUUM_OPTIONS = 12;
 
-  /** Serialization failure, deadlock, unique violation, lock timeout and cancelled statement. */
+  /**
+   * Serialization failure, deadlock, unique violation, lock timeout, cancelled statement, exhausted
+   * lock or conflict table, and expired snapshot.
+   */
   private static final Set<String> CONFLICT_STATES =
-      Set.of("40001", "40P01", "23505", "55P03", "57014");
+      Set.of("40001", "40P01", "23505", "55P03", "57014", "53200", "72000");
 
   @Override
   public Connection openConnection(Endpoint endpoint, Duration timeout) throws SQLException {

@@ -14,7 +14,7 @@ public final class H2Commands implements ServerCommands {
     return "SET PASSWORD '" + password + "';\n";
   }
 
-  /** H2 stores the settings in the database, and their syntax is that of its URL. */
+  /** Some settings, such as COLLATION, apply only to a database without tables. */
   @Override
   public List<List<String>> listInitCommands(
       ProgramFinder programs, Path template, Path accountFile, Map<String, String> settings) {

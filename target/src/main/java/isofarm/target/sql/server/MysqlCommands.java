@@ -30,7 +30,9 @@ public final class MysqlCommands extends InnodbCommands {
   List<String> listVendorOptions() {
     return Stream.concat(
             Stream.of(
-                "--innodb-redo-log-capacity=8M",
+                // The second option replaces the first in 8.0.30.
+                "--loose-innodb-log-file-size=4M",
+                "--loose-innodb-redo-log-capacity=8M",
                 "--innodb-flush-method=nosync",
                 "--skip-log-bin",
                 "--loose-mysqlx=0",

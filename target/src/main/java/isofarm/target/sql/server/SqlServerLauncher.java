@@ -46,7 +46,11 @@ public final class SqlServerLauncher {
   /** Returns the address and the superuser of a server that this launcher started. */
   public Endpoint getEndpoint(TargetProcess process) {
     return new Endpoint(
-        process.getAddress(), commands.getDatabaseName(), ServerCommands.USER, password);
+        process.getAddress(),
+        commands.getDatabaseName(),
+        ServerCommands.USER,
+        password,
+        spec.settings());
   }
 
   /** Starts a fresh server, and returns the result of {@code connector} once it is ready. */
@@ -103,9 +107,12 @@ public final class SqlServerLauncher {
             prependDirectoryChange("{data_dir}", prependSignalTranslation(serverCommand))));
   }
 
-  /** Turns the SIGTERM that stops every target into the signal that suits this server. */
+  /**
+   * Turns the SIGTERM that stops every target into the signal that suits this server. The shell
+   * reaps the server before it exits, because the init process of a container may not.
+   */
   private List<String> prependSignalTranslation(List<String> command) {
-    String script = "trap 'kill -$0 $!' TERM; \"$@\" & wait $!";
+    String script = "trap 'kill -$0 $!; wait $!; exit' TERM; \"$@\" & wait $!";
     String signal = commands.getStopSignal(launcher.keepsData());
     return Stream.concat(Stream.of("sh", "-c", script, signal), command.stream()).toList();
   }

@@ -1,0 +1,162 @@
+package isofarm.cli.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import isofarm.cli.IsofarmProcess;
+import isofarm.config.CampaignFile;
+import isofarm.config.Protocol;
+import isofarm.config.TargetSpec;
+import isofarm.execution.replay.Replay;
+import isofarm.execution.replay.ReplayObserver;
+import isofarm.execution.replay.ScheduleReplay;
+import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
+import isofarm.target.Instance;
+import isofarm.target.Target;
+import isofarm.target.Targets;
+import isofarm.target.sql.AttachedSqlServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Servers whose settings differ from those of the examples. */
+class SqlSettingsIT {
+  @TempDir Path directory;
+
+  private Path writeCampaign(SqlExample example, String settings) throws IOException {
+    TargetSpec spec = example.requireCampaign().target();
+    return Files.writeString(
+        directory.resolve("c.yaml"),
+        "target: {protocol: %s, %s settings: {%s}}\nisolation: repeatable-read\n"
+            .formatted(
+                spec.protocol(),
+                spec.binDir() == null ? "" : "bin_dir: " + spec.binDir() + ",",
+                settings));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "MYSQL, performance_schema: OFF",
+    "MYSQL, innodb_deadlock_detect: OFF",
+    "MARIADB, innodb_deadlock_detect: OFF"
+  })
+  void deadlockEndsWithAnAbortAndIsNoHang(SqlExample example, String settings) throws Exception {
+    TargetSpec spec = CampaignFile.readCampaign(writeCampaign(example, settings)).target();
+    try (Target target = Targets.openTarget(spec, directory);
+        Instance instance = target.startInstance()) {
+      Replay replay =
+          ScheduleReplay.replaySchedule(
+              instance, Schedules.parseSteps(Schedules.DEADLOCK), ReplayObserver.NONE);
+
+      assertThat(replay.failures()).isEmpty();
+      assertThat(replay.steps())
+          .extracting(Step::reply)
+          .anyMatch(Reply::isAborted)
+          .doesNotContain(Reply.CLOSED);
+    }
+  }
+
+  @Test
+  void h2AppliesSettingsThatItDoesNotStore() throws Exception {
+    Path file = writeCampaign(SqlExample.H2, "MODE: MySQL, QUERY_CACHE_SIZE: 0");
+    try (RunningServer server =
+            new RunningServer(CampaignFile.readCampaign(file).target(), directory);
+        Connection connection = server.openConnection();
+        ResultSet row =
+            connection
+                .createStatement()
+                .executeQuery(
+                    "SELECT COUNT(*) FROM information_schema.settings WHERE (setting_name, setting_value)"
+                        + " IN (('MODE', 'MySQL'), ('QUERY_CACHE_SIZE', '0'))")) {
+      row.next();
+      assertThat(row.getInt(1)).isEqualTo(2);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "fuzz --seed=1 --out=out, IGNORECASE: TRUE, does not distinguish",
+    "doctor, COLLATION: ENGLISH, misorders"
+  })
+  void collationIsInvalidInput(String command, String settings, String message) throws Exception {
+    writeCampaign(SqlExample.H2, settings);
+
+    IsofarmProcess.Result result =
+        IsofarmProcess.runIsofarm(directory, (Object[]) (command + " c.yaml").split(" "));
+
+    assertThat(result.stderr()).contains(message + " keys that differ in letter case");
+    assertThat(result.exitCode()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "loose-innodb-snapshot-isolation: 1, snapshot-isolation",
+    "innodb_snapshot_isolation: OFF, read-committed"
+  })
+  void mariadbItselfDecidesItsDefaultModel(String settings, String model) throws IOException {
+    Path file = writeCampaign(SqlExample.MARIADB, settings);
+
+    assertThat(CampaignFile.readCampaign(file, Targets::querySetting).model()).hasToString(model);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"IMMEDIATE", "DEFERRED"})
+  void corruptionErrorOfAWriteOrACommitIsAFailure(String triggerTime) throws Exception {
+    try (RunningServer server =
+            new RunningServer(SqlExample.POSTGRESQL.requireCampaign().target(), directory);
+        Connection connection = server.openConnection();
+        Instance instance =
+            new AttachedSqlServer(
+                    Protocol.POSTGRESQL, server.endpoint, Duration.ofMinutes(1), false)
+                .startInstance()) {
+      connection
+          .createStatement()
+          .execute(
+              """
+          CREATE FUNCTION fail() RETURNS trigger LANGUAGE plpgsql AS
+            $$BEGIN RAISE index_corrupted USING message = 'bad block ' || txid_current(); END$$;
+          CREATE CONSTRAINT TRIGGER fail AFTER INSERT ON isofarm_kv DEFERRABLE INITIALLY %s
+            FOR EACH ROW EXECUTE FUNCTION fail()"""
+                  .formatted(triggerTime));
+      List<Step> schedule =
+          Schedules.parseSteps("1 BEGIN serializable\n1 PUT x 1\n1 COMMIT\n".repeat(2));
+
+      assertThat(ScheduleReplay.replaySchedule(instance, schedule, ReplayObserver.NONE).failures())
+          .containsExactly(
+              new TargetFailure.ErrorReply(
+                  "the target answered a valid statement with -ERR XX002 bad block ?"));
+    }
+  }
+
+  @Test
+  void sigtermDuringFuzzIsNoInternalErrorAndNoCrash() throws Exception {
+    try (IsofarmProcess fuzz =
+        IsofarmProcess.startIsofarm(
+            directory,
+            "fuzz",
+            SqlExample.MARIADB.requireFile(),
+            "--seed=1",
+            "--operations=5000000",
+            "--out=out")) {
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .until(() -> (fuzz.readStdout() + fuzz.readStderr()).contains(".finding"));
+      fuzz.getHandle().destroy();
+
+      IsofarmProcess.Result result = fuzz.waitForExit();
+      assertThat(result.stdout() + result.stderr())
+          .doesNotContain("internal error", "Exception", "crash", "error-reply");
+    }
+  }
+}
