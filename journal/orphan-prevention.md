@@ -21,8 +21,13 @@ Each instance starts under `setsid` with a unique marker in its environment. Its
 with the marker, and their descendants. One detached shell for each build reads a pipe from the worker; when the pipe
 closes for any reason, it signals the recorded process groups and every marked process, and removes the directory.
 
-A process escapes only if it leaves the session, clears its environment and loses its parent, or if the watchdog is
-killed together with the worker.
+A process escaped if it left the session, cleared its environment and lost its parent, as a daemon that calls `execve`
+with no variables does. A subreaper needs a native call, which Java 17 lacks, and such a daemon closes an inherited
+descriptor. The marker is therefore also the soft `RLIMIT_RSS`, which Linux ignores, children inherit and
+`/proc/PID/limits` shows. The variable stays, because a finite hard limit rules out the other marker.
+
+As PID 1 the JVM kept one zombie for each PostgreSQL instance: the shell that translates the stop signal exited before
+its server. That shell now waits, and as PID 1 the launcher stays a shell, which reaps the orphans of any target.
 
 ## Cost
 

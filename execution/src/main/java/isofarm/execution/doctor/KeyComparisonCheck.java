@@ -53,7 +53,8 @@ record KeyComparisonCheck(ScriptClient client, boolean usesScans) {
     int completedCount = 0;
     for (int round = 0; round < MAX_ROUND_COUNT; round++) {
       try {
-        List<String> observed = runRound("check" + (char) ('a' + round));
+        // No workload scans this range, in case the target keeps keys between instances.
+        List<String> observed = runRound("~check" + (char) ('a' + round));
         if (completedCount++ == 0) {
           deviations.addAll(observed);
         }
