@@ -1,6 +1,5 @@
 package isofarm.checker;
 
-import isofarm.base.EnumNames;
 import isofarm.checker.graph.Dependency;
 import isofarm.checker.inference.Inference;
 import isofarm.checker.inference.Violation;
@@ -34,12 +33,16 @@ final class AnomalyCollector implements ViolationSink {
   private final History history;
   private final ConsistencyModel model;
 
+  /** The transactions that made the read of a violation, or a lost update. */
+  private final BitSet invalidReaders = new BitSet();
+
   /** Keyed by name and edge types. Linking a record's hashCode takes longer than a small check. */
   private final Map<Map.Entry<String, List<EdgeType>>, Sample<List<Dependency>>> cycles =
       new HashMap<>();
 
   private final Map<Violation, IntArrayList> violations = new EnumMap<>(Violation.class);
   private final Map<Violation, Integer> accessCounts = new EnumMap<>(Violation.class);
+  private final Map<String, Sample<Anomaly>> builtAnomalies = new TreeMap<>();
   private final CycleSet cycleSet;
 
   /** The transactions of the cycles that need no process or real-time edge. */
@@ -51,12 +54,15 @@ final class AnomalyCollector implements ViolationSink {
   AnomalyCollector(History history, ConsistencyModel model, int signatureLimit) {
     this.history = history;
     this.model = model;
+
     cycleSet = new CycleSet(history);
     this.signatureLimit = signatureLimit;
   }
 
   @Override
   public void acceptViolation(Violation violation, int... accesses) {
+
+    invalidReaders.set(history.getTransaction(accesses[accesses.length - 1]));
     IntArrayList instances = violations.computeIfAbsent(violation, unused -> new IntArrayList());
     instances.addElements(instances.size(), accesses);
     accessCounts.put(violation, accesses.length);
@@ -64,7 +70,21 @@ final class AnomalyCollector implements ViolationSink {
 
   @Override
   public void acceptLostUpdate(Dependency first, Dependency second) {
+
+    invalidReaders.set(first.from());
+    invalidReaders.set(second.from());
     acceptCycle(List.of(first, second));
+  }
+
+  BitSet getInvalidReaders() {
+    return invalidReaders;
+  }
+
+  /** Adds an anomaly whose proof is already built. */
+  void acceptAnomaly(Anomaly anomaly) {
+    builtAnomalies
+        .computeIfAbsent(anomaly.signature(), unused -> new Sample<>(signatureLimit))
+        .offerInstance(anomaly);
   }
 
   void acceptCycle(List<Dependency> cycle) {
@@ -109,10 +129,20 @@ final class AnomalyCollector implements ViolationSink {
         });
     violations.forEach(
         (type, accesses) -> addViolations(type, accesses, quota, keepsEveryClass, anomalies));
+    builtAnomalies.forEach(
+        (signature, sample) -> {
+          signatureCounts.merge(signature, sample.getOfferCount(), Integer::sum);
+          anomalies.addAll(sample.selectInstances(quota));
+        });
     anomalies.sort(
         Comparator.comparing((Anomaly anomaly) -> !anomaly.isConfirmable())
+            .thenComparing(anomaly -> anomaly.proof().derivations().size())
             .thenComparing(anomaly -> anomaly.proof().cycle().size())
             .thenComparing(Anomaly::signature));
+    // Several samples can share a signature.
+    Map<String, Integer> proofCounts = new HashMap<>();
+    anomalies.removeIf(
+        anomaly -> proofCounts.merge(anomaly.signature(), 1, Integer::sum) > signatureLimit);
     return anomalies;
   }
 
@@ -135,9 +165,11 @@ final class AnomalyCollector implements ViolationSink {
         sample.offerInstance(accesses);
       }
     }
-    String name = EnumNames.formatName(violation);
+    String name = violation.getName();
+    if (sample.getOfferCount() > 0) {
+      signatureCounts.merge(name, sample.getOfferCount(), Integer::sum);
+    }
     for (int[] accesses : sample.selectInstances(quota)) {
-      signatureCounts.put(name, sample.getOfferCount());
       anomalies.add(
           new Anomaly(
               name,
@@ -157,31 +189,16 @@ final class AnomalyCollector implements ViolationSink {
   }
 
   private boolean isSubsumedByCycle(Violation violation, int[] accesses) {
-    return (violation == Violation.CHANGED_REREAD || violation == Violation.INCOMPATIBLE_ORDER)
-        && provedTransactions.get(history.getTransaction(accesses[0]));
+    return switch (violation) {
+      case CHANGED_REREAD, CHANGED_RESCAN, INCOMPATIBLE_ORDER, LOST_APPEND ->
+          provedTransactions.get(history.getTransaction(accesses[0]));
+      default -> false;
+    };
   }
 
   private List<Edge> describeCycle(List<Dependency> cycle, Inference inference) {
-    List<Edge> edges = new ArrayList<>(cycle.size());
-    // A write conflict affects the class only among several anti-dependencies.
-    boolean citesConflicts =
-        cycle.stream().filter(edge -> edge.type().isAntiDependency()).count() > 1
-            && !CycleClass.isSingleKeyConflict(history, cycle);
-    for (Dependency dependency : cycle) {
-      IntArrayList accesses = new IntArrayList(inference.listEvidence(dependency));
-      if (citesConflicts && dependency.isWriteConflict()) {
-        accesses.add(inference.findConflictingWrite(dependency));
-      }
-      List<Observation> evidence = describeAccesses(accesses.toIntArray());
-      edges.add(
-          new Edge(
-              history.getTransactionId(dependency.from()),
-              history.getTransactionId(dependency.to()),
-              dependency.type(),
-              evidence.isEmpty() ? null : evidence.get(0).key(),
-              evidence));
-    }
-    return edges;
+    boolean citesConflicts = CycleClass.dependsOnWriteConflicts(history, cycle);
+    return cycle.stream().map(edge -> inference.describeEdge(edge, citesConflicts, null)).toList();
   }
 
   private List<Observation> describeAccesses(int[] accesses) {

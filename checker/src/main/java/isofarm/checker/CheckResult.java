@@ -1,7 +1,9 @@
 package isofarm.checker;
 
+import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Anomaly;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 
 /**
@@ -11,7 +13,9 @@ import java.util.SortedMap;
  *     deterministic order; empty if and only if no violation was found
  * @param signatureCounts how many instances of each signature the search found, sampled or not
  * @param isCheckable whether any committed read could have contradicted the model
- * @param warnings what was excluded from checking and why, such as keys with non-unique values
+ * @param satisfiedModels the models under which no anomaly was found; {@link Checker#checkSteps}
+ *     considers only the checked one
+ * @param omissions what could not be checked and may hide an anomaly
  */
 public record CheckResult(
     List<Anomaly> anomalies,
@@ -20,4 +24,10 @@ public record CheckResult(
     int committedCount,
     long operationCount,
     boolean isCheckable,
-    List<String> warnings) {}
+    Set<ConsistencyModel> satisfiedModels,
+    List<String> omissions) {
+  /** Returns whether the absence of anomalies is evidence that the history is valid. */
+  public boolean isConclusive() {
+    return isCheckable && omissions.isEmpty();
+  }
+}

@@ -1,5 +1,6 @@
 package isofarm.checker;
 
+import isofarm.checker.derivation.Saturation;
 import isofarm.checker.graph.CycleSearch;
 import isofarm.checker.graph.ModelRules;
 import isofarm.checker.inference.Inference;
@@ -7,22 +8,63 @@ import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.step.Step;
 import isofarm.history.table.History;
+import isofarm.history.table.MalformedScan;
 import isofarm.history.table.StepTabulator;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 
 /** Checks a history against a consistency model. */
 public final class Checker {
   /** Two bugs can share a signature, so triage needs many instances of each. */
   private static final int RUN_SIGNATURE_LIMIT = 1024;
 
-  private Checker() {}
+  /** 8 MiB hold the whole transitive closure of 8,192 events. The rounds of a run need less. */
+  private static final int FILE_CLOSURE_WORDS = 1 << 20;
+
+  private final History history;
+  private final ConsistencyModel model;
+  private final AnomalyCollector collector;
+  private final Inference inference;
+  private final DerivedAnomalies derived;
+
+  /** The transactions of the anomalies so far. */
+  private final BitSet invalidTransactions;
+
+  /** Collects the anomalies that need no derivation. */
+  private Checker(History history, ConsistencyModel model, int signatureLimit, int closureWords) {
+    this.history = history;
+    this.model = model;
+    collector = new AnomalyCollector(history, model, signatureLimit);
+    inference = new Inference(history, ModelRules.forModel(model), collector);
+    derived = new DerivedAnomalies(history, inference, closureWords);
+    CycleSimplifier simplifier = new CycleSimplifier(history, inference);
+    invalidTransactions =
+        CycleSearch.findCycles(
+            inference.getGraph(),
+            model,
+            walk -> collector.acceptCycle(simplifier.simplifyWalk(walk)));
+    invalidTransactions.or(collector.getInvalidReaders());
+    for (MalformedScan scan : history.listMalformedScans()) {
+      collector.acceptAnomaly(ScanAnomalies.describeScan(scan));
+    }
+  }
 
   /**
    * Checks any prefix of a run that started from an empty database. It omits anomalies that a
    * simpler one in the same transactions explains, since each result is shrunk and reported.
    */
   public static CheckResult checkSteps(List<Step> steps, ConsistencyModel model) {
-    return checkTable(StepTabulator.tabulateSteps(steps), model, RUN_SIGNATURE_LIMIT, false);
+    Checker checker =
+        new Checker(StepTabulator.tabulateSteps(steps), model, RUN_SIGNATURE_LIMIT, 0);
+    if (checker.derived.hasAnomaly(model, checker.invalidTransactions)) {
+      checker.collectDerivedAnomalies(Set.of());
+    }
+    List<Anomaly> anomalies = checker.collector.buildAnomalies(checker.inference, false);
+    return checker.buildResult(
+        anomalies, anomalies.isEmpty() ? Set.of(model) : Set.of(), List.of());
   }
 
   /**
@@ -31,17 +73,68 @@ public final class Checker {
    */
   public static CheckResult checkHistory(
       History history, ConsistencyModel model, int signatureLimit) {
-    return checkTable(history, model, signatureLimit, true);
+    Checker checker = new Checker(history, model, signatureLimit, FILE_CLOSURE_WORDS);
+    Set<ConsistencyModel> candidates = EnumSet.allOf(ConsistencyModel.class);
+    candidates.removeIf(
+        other ->
+            checker.lacksRealTimeOrder(other)
+                || (other.implies(model) && !checker.invalidTransactions.isEmpty()));
+    Set<ConsistencyModel> satisfiedModels =
+        ModelSurvey.findSatisfiedModels(checker.derived, candidates);
+    if (checker.derived.mayForceOrders(model)) {
+      checker.collectDerivedAnomalies(satisfiedModels);
+    }
+    List<Anomaly> anomalies = checker.collector.buildAnomalies(checker.inference, true);
+    return checker.buildResult(
+        anomalies, satisfiedModels, checker.listOmissions(anomalies.isEmpty()));
   }
 
-  private static CheckResult checkTable(
-      History history, ConsistencyModel model, int signatureLimit, boolean keepsEveryClass) {
-    AnomalyCollector collector = new AnomalyCollector(history, model, signatureLimit);
-    Inference inference = new Inference(history, ModelRules.forModel(model), collector);
-    CycleSimplifier simplifier = new CycleSimplifier(history, inference);
-    CycleSearch.findCycles(
-        inference.getGraph(), model, walk -> collector.acceptCycle(simplifier.simplifyWalk(walk)));
-    List<Anomaly> anomalies = collector.buildAnomalies(inference, keepsEveryClass);
+  /**
+   * Returns the members of {@code candidates} under which a check of {@code steps} finds no
+   * anomaly. It builds one graph and no proof.
+   */
+  public static Set<ConsistencyModel> findSatisfiedModels(
+      List<Step> steps, Set<ConsistencyModel> candidates) {
+    History history = StepTabulator.tabulateSteps(steps);
+    ConsistencyModel weakest = ConsistencyModel.READ_COMMITTED;
+    Inference inference =
+        new Inference(
+            history, ModelRules.forModel(weakest), new AnomalyCollector(history, weakest, 1));
+    return ModelSurvey.findSatisfiedModels(new DerivedAnomalies(history, inference, 0), candidates);
+  }
+
+  private void collectDerivedAnomalies(Set<ConsistencyModel> satisfiedModels) {
+    Set<ConsistencyModel> models = EnumSet.allOf(ConsistencyModel.class);
+    models.removeIf(other -> !model.implies(other) || satisfiedModels.contains(other));
+    derived.findAnomalies(models, invalidTransactions).forEach(collector::acceptAnomaly);
+  }
+
+  private boolean lacksRealTimeOrder(ConsistencyModel checkedModel) {
+    return ModelRules.forModel(checkedModel).includesRealTimeOrder() && !history.hasRealTimeOrder();
+  }
+
+  private List<String> listOmissions(boolean isAcyclic) {
+    List<String> omissions = new ArrayList<>(history.listOmissions());
+    if (lacksRealTimeOrder(model)) {
+      omissions.add("the history does not record the real-time order that " + model + " promises");
+    }
+    if (isAcyclic && !inference.getAmbiguousKeys().isEmpty()) {
+      try (Saturation saturation = derived.saturateGraph(model, new BitSet())) {
+        BitSet keys =
+            OrderReplay.findUnexplainedKeys(
+                history, inference.getAmbiguousKeys(), model, saturation.getEventOrder());
+        if (!keys.isEmpty()) {
+          omissions.add(
+              "reads do not identify their writes, and no order was found that explains them, on key "
+                  + history.getSymbols().formatKeys(keys));
+        }
+      }
+    }
+    return omissions;
+  }
+
+  private CheckResult buildResult(
+      List<Anomaly> anomalies, Set<ConsistencyModel> satisfiedModels, List<String> omissions) {
     return new CheckResult(
         anomalies,
         collector.getSignatureCounts(),
@@ -49,6 +142,7 @@ public final class Checker {
         history.getCommittedCount(),
         history.getOperationCount(),
         inference.hasCheckedRead(),
-        inference.listWarnings());
+        satisfiedModels,
+        omissions);
   }
 }

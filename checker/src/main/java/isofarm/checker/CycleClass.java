@@ -2,6 +2,8 @@ package isofarm.checker;
 
 import isofarm.checker.graph.Dependency;
 import isofarm.config.ConsistencyModel;
+import isofarm.history.proof.Derivation;
+import isofarm.history.proof.Edge;
 import isofarm.history.proof.EdgeType;
 import isofarm.history.table.History;
 import java.util.List;
@@ -11,7 +13,18 @@ record CycleClass(String name, String adyaClass, ConsistencyModel weakestViolate
   static final String LOST_UPDATE = "lost-update";
 
   static CycleClass classifyCycle(History history, List<Dependency> cycle) {
+    return classifyCycle(history, cycle, List.of());
+  }
+
+  /** Classifies {@code cycle}, which also needs the order edges of {@code derivations}. */
+  static CycleClass classifyCycle(
+      History history, List<Dependency> cycle, List<Derivation> derivations) {
     int typeMask = 0;
+    for (Derivation derivation : derivations) {
+      for (Edge edge : derivation.path()) {
+        typeMask |= edge.type().isOrder() ? 1 << edge.type().ordinal() : 0;
+      }
+    }
     int vulnerableCount = 0;
     for (int index = 0; index < cycle.size(); index++) {
       Dependency edge = cycle.get(index);
@@ -63,7 +76,7 @@ record CycleClass(String name, String adyaClass, ConsistencyModel weakestViolate
   }
 
   private CycleClass addOrder(String order, ConsistencyModel model) {
-    String baseName = adyaClass.startsWith("G-single") ? "stale-read" : name;
+    String baseName = name.equals("read-skew") ? "stale-read" : name;
     return new CycleClass(baseName + "-" + order, adyaClass + "-" + order, model);
   }
 
@@ -73,6 +86,12 @@ record CycleClass(String name, String adyaClass, ConsistencyModel weakestViolate
         && !cycle.get(0).type().isOrder()
         && !cycle.get(1).type().isOrder()
         && history.getKey(cycle.get(0).fromAccess()) == history.getKey(cycle.get(1).fromAccess());
+  }
+
+  /** A write conflict affects the class only among several anti-dependencies. */
+  static boolean dependsOnWriteConflicts(History history, List<Dependency> cycle) {
+    return cycle.stream().filter(edge -> edge.type().isAntiDependency()).count() > 1
+        && !isSingleKeyConflict(history, cycle);
   }
 
   static boolean hasAdjacentRw(List<Dependency> cycle) {

@@ -161,7 +161,8 @@ final class CycleSimplifier {
             type,
             first.fromAccess(),
             second.toAccess(),
-            first.isWriteConflict());
+            first.isWriteConflict(),
+            NONE);
     return type.isOrder() || inference.isProvedByVersionOrder(joined) ? joined : null;
   }
 
@@ -175,7 +176,9 @@ final class CycleSimplifier {
     Dependency best = dependency;
     int edge = graph.getFirstEdge(dependency.from());
     for (int step = 0; edge != NONE && step < MAXIMUM_PARALLEL_EDGE_STEPS; step++) {
-      if (graph.getTarget(edge) == dependency.to() && !graph.getType(edge).isOrder()) {
+      if (graph.getTarget(edge) == dependency.to()
+          && graph.getDerivedIndex(edge) == NONE
+          && !graph.getType(edge).isOrder()) {
         Dependency parallel = graph.describePath(dependency.from(), edge, edge);
         best = rankEdge(parallel) < rankEdge(best) ? parallel : best;
       }

@@ -1,5 +1,7 @@
 package isofarm.checker;
 
+import static isofarm.history.table.History.NONE;
+
 import isofarm.checker.graph.Dependency;
 import isofarm.history.proof.EdgeType;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -43,7 +45,8 @@ final class PackedCycles {
               TYPES[fields.getInt(offset + 1) >> 1],
               fields.getInt(offset + 2),
               fields.getInt(offset + 3),
-              (fields.getInt(offset + 1) & 1) != 0));
+              (fields.getInt(offset + 1) & 1) != 0,
+              NONE));
     }
     return cycle;
   }

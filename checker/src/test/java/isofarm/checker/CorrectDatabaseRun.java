@@ -55,7 +55,7 @@ final class CorrectDatabaseRun {
     valueCount = random.nextInt(4) == 0 ? 20 : Integer.MAX_VALUE;
     deletePercentage = List.of(0, 10, 100).get(random.nextInt(3));
     for (int index = 1 + random.nextInt(8); index > 0; index--) {
-      keys.add((random.nextInt(3) == 0 ? "list" : "register") + index);
+      keys.add(List.of("list", "mixed", "register", "register").get(random.nextInt(4)) + index);
     }
     keys.sort(null);
     int sessionCount = 2 + random.nextInt(7);
@@ -100,6 +100,12 @@ final class CorrectDatabaseRun {
       return new Request(verb, key, verb == Verb.SCAN ? "register" + random.nextInt(10) : "");
     } else if (key.startsWith("list")) {
       return new Request(Verb.APPEND, key, value + ",");
+    }
+    if (valueCount != Integer.MAX_VALUE && value.equals("0")) {
+      value = "";
+    }
+    if (key.startsWith("mixed") && random.nextBoolean()) {
+      return new Request(Verb.APPEND, key, random.nextBoolean() ? value : value + ",");
     }
     boolean deletes = verb == Verb.DELETE && random.nextInt(100) < deletePercentage;
     return deletes ? new Request(verb, key, "") : new Request(Verb.PUT, key, value);

@@ -9,12 +9,15 @@ import isofarm.checker.verifier.ProofVerifier;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.step.Step;
+import isofarm.history.table.StepTabulator;
 import java.io.ByteArrayInputStream;
+import java.util.EnumSet;
 import java.util.List;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ExampleTest {
   @ParameterizedTest(name = "{0}")
@@ -56,17 +59,56 @@ class ExampleTest {
   }
 
   @Test
-  void namesKeysThatCannotBeChecked() {
-    List<Step> steps =
-        Notation.parseSteps("1:w:x:1 1:w:x:1 1:a:y:1,2 1:a:z:1 1:w:z:2 1:r:x:9 1:r:y 1:r:z 1:c");
-    CheckResult result = Checker.checkSteps(steps, ConsistencyModel.SERIALIZABLE);
-
-    assertThat(result.anomalies()).isEmpty();
-    assertThat(result.isCheckable()).isFalse();
-    assertThat(result.warnings())
+  void explainsEachDerivation() {
+    List<Step> steps = Notation.parseSteps("1:w:x:1 1:c 1:w:x:2 1:c 1:r:x:1 1:c");
+    Anomaly anomaly =
+        Checker.checkSteps(steps, ConsistencyModel.STRICT_SERIALIZABLE).anomalies().get(0);
+    assertThat(ProofText.describeProof(anomaly, id -> "T" + id))
         .containsExactly(
-            "key 'x' is not checked: the value '1' is written more than once",
-            "key 'y' is not checked: the APPEND suffix '1,2,' is not one element ending in ','",
-            "key 'z' is not checked: it is used both as a list and as a register");
+            "T6 precedes T3 (rw): T6 read x = \"1\", and so did not see that T3 wrote x = \"2\","
+                + " which is later by version order 1.",
+            "T3 precedes T6 (process): T3 ran before T6 in the same session.",
+            "In version order 1, T0 wrote x = \"1\" before T3 wrote x = \"2\", because T0 precedes T3.",
+            "For version order 1, T0 precedes T3 (process): T0 ran before T3 in the same session.",
+            "So T6 precedes itself: stale-read-process (G-single-item-process), which"
+                + " strong-session-snapshot-isolation and every stronger model forbid.");
+    assertThat(anomaly.proof().listTransactions()).containsExactly(0L, 3L, 6L);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "1:w:x:1 1:c 2:w:x:2 2:c 3:w:x:1 3:c 4:r:x:1 4:c | true",
+        "1:w:x:1 1:c 2:w:x:1 2:c 3:w:x:2 3:c 4:r:x:1 4:c | false",
+        "1:w:x:1 1:c 2:a:x:2 2:c 3:r:x:12, 3:c | true",
+        "1:w:x:1 1:c 2:a:x:2 2:c 3:r:x:72, 3:c | false"
+      })
+  void passesAmbiguousReadsOnlyIfAnOrderExplainsThem(String history, boolean isValid) {
+    CheckResult result =
+        Checker.checkHistory(
+            StepTabulator.tabulateSteps(Notation.parseSteps(history)),
+            ConsistencyModel.STRICT_SERIALIZABLE,
+            1);
+    assertThat(result.anomalies().isEmpty() && result.isConclusive()).isEqualTo(isValid);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "1:w:x:1 1:c 2:r:x:1 2:c | [strict-serializable]",
+        "1:w:x:1 1:c 2:w:x:2 2:c 3:r:x:1 3:c | [strong-session-serializable]",
+        "1:w:x:1 1:c 1:r:x 1:c | [serializable]",
+        "1:r:x 2:r:y 1:w:y:1 2:w:x:2 1:c 2:c | [strong-snapshot-isolation]",
+        "1:s:a:z 2:s:a:z 1:w:k:1 2:w:m:2 1:c 2:c | [repeatable-read, strong-snapshot-isolation]",
+        "1:r:x:7 1:c | []"
+      })
+  void findsTheStrongestSatisfiedModels(String history, String expected) {
+    assertThat(
+            ConsistencyModel.listStrongest(
+                Checker.findSatisfiedModels(
+                    Notation.parseSteps(history), EnumSet.allOf(ConsistencyModel.class))))
+        .hasToString(expected);
   }
 }

@@ -8,7 +8,9 @@ import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transactions;
+import isofarm.history.table.StepTabulator;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -21,15 +23,24 @@ class OracleTest {
     for (ConsistencyModel model : ConsistencyModel.values()) {
       int invalidCount = 0;
       int missedCount = 0;
+      int passedCount = 0;
       for (int seed = 0; seed < HISTORY_COUNT; seed++) {
         SimulatedRun run = new SimulatedRun(seed, workload);
         List<Anomaly> anomalies = Checker.checkSteps(run.steps, model).anomalies();
+        assertThat(Checker.findSatisfiedModels(run.steps, Set.of(model)).isEmpty())
+            .as("seed %d violates %s", seed, model)
+            .isNotEqualTo(anomalies.isEmpty());
         if (Oracle.isValid(run, model)) {
           assertThat(anomalies).as("seed %d under %s", seed, model).isEmpty();
           continue;
         }
         invalidCount++;
         missedCount += anomalies.isEmpty() ? 1 : 0;
+        if (anomalies.isEmpty()
+            && Checker.checkHistory(StepTabulator.tabulateSteps(run.steps), model, 1)
+                .isConclusive()) {
+          passedCount++;
+        }
         for (Anomaly anomaly : anomalies) {
           int lastIndex = Transactions.splitSteps(run.steps).findLastProofStep(anomaly.proof());
           for (List<Step> steps : List.of(run.steps, run.steps.subList(0, lastIndex + 1))) {
@@ -40,13 +51,14 @@ class OracleTest {
         }
       }
       System.out.printf(
-          "%s under %s: %d histories, %d invalid, %d missed (%.1f%%)%n",
+          "%s under %s: %d histories, %d invalid, %d missed (%.1f%%), %.1f%% passed by check%n",
           workload,
           model,
           HISTORY_COUNT,
           invalidCount,
           missedCount,
-          100.0 * missedCount / invalidCount);
+          100.0 * missedCount / invalidCount,
+          100.0 * passedCount / invalidCount);
       assertThat(missedCount).as("missed under %s", model).isLessThan(invalidCount / 2);
     }
   }

@@ -6,6 +6,7 @@ import isofarm.checker.SimulatedRun.Workload;
 import isofarm.checker.verifier.ProofVerifier;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.Derivation;
 import isofarm.history.proof.Edge;
 import isofarm.history.proof.EdgeType;
 import isofarm.history.proof.Observation;
@@ -48,6 +49,43 @@ class ProofMutationTest {
     }
     System.out.println(workload + ": " + mutationCount + " mutations rejected");
     assertThat(mutationCount).isGreaterThan(5000);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Workload.class)
+  void rejectsEachProofUnderTheModelsThatItsHistorySatisfies(Workload workload) {
+    for (int seed = 0; seed < 2000; seed++) {
+      SimulatedRun run = new SimulatedRun(seed, workload);
+      for (Anomaly anomaly : Checker.checkSteps(run.steps, MODEL).anomalies()) {
+        for (ConsistencyModel model : ConsistencyModel.values()) {
+          assertThat(
+                  ProofVerifier.verifyProof(run.steps, model, anomaly).isEmpty()
+                      && Oracle.isValid(run, model))
+              .as("seed %d under %s: %s", seed, model, anomaly)
+              .isFalse();
+        }
+      }
+    }
+  }
+
+  @Test
+  void rejectsADerivationThatCitesItself() {
+    List<Step> steps = Notation.parseSteps("1:w:x:1 1:c 1:w:x:2 1:c 1:r:x:1 1:c");
+    Anomaly anomaly = Checker.checkSteps(steps, MODEL).anomalies().get(0);
+    Derivation valid = anomaly.proof().derivations().get(0);
+    Edge edge = new Edge(0, 3, EdgeType.WW, "x", valid.listEvidence(), 0);
+    Proof circular =
+        new Proof(
+            anomaly.proof().cycle(),
+            List.of(),
+            List.of(new Derivation(valid.earlier(), valid.later(), null, List.of(edge))));
+    assertThat(
+            ProofVerifier.verifyProof(
+                steps,
+                MODEL,
+                new Anomaly(
+                    anomaly.anomaly(), anomaly.adyaClass(), anomaly.signature(), MODEL, circular)))
+        .contains("an edge cites no preceding derivation");
   }
 
   @Test
@@ -96,11 +134,25 @@ class ProofMutationTest {
   private static List<Anomaly> listMutants(Anomaly source) {
     List<Proof> proofs = new ArrayList<>();
     for (List<Edge> cycle : mutateList(source.proof().cycle(), ProofMutationTest::mutateEdge)) {
-      proofs.add(new Proof(cycle, List.of()));
+      proofs.add(new Proof(cycle, List.of(), source.proof().derivations()));
     }
     for (List<Observation> observations :
         mutateList(source.proof().observations(), ProofMutationTest::mutateObservation)) {
       proofs.add(new Proof(List.of(), observations));
+    }
+    for (List<Derivation> derivations :
+        mutateList(source.proof().derivations(), ProofMutationTest::mutateDerivation)) {
+      proofs.add(new Proof(source.proof().cycle(), List.of(), derivations));
+    }
+    // Two transactions of a session are also ordered in real time, so a proof with several order
+    // edges can stay true, and keep its name, when one of them changes to the other order.
+    if (!source.proof().derivations().isEmpty()) {
+      proofs.removeIf(
+          proof ->
+              proof
+                  .toString()
+                  .replace("PROCESS", "REALTIME")
+                  .equals(source.proof().toString().replace("PROCESS", "REALTIME")));
     }
     String name = source.anomaly();
     String adyaClass = source.adyaClass();
@@ -128,18 +180,50 @@ class ProofMutationTest {
     return mutants;
   }
 
+  private static List<Derivation> mutateDerivation(Derivation source) {
+    Observation earlier = source.earlier();
+    Observation later = source.later();
+    List<Derivation> mutants = new ArrayList<>();
+    mutants.add(new Derivation(later, earlier, source.read(), source.path()));
+    for (List<Observation> cited :
+        mutateList(source.listEvidence(), ProofMutationTest::mutateObservation)) {
+      if (cited.size() > 1) {
+        mutants.add(
+            new Derivation(
+                cited.get(0), cited.get(1), cited.size() > 2 ? cited.get(2) : null, source.path()));
+      }
+    }
+    for (List<Edge> path : mutateList(source.path(), ProofMutationTest::mutateEdge)) {
+      mutants.add(new Derivation(earlier, later, source.read(), path));
+    }
+    return mutants;
+  }
+
   private static List<Edge> mutateEdge(Edge edge) {
     List<Edge> mutants = new ArrayList<>();
-    mutants.add(new Edge(edge.to(), edge.from(), edge.type(), edge.key(), edge.evidence()));
-    mutants.add(new Edge(edge.from(), edge.to(), edge.type(), "other", edge.evidence()));
+    mutants.add(
+        new Edge(
+            edge.to(), edge.from(), edge.type(), edge.key(), edge.evidence(), edge.derivation()));
+    mutants.add(
+        new Edge(edge.from(), edge.to(), edge.type(), "other", edge.evidence(), edge.derivation()));
+    mutants.add(
+        new Edge(
+            edge.from(),
+            edge.to(),
+            edge.type(),
+            edge.key(),
+            edge.evidence(),
+            edge.derivation() == null ? 99 : null));
     for (EdgeType type : EdgeType.values()) {
       if (type != edge.type()) {
-        mutants.add(new Edge(edge.from(), edge.to(), type, edge.key(), edge.evidence()));
+        mutants.add(
+            new Edge(edge.from(), edge.to(), type, edge.key(), edge.evidence(), edge.derivation()));
       }
     }
     for (List<Observation> evidence :
         mutateList(edge.evidence(), ProofMutationTest::mutateObservation)) {
-      mutants.add(new Edge(edge.from(), edge.to(), edge.type(), edge.key(), evidence));
+      mutants.add(
+          new Edge(edge.from(), edge.to(), edge.type(), edge.key(), evidence, edge.derivation()));
     }
     return mutants;
   }

@@ -91,6 +91,37 @@ class ScaleTest {
     assertThat(checkAndVerify()).extracting(Anomaly::adyaClass).contains("G2-item", "G1c");
   }
 
+  @Test
+  void provesAStaleReadOfADistantBlindWrite() {
+    for (int value = 1; value <= TRANSACTION_COUNT; value++) {
+      addValue(Verb.PUT, HOT_KEY, value);
+      commitTransaction();
+    }
+    addValue(Verb.GET, HOT_KEY, 1);
+    commitTransaction();
+
+    assertThat(checkAndVerify())
+        .singleElement()
+        .matches(anomaly -> anomaly.proof().listTransactions().size() == 3);
+  }
+
+  @Test
+  void provesAFracturedReadOfDistantBlindWrites() {
+    for (int value = 1; value <= TRANSACTION_COUNT; value++) {
+      addValue(Verb.PUT, OTHER_KEY + value, 1);
+      if (value == 1 || value == TRANSACTION_COUNT / 2) {
+        addValue(Verb.PUT, HOT_KEY, value);
+        addValue(Verb.PUT, OTHER_KEY, value);
+      }
+      commitTransaction();
+    }
+    addValue(Verb.GET, HOT_KEY, 1);
+    addValue(Verb.GET, OTHER_KEY, TRANSACTION_COUNT / 2);
+    commitTransaction();
+
+    assertThat(checkAndVerify()).extracting(Anomaly::signature).containsExactly("read-skew:wr,rw");
+  }
+
   private void addRegisterChain() {
     for (int value = 1; value <= TRANSACTION_COUNT; value++) {
       addValue(Verb.GET, HOT_KEY, value - 1);

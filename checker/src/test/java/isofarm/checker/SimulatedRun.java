@@ -21,13 +21,20 @@ final class SimulatedRun {
     LIST_APPEND,
     LIST_APPEND_WITH_SCANS,
     REGISTER,
-    REGISTER_WITH_DELETES_AND_SCANS;
+    REGISTER_WITH_DELETES_AND_SCANS,
+    /** A first transaction writes every key, so that no read shows the initial state. */
+    LOADED_REGISTER,
+    REPEATED_VALUES,
+    MIXED_WRITES;
 
     List<Verb> listVerbs() {
       return switch (this) {
         case LIST_APPEND -> List.of(Verb.GET, Verb.APPEND);
         case LIST_APPEND_WITH_SCANS -> List.of(Verb.GET, Verb.SCAN, Verb.APPEND, Verb.APPEND);
         case REGISTER -> List.of(Verb.GET, Verb.GETFORUPDATE, Verb.PUT, Verb.PUT);
+        case LOADED_REGISTER, REPEATED_VALUES -> List.of(Verb.GET, Verb.PUT);
+        case MIXED_WRITES ->
+            List.of(Verb.GET, Verb.GET, Verb.SCAN, Verb.PUT, Verb.APPEND, Verb.APPEND, Verb.DELETE);
         case REGISTER_WITH_DELETES_AND_SCANS ->
             List.of(Verb.GET, Verb.GET, Verb.SCAN, Verb.PUT, Verb.PUT, Verb.DELETE);
       };
@@ -52,6 +59,7 @@ final class SimulatedRun {
   private final SplittableRandom random;
   private final Workload workload;
   private final int keyCount;
+  private final boolean repeatsValues;
   private final double stalenessRate;
   private final List<Map<String, String>> states = new ArrayList<>(List.of(Map.of()));
   private final List<SimulatedTransaction> lateCommits = new ArrayList<>();
@@ -64,6 +72,13 @@ final class SimulatedRun {
     SimulatedTransaction[] open = new SimulatedTransaction[2 + random.nextInt(3)];
     int[] busyUntil = new int[open.length];
     int transactionLimit = 2 + random.nextInt(4);
+    repeatsValues =
+        workload == Workload.REPEATED_VALUES
+            || (workload == Workload.MIXED_WRITES && random.nextBoolean());
+    if (workload == Workload.LOADED_REGISTER) {
+      loadKeys();
+      transactionLimit += 2;
+    }
     for (int tick = 0; tick < 48; tick++) {
       int session = random.nextInt(open.length);
       if (!lateCommits.isEmpty() && random.nextInt(4) == 0) {
@@ -113,14 +128,33 @@ final class SimulatedRun {
     return transaction;
   }
 
+  private void loadKeys() {
+    SimulatedTransaction transaction = beginTransaction(0);
+    for (String key : KEYS) {
+      Step write = new Step(0, new Request(Verb.PUT, key, "0"), Reply.OK, 0);
+      transaction.operations.add(write);
+      steps.add(write);
+    }
+    transaction.outcome = Outcome.COMMITTED;
+    transaction.end = steps.size();
+    steps.add(new Step(0, Request.COMMIT, Reply.OK, 0));
+    states.set(0, applyWrites(Map.of(), transaction.operations));
+  }
+
+  private String chooseValue(String terminator) {
+    return repeatsValues
+        ? List.of("", "1", "1,", "2,").get(random.nextInt(4))
+        : steps.size() + terminator;
+  }
+
   private void runOperation(SimulatedTransaction transaction) {
     List<Verb> verbs = workload.listVerbs();
     Verb verb = verbs.get(random.nextInt(verbs.size()));
     String key = KEYS.get(random.nextInt(keyCount));
     String second =
         switch (verb) {
-          case PUT -> "" + steps.size();
-          case APPEND -> steps.size() + ",";
+          case PUT -> chooseValue("");
+          case APPEND -> chooseValue(",");
           case SCAN -> random.nextBoolean() ? "c" : "z";
           default -> "";
         };

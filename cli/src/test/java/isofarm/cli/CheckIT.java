@@ -7,8 +7,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import isofarm.cli.IsofarmProcess.Result;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CheckIT {
   private static final Path EXAMPLE = IsofarmProcess.ROOT.resolve("examples/jepsen-history.edn");
@@ -59,5 +62,34 @@ class CheckIT {
 
     assertThat(result.exitCode()).isEqualTo(2);
     assertThat(result.stderr()).contains("cut.edn: line 14: expected ']'");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      [:w 1 1];[:w 1 2];[:r 1 1]             | serializable                            | 0 | anomaly: serializable
+      [:w 1 1];[:w 1 2];[:r 1 1]             | strong-serializable                     | 1 | version order 1
+      [:w 1 1];[:r 1 nil]                    | serializable, strong-snapshot-isolation | 1 | stale-read
+      [:w 1 1] [:w 1 2];[:r 1 1]             | read-uncommitted                        | 0 | No anomaly
+      [:w 1 1] [:w 1 2];[:r 1 1]             | [:read-uncommitted :read-committed]     | 1 | G1b
+      [:append 1 1];[:r 1 [1 1]]             | read-uncommitted                        | 1 | duplicate
+      [:append 1 1] [:w 1 2];[:r 2 nil]      | serializable                            | 3 | is not checked
+      [:r 1 nil];[:cas 1 [1 2]]              | serializable                            | 3 | are ignored
+      """)
+  void givesTheVerdictOfEachModel(
+      String transactions, String model, int exitCode, String text, @TempDir Path directory)
+      throws Exception {
+    Files.write(
+        directory.resolve("h.edn"),
+        Stream.of(transactions.split(";", -1))
+            .map("{:type :ok :process 0 :f :run :value [%s]}"::formatted)
+            .toList());
+
+    Result result = runIsofarm(directory, "check", "h.edn", "--model", model);
+
+    assertThat(result.exitCode()).isEqualTo(exitCode);
+    assertThat(result.stdout()).contains(text);
   }
 }

@@ -165,7 +165,7 @@ class ProxyIT {
   }
 
   @Test
-  void repeatedValueGivesAMessageAndNoAnomaly() throws Exception {
+  void repeatedValuesAreChecked() throws Exception {
     String client =
         createShellClient(
             "for v in 1 2 1 2; do printf 'BEGIN serializable\\nGET x\\nPUT x %s\\nCOMMIT\\n' $v; done | redis-cli -p $0");
@@ -178,8 +178,7 @@ class ProxyIT {
             "--out",
             "out");
 
-    assertThat(result.exitCode()).isEqualTo(2);
-    assertThat(result.stderr()).contains("must be unique");
+    assertThat(result.exitCode()).as(result.stderr()).isZero();
   }
 
   @Test

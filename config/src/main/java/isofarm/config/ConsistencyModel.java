@@ -3,6 +3,8 @@ package isofarm.config;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import isofarm.base.EnumNames;
+import java.util.List;
+import java.util.Set;
 
 /** A model that a history is checked against. */
 public enum ConsistencyModel {
@@ -24,5 +26,28 @@ public enum ConsistencyModel {
   @Override
   public String toString() {
     return EnumNames.formatName(this);
+  }
+
+  /** Returns whether every history that satisfies this model satisfies {@code other}. */
+  public boolean implies(ConsistencyModel other) {
+    return this == other
+        || switch (this) {
+          case READ_COMMITTED -> false;
+          case REPEATABLE_READ, SNAPSHOT_ISOLATION -> other == READ_COMMITTED;
+          case SERIALIZABLE -> other == REPEATABLE_READ || SNAPSHOT_ISOLATION.implies(other);
+          case STRONG_SESSION_SNAPSHOT_ISOLATION -> SNAPSHOT_ISOLATION.implies(other);
+          case STRONG_SESSION_SERIALIZABLE ->
+              other == STRONG_SESSION_SNAPSHOT_ISOLATION || SERIALIZABLE.implies(other);
+          case STRONG_SNAPSHOT_ISOLATION -> STRONG_SESSION_SNAPSHOT_ISOLATION.implies(other);
+          case STRICT_SERIALIZABLE -> true;
+        };
+  }
+
+  /** Returns the members of {@code models} that no other member implies. */
+  public static List<ConsistencyModel> listStrongest(Set<ConsistencyModel> models) {
+    return models.stream()
+        .filter(model -> models.stream().noneMatch(other -> other != model && other.implies(model)))
+        .sorted()
+        .toList();
   }
 }

@@ -5,6 +5,7 @@ import isofarm.checker.Checker;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.run.RunParameters;
+import isofarm.history.table.StepTabulator;
 import isofarm.search.proxy.ClientProgram;
 import isofarm.search.proxy.ProxySettings;
 import isofarm.search.proxy.ProxySource;
@@ -65,7 +66,8 @@ public final class ClientSeedRunner {
    * Returns a message about the keys that the checker had to exclude, or null if there are none.
    */
   public static @Nullable String describeUncheckedKeys(RunResult result, ConsistencyModel model) {
-    List<String> warnings = Checker.checkSteps(result.steps(), model).warnings();
+    List<String> warnings =
+        Checker.checkHistory(StepTabulator.tabulateSteps(result.steps()), model, 1).omissions();
     return warnings.isEmpty()
         ? null
         : "the clients' history cannot be checked in full; each value written to a key must be unique:\n  "

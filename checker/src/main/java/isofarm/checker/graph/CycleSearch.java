@@ -39,15 +39,19 @@ public final class CycleSearch {
     pathSearch = new PathSearch(graph);
   }
 
-  public static void findCycles(
+  /** Returns whether {@code graph} has a cycle that {@code rules} forbid. */
+  public static boolean hasCycle(DependencyGraph graph, ModelRules rules) {
+    return !findForbidden(graph, rules).getCyclicVertices().isEmpty();
+  }
+
+  /** Passes walks to {@code consumer}, and returns the vertices of all forbidden cycles. */
+  public static BitSet findCycles(
       DependencyGraph graph, ConsistencyModel model, Consumer<List<Dependency>> consumer) {
     ModelRules rules = ModelRules.forModel(model);
-    BitSet allVertices = new BitSet();
-    allVertices.set(0, graph.getVertexCount());
-    Components forbidden = findForbidden(graph, rules, rules.getOrderMask(), allVertices);
+    Components forbidden = findForbidden(graph, rules);
     BitSet cyclicVertices = forbidden.getCyclicVertices();
     if (cyclicVertices.isEmpty()) {
-      return;
+      return cyclicVertices;
     }
     CycleSearch search = new CycleSearch(graph, rules, consumer);
     if (rules.includesProcessOrder()) {
@@ -58,13 +62,19 @@ public final class CycleSearch {
           findForbidden(graph, rules, createMask(EdgeType.PROCESS), cyclicVertices));
     }
     search.searchClasses(forbidden);
+    return cyclicVertices;
+  }
+
+  private static Components findForbidden(DependencyGraph graph, ModelRules rules) {
+    BitSet allVertices = new BitSet();
+    allVertices.set(0, graph.getVertexCount());
+    return findForbidden(graph, rules, rules.getOrderMask(), allVertices);
   }
 
   /** Returns the components of the cycles that {@code rules} forbid with these order edges. */
   private static Components findForbidden(
       DependencyGraph graph, ModelRules rules, int orderMask, BitSet vertices) {
-    int typeMask = WW_MASK | WR_MASK | rules.rwMask() | orderMask;
-    return new Components(new Subgraph(graph, typeMask, rules.allowsAdjacentRw()), vertices);
+    return new Components(rules.createSubgraph(graph, orderMask), vertices);
   }
 
   /** Searches for G0, G1c, G-single and G-nonadjacent, and G2, in that order. */

@@ -31,6 +31,10 @@ public final class DependencyGraph {
   private int[] fields;
   private byte[] typeBits;
   private int edgeCount;
+  private int relayEdgeCount;
+
+  /** The number of edges that forced version orders give. They are the last ones. */
+  private int derivedEdgeCount;
 
   public DependencyGraph(int transactionCount, int expectedEdgeCount) {
     this.transactionCount = transactionCount;
@@ -55,6 +59,10 @@ public final class DependencyGraph {
     updatingReads.set(read);
   }
 
+  public boolean isUpdatingRead(int read) {
+    return updatingReads.get(read);
+  }
+
   public int addRelay() {
     firstEdges = IntArrays.grow(firstEdges, vertexCount + 1);
     firstEdges[vertexCount] = NONE;
@@ -69,8 +77,38 @@ public final class DependencyGraph {
     }
   }
 
+  /** Adds an edge between two distinct transactions that a forced version order gives. */
+  public void addDerivedEdge(int from, int to, EdgeType type, int fromAccess, int toAccess) {
+    addEdge(from, to, type, fromAccess, toAccess);
+    derivedEdgeCount++;
+  }
+
+  public void removeDerivedEdges() {
+    edgeCount -= derivedEdgeCount;
+    derivedEdgeCount = 0;
+    for (int vertex = 0; vertex < transactionCount; vertex++) {
+      while (firstEdges[vertex] >= edgeCount) {
+        firstEdges[vertex] = getNextEdge(firstEdges[vertex]);
+      }
+    }
+  }
+
+  /** Returns the index of {@code edge} among the derived edges, or {@code NONE}. */
+  public int getDerivedIndex(int edge) {
+    return Math.max(NONE, edge - (edgeCount - derivedEdgeCount));
+  }
+
+  public int getEdgeCount() {
+    return edgeCount;
+  }
+
   public void addRelayEdge(int relay, int to, int toAccess) {
     appendEdge(relay, to, RELAY_BIT, NONE, toAccess);
+    relayEdgeCount++;
+  }
+
+  int getRelayEdgeCount() {
+    return relayEdgeCount;
   }
 
   private void appendEdge(int from, int to, int typeBit, int fromAccess, int toAccess) {
@@ -129,6 +167,7 @@ public final class DependencyGraph {
         getType(firstEdge),
         fields[firstEdge * FIELD_COUNT + FROM_ACCESS],
         fields[lastEdge * FIELD_COUNT + TO_ACCESS],
-        isWriteConflict(firstEdge));
+        isWriteConflict(firstEdge),
+        getDerivedIndex(firstEdge));
   }
 }

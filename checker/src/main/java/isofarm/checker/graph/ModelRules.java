@@ -34,6 +34,19 @@ public record ModelRules(
     return (rwMask & (1 << type.ordinal())) != 0;
   }
 
+  /** Returns whether the model requires an equivalent serial execution. */
+  public boolean isSerializable() {
+    return rwMask == RW_MASK && !allowsAdjacentRw;
+  }
+
+  /**
+   * Returns the subgraph whose cycles the model forbids, with the order edges of {@code orderMask}.
+   */
+  Subgraph createSubgraph(DependencyGraph graph, int orderMask) {
+    int flowMask = DependencyGraph.createMask(EdgeType.WW, EdgeType.WR);
+    return new Subgraph(graph, flowMask | rwMask | orderMask, allowsAdjacentRw);
+  }
+
   int getOrderMask() {
     return (includesProcessOrder ? DependencyGraph.createMask(EdgeType.PROCESS) : 0)
         | (includesRealTimeOrder ? DependencyGraph.createMask(EdgeType.REALTIME) : 0);

@@ -5,35 +5,54 @@ import static isofarm.history.table.History.NONE;
 import isofarm.checker.graph.Dependency;
 import isofarm.checker.graph.DependencyGraph;
 import isofarm.checker.graph.ModelRules;
+import isofarm.history.proof.Edge;
 import isofarm.history.proof.EdgeType;
+import isofarm.history.proof.Observation;
 import isofarm.history.table.History;
+import isofarm.history.table.KeyType;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /** The dependency graph of a history, and the evidence for its edges. */
 public final class Inference {
-  private static final int MAXIMUM_WARNING_COUNT = 10;
 
   private final History history;
   private final KeyContext context;
-  private final SortedMap<Integer, String> keyDefects;
+  private final RegisterVersions versions;
+  private final BitSet textKeys = new BitSet();
+  private final BitSet ambiguousKeys = new BitSet();
   private final ListInference lists;
   private boolean hasCheckedRead;
+  private boolean hasProcessEdges;
+  private boolean hasRealTimeEdges;
 
   /** Infers the edges that {@code rules} need, and reports violations to {@code sink}. */
   public Inference(History history, ModelRules rules, ViolationSink sink) {
     this.history = history;
-    keyDefects = history.copyKeyDefects();
+    versions = new RegisterVersions(history.getAccessCount());
     context = new KeyContext(history, rules, sink);
     lists = new ListInference(context);
     inferKeys();
-    if (rules.includesProcessOrder()) {
+    addOrderEdges(rules);
+  }
+
+  /** Adds the session and real-time edges that {@code rules} need and the graph lacks. */
+  public void addOrderEdges(ModelRules rules) {
+    if (rules.includesProcessOrder() && !hasProcessEdges) {
       OrderInference.addProcessEdges(history, context.graph);
+      hasProcessEdges = true;
     }
-    if (rules.includesRealTimeOrder()) {
+    if (rules.includesRealTimeOrder() && !hasRealTimeEdges) {
       OrderInference.addRealTimeEdges(history, context.graph);
+      hasRealTimeEdges = true;
     }
+  }
+
+  /** Returns whether {@code rules} forbid a violation that needs no graph search. */
+  public boolean hasViolation(ModelRules rules) {
+    return context.hasViolation(rules);
   }
 
   private void inferKeys() {
@@ -50,22 +69,23 @@ public final class Inference {
     for (int access = 0; access < accesses.length; access++) {
       accesses[starts[history.getKey(access) + 1]++] = access;
     }
-    RegisterInference registers = new RegisterInference(context);
+    RegisterInference registers = new RegisterInference(context, versions);
+    ValueIndex uniqueValues = new UniqueValueIndex(context);
     for (int key = 0; key < keyCount; key++) {
-      if (!keyDefects.isEmpty() && keyDefects.containsKey(key)) {
+      KeyType type = history.getKeyType(key);
+      if (type == KeyType.INCONSISTENT) {
         continue;
       }
-      int repeatedWrite = context.loadKey(accesses, starts[key], starts[key + 1]);
-      if (repeatedWrite != NONE) {
-        String value = history.describeAccess(repeatedWrite).value();
-        keyDefects.put(key, "the value '" + value + "' is written more than once");
-        continue;
-      }
+      boolean isUnique = context.loadKey(accesses, starts[key], starts[key + 1]);
       hasCheckedRead |= context.accesses.size() > context.writes.size();
-      if (history.isList(key)) {
+      if (!isUnique || type == KeyType.TEXT) {
+        registers.inferKey(new TextValueIndex(context));
+        textKeys.set(key);
+        ambiguousKeys.set(key, type != KeyType.REGISTER || registers.hasAmbiguousValue());
+      } else if (type == KeyType.LIST) {
         lists.inferKey();
       } else {
-        registers.inferKey();
+        registers.inferKey(uniqueValues);
       }
     }
   }
@@ -79,27 +99,23 @@ public final class Inference {
     return hasCheckedRead;
   }
 
-  /** Names the keys that were excluded from checking. */
-  public List<String> listWarnings() {
-    List<String> warnings = new ArrayList<>();
-    keyDefects.forEach(
-        (key, defect) -> {
-          if (warnings.size() < MAXIMUM_WARNING_COUNT) {
-            String name = history.getSymbols().formatKey(key);
-            warnings.add("key '" + name + "' is not checked: " + defect);
-          }
-        });
-    if (keyDefects.size() > warnings.size()) {
-      warnings.add((keyDefects.size() - warnings.size()) + " more keys are not checked");
-    }
-    warnings.addAll(history.listWarnings());
-    return warnings;
+  public RegisterVersions getRegisterVersions() {
+    return versions;
+  }
+
+  /** Returns the keys with a read whose value the edges explain only in part, or not at all. */
+  public BitSet getAmbiguousKeys() {
+    return ambiguousKeys;
+  }
+
+  private boolean isList(int key) {
+    return history.getKeyType(key) == KeyType.LIST && !textKeys.get(key);
   }
 
   /** Returns whether the version order of one list proves a transitive {@code dependency}. */
   public boolean isProvedByVersionOrder(Dependency dependency) {
     int key = history.getKey(dependency.fromAccess());
-    if (key != history.getKey(dependency.toAccess()) || !history.isList(key)) {
+    if (key != history.getKey(dependency.toAccess()) || !isList(key)) {
       return false;
     }
     int from = lists.findPosition(dependency.fromAccess());
@@ -109,8 +125,27 @@ public final class Inference {
         && (dependency.type() == EdgeType.WR ? from <= to : from < to);
   }
 
+  /** Returns {@code dependency} as the edge of a proof that cites {@code derivation}. */
+  public Edge describeEdge(
+      Dependency dependency, boolean citesWriteConflict, @Nullable Integer derivation) {
+    List<Observation> evidence = new ArrayList<>();
+    for (int access : listEvidence(dependency)) {
+      evidence.add(history.describeAccess(access));
+    }
+    if (citesWriteConflict && dependency.isWriteConflict()) {
+      evidence.add(history.describeAccess(findConflictingWrite(dependency)));
+    }
+    return new Edge(
+        history.getTransactionId(dependency.from()),
+        history.getTransactionId(dependency.to()),
+        dependency.type(),
+        evidence.isEmpty() ? null : evidence.get(0).key(),
+        evidence,
+        derivation);
+  }
+
   /** Returns the last write of a write conflict's reader to the key. */
-  public int findConflictingWrite(Dependency dependency) {
+  private int findConflictingWrite(Dependency dependency) {
     int write = history.getAccessEnd(dependency.from()) - 1;
     while (history.getKey(write) != history.getKey(dependency.fromAccess())
         || !history.getVerb(write).isWrite()) {
@@ -120,15 +155,17 @@ public final class Inference {
   }
 
   /** Returns the accesses that prove {@code dependency}. */
-  public int[] listEvidence(Dependency dependency) {
+  private int[] listEvidence(Dependency dependency) {
     int from = dependency.fromAccess();
     int to = dependency.toAccess();
     if (from == NONE) {
       return new int[0];
+    } else if (dependency.derivedIndex() != NONE) {
+      return new int[] {from, to};
     } else if (dependency.type() == EdgeType.WW) {
       return new int[] {from, to, context.witnessOfValue[history.getValue(from)]};
     } else if (dependency.type() == EdgeType.WR
-        || history.isList(history.getKey(from))
+        || isList(history.getKey(from))
         || history.getValue(from) == NONE) {
       return new int[] {from, to};
     }

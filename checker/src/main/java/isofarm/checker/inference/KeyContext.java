@@ -12,22 +12,26 @@ import isofarm.history.table.History;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.Set;
 
 /** The accesses of the current key, and the rules that lists and registers have in common. */
 final class KeyContext {
   final History history;
   final DependencyGraph graph;
-  final ViolationSink sink;
-  final ModelRules rules;
+  private final ViolationSink sink;
+  private final ModelRules rules;
+  private final Set<Violation> violations = EnumSet.noneOf(Violation.class);
+
+  /** The anti-dependency type that a model must include to forbid each lost update. */
+  private final Set<EdgeType> lostUpdateTypes = EnumSet.noneOf(EdgeType.class);
 
   /** Per value, the access that writes it. */
   final int[] writeOfValue;
 
   /** Per list element, the shortest read that contains it in the version order. */
   final int[] witnessOfValue;
-
-  /** Per value, the same transaction's next write to the key. */
-  private final int[] nextWriteOfValue;
 
   /** The accesses of the current key, by transaction and then in operation order. */
   final IntArrayList accesses = new IntArrayList();
@@ -42,16 +46,20 @@ final class KeyContext {
   /** Per external read, its transaction's first write to the key, or {@code NONE}. */
   private final IntArrayList externalUpdates = new IntArrayList();
 
+  /** The writes that their transaction follows with another write to the key. */
+  private final BitSet intermediateWrites = new BitSet();
+
+  private int lastResult;
   private final LongArrayList readsByVersion = new LongArrayList();
 
   KeyContext(History history, ModelRules rules, ViolationSink sink) {
     this.history = history;
+
     this.rules = rules;
     this.sink = sink;
     graph = new DependencyGraph(history.getTransactionCount(), history.getAccessCount() * 3 / 2);
     writeOfValue = createTable(history.getSymbols().getValueCount());
     witnessOfValue = createTable(writeOfValue.length);
-    nextWriteOfValue = createTable(writeOfValue.length);
   }
 
   static int[] createTable(int length) {
@@ -60,14 +68,15 @@ final class KeyContext {
     return table;
   }
 
-  /** Selects a key's accesses. Returns a write that repeats a value, or {@code NONE}. */
-  int loadKey(int[] sortedAccesses, int start, int end) {
+  /** Selects a key's accesses. Returns whether its written values are unique. */
+  boolean loadKey(int[] sortedAccesses, int start, int end) {
     accesses.clear();
     accesses.addElements(0, sortedAccesses, start, end - start);
     writes.clear();
     externalReads.clear();
     externalVersions.clear();
     externalUpdates.clear();
+    boolean isUnique = true;
     for (int index = start; index < end; index++) {
       int access = sortedAccesses[index];
       if (!history.getVerb(access).isWrite()) {
@@ -75,18 +84,37 @@ final class KeyContext {
       }
       int value = history.getValue(access);
       if (value != NONE) {
-        if (writeOfValue[value] != NONE) {
-          return access;
-        }
+        isUnique &= writeOfValue[value] == NONE;
         writeOfValue[value] = access;
       }
       int previous = writes.isEmpty() ? NONE : writes.topInt();
-      if (isSameTransaction(previous, access) && history.getValue(previous) != NONE) {
-        nextWriteOfValue[history.getValue(previous)] = access;
+      if (isSameTransaction(previous, access)) {
+        intermediateWrites.set(previous);
       }
       writes.add(access);
     }
-    return NONE;
+    return isUnique;
+  }
+
+  /** Returns whether the transaction of {@code writes[index]} writes the key again. */
+  boolean isOverwritten(int index) {
+    return intermediateWrites.get(writes.getInt(index));
+  }
+
+  /**
+   * Returns false if {@code writes[index]} is aborted or certainly overwritten by its transaction.
+   */
+  boolean mayBeCommittedState(int index) {
+    int write = writes.getInt(index);
+    return !hasOutcome(write, Outcome.ABORTED)
+        && (!isOverwritten(index) || history.isPartial(history.getTransaction(write)));
+  }
+
+  /** Returns the version that the transaction of {@code access} has read last, or {@code NONE}. */
+  int findReadVersion(int access) {
+    return !externalReads.isEmpty() && isSameTransaction(externalReads.topInt(), access)
+        ? externalVersions.topInt()
+        : NONE;
   }
 
   boolean isSameTransaction(int accessOrNone, int access) {
@@ -99,14 +127,17 @@ final class KeyContext {
         && history.getOutcome(history.getTransaction(accessOrNone)) == outcome;
   }
 
-  /** Records {@code read} of {@code version} unless it repeats its transaction's previous read. */
-  void addExternalRead(int read, int version, int update) {
+  /**
+   * Records {@code read} of {@code version} unless its transaction's previous read has the same
+   * {@code result}.
+   */
+  void addExternalRead(int read, int result, int version, int update) {
     if (update != NONE) {
       graph.markUpdatingRead(read);
     }
     int previous = externalReads.isEmpty() ? NONE : externalReads.topInt();
     if (isSameTransaction(previous, read)) {
-      if (externalVersions.topInt() == version) {
+      if (lastResult == result) {
         // An item read subsumes a scan that lacks the key.
         if (getAntiDependencyType(previous) != EdgeType.RW
             && getAntiDependencyType(read) == EdgeType.RW) {
@@ -114,11 +145,13 @@ final class KeyContext {
         }
         return;
       }
-      if (rules.includesAntiDependency(getAntiDependencyType(previous))
-          && rules.includesAntiDependency(getAntiDependencyType(read))) {
-        sink.acceptViolation(Violation.CHANGED_REREAD, previous, read);
-      }
+      boolean isPhantom =
+          getAntiDependencyType(previous) != EdgeType.RW
+              || getAntiDependencyType(read) != EdgeType.RW;
+      reportViolation(
+          isPhantom ? Violation.CHANGED_RESCAN : Violation.CHANGED_REREAD, previous, read);
     }
+    lastResult = result;
     externalReads.add(read);
     externalVersions.add(version);
     externalUpdates.add(update);
@@ -156,14 +189,26 @@ final class KeyContext {
     graph.addEdge(from, history.getTransaction(toAccess), type, fromAccess, toAccess);
   }
 
-  /** Reports G1b if {@code read} ends at {@code value} and its writer wrote the key again. */
-  void checkIntermediateRead(int read, int value) {
-    int write = writeOfValue[value];
-    if (nextWriteOfValue[value] != NONE
+  void reportViolation(Violation violation, int... evidence) {
+    violations.add(violation);
+    if (violation.isForbiddenBy(rules)) {
+      sink.acceptViolation(violation, evidence);
+    }
+  }
+
+  boolean hasViolation(ModelRules otherRules) {
+    return violations.stream().anyMatch(violation -> violation.isForbiddenBy(otherRules))
+        || lostUpdateTypes.stream().anyMatch(otherRules::includesAntiDependency);
+  }
+
+  /** Reports G1b if {@code read} ends at {@code write} and its transaction wrote the key again. */
+  void checkIntermediateRead(int read, int write) {
+    if (intermediateWrites.get(write)
         && !isSameTransaction(write, read)
         && !hasOutcome(write, Outcome.ABORTED)
         && !history.isPartial(history.getTransaction(write))) {
-      sink.acceptViolation(Violation.INTERMEDIATE_READ, write, nextWriteOfValue[value], read);
+      int index = Arrays.binarySearch(writes.elements(), 0, writes.size(), write);
+      reportViolation(Violation.INTERMEDIATE_READ, write, writes.getInt(index + 1), read);
     }
   }
 
@@ -171,9 +216,12 @@ final class KeyContext {
   void reportLostUpdate(int firstRank, int secondRank) {
     Dependency first = describeAntiDependency(getRead(firstRank), getUpdate(secondRank));
     Dependency second = describeAntiDependency(getRead(secondRank), getUpdate(firstRank));
-    if (first.from() != first.to()
-        && rules.includesAntiDependency(first.type())
-        && rules.includesAntiDependency(second.type())) {
+    if (first.from() == first.to()) {
+      return;
+    }
+    EdgeType type = first.type() == second.type() ? first.type() : EdgeType.PREDICATE_RW;
+    lostUpdateTypes.add(type);
+    if (rules.includesAntiDependency(type)) {
       sink.acceptLostUpdate(first, second);
     }
   }
@@ -185,6 +233,7 @@ final class KeyContext {
         getAntiDependencyType(read),
         read,
         write,
-        true);
+        true,
+        NONE);
   }
 }

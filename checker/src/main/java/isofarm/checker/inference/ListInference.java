@@ -6,6 +6,7 @@ import isofarm.history.proof.EdgeType;
 import isofarm.history.step.Outcome;
 import isofarm.history.table.History;
 import isofarm.history.table.ListTrie;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
@@ -26,6 +27,9 @@ final class ListInference {
   private final VersionOrder order;
   private final WriteSet unobservedAppends;
   private final BitSet checkedLists = new BitSet();
+
+  /** The reads that end with their transaction's own appends. */
+  private final BitSet readsOfOwnAppends = new BitSet();
 
   /** Per version length: the last committed append in it, the next one, and a read of it. */
   private final IntArrayList lastAppends = new IntArrayList();
@@ -57,12 +61,15 @@ final class ListInference {
     }
     int longestRead = context.getRead(longest);
     if (!order.loadVersion(context.getVersion(longest))) {
-      context.sink.acceptViolation(Violation.DUPLICATE_ELEMENTS, longestRead);
+      context.reportViolation(Violation.DUPLICATE_ELEMENTS, longestRead);
       return;
     }
     collectUnobservedAppends(longestRead);
     addWriteEdges(readCount);
     addReadEdges(readCount, longestRead);
+    if (!unobservedAppends.isEmpty()) {
+      reportLostAppends();
+    }
   }
 
   /**
@@ -99,19 +106,20 @@ final class ListInference {
         remaining--;
       }
       if (remaining > ownStart) {
-        context.sink.acceptViolation(Violation.INTERNAL, writes.getInt(remaining - 1), access);
+        context.reportViolation(Violation.INTERNAL, writes.getInt(remaining - 1), access);
         continue;
       }
+      readsOfOwnAppends.set(access, writeCount > ownStart);
       int write = ownStart < writes.size() ? writes.getInt(ownStart) : NONE;
       context.addExternalRead(
-          access, version, context.isSameTransaction(write, access) ? write : NONE);
+          access, version, version, context.isSameTransaction(write, access) ? write : NONE);
     }
   }
 
   /** Checks the source of each element that no earlier read of the same prefix had. */
   private void checkElements(int read, int version) {
-    if (version != NONE) {
-      context.checkIntermediateRead(read, lists.getLastElement(version));
+    if (findLastAppend(version) != NONE) {
+      context.checkIntermediateRead(read, findLastAppend(version));
     }
     for (int list = version;
         list != NONE && !checkedLists.get(list);
@@ -120,11 +128,11 @@ final class ListInference {
       int write = findLastAppend(list);
       int previousWrite = findLastAppend(lists.getPrefix(list));
       if (write == NONE) {
-        context.sink.acceptViolation(Violation.GARBAGE_READ, read);
+        context.reportViolation(Violation.GARBAGE_READ, read);
       } else if (context.hasOutcome(write, Outcome.ABORTED)) {
-        context.sink.acceptViolation(Violation.ABORTED_READ, write, read);
+        context.reportViolation(Violation.ABORTED_READ, write, read);
       } else if (isCommitted(write) && context.hasOutcome(previousWrite, Outcome.ABORTED)) {
-        context.sink.acceptViolation(Violation.DIRTY_UPDATE, previousWrite, write, read);
+        context.reportViolation(Violation.DIRTY_UPDATE, previousWrite, write, read);
       }
     }
   }
@@ -152,7 +160,7 @@ final class ListInference {
           && context.isSameTransaction(previous, write)
           && (getPosition(previous) == 0 || getPosition(previous) > getPosition(write))
           && !history.isPartial(history.getTransaction(write))) {
-        context.sink.acceptViolation(Violation.REORDERED_APPENDS, previous, write, longestRead);
+        context.reportViolation(Violation.REORDERED_APPENDS, previous, write, longestRead);
       }
       previous = write;
     }
@@ -201,7 +209,7 @@ final class ListInference {
       int read = context.getRead(rank);
       int version = context.getVersion(rank);
       if (!order.includesVersion(version)) {
-        context.sink.acceptViolation(Violation.INCOMPATIBLE_ORDER, read, longestRead);
+        context.reportViolation(Violation.INCOMPATIBLE_ORDER, read, longestRead);
         addBranchEdges(read, version);
         continue;
       }
@@ -216,7 +224,7 @@ final class ListInference {
       }
       if (!lacksAppend(rank, update)) {
         boolean isFuture = update > read;
-        context.sink.acceptViolation(
+        context.reportViolation(
             isFuture ? Violation.FUTURE_READ : Violation.DUPLICATE_ELEMENTS,
             isFuture ? new int[] {read, update} : new int[] {read});
         continue;
@@ -254,5 +262,49 @@ final class ListInference {
     if (nextAppend != NONE && !branchWrites.contains(nextAppend)) {
       context.addEdge(EdgeType.RW, read, nextAppend);
     }
+  }
+
+  /**
+   * Reports each committed append that the version order lacks, although a read shows an append
+   * that its session made in a later transaction.
+   */
+  private void reportLostAppends() {
+    Int2IntOpenHashMap missingOfSession = new Int2IntOpenHashMap();
+    missingOfSession.defaultReturnValue(NONE);
+    int write = NONE;
+    int missing = NONE;
+    for (int index = 0; index < context.accesses.size(); index++) {
+      int access = context.accesses.getInt(index);
+      int session = history.getSession(history.getTransaction(access));
+      int witness = readsOfOwnAppends.get(access) ? access : NONE;
+      if (history.getVerb(access).isWrite()) {
+        missing =
+            context.isSameTransaction(write, access) ? missing : missingOfSession.get(session);
+        write = access;
+        witness = context.witnessOfValue[history.getValue(write)];
+        if (witness == NONE && session != NONE && isCommitted(write)) {
+          missingOfSession.put(session, write);
+        }
+      }
+      if (missing != NONE && witness != NONE) {
+        if (!containsAppend(witness, missing)) {
+          context.reportViolation(Violation.LOST_APPEND, missing, write, witness);
+        }
+        missingOfSession.remove(session, missing);
+        missing = NONE;
+      }
+    }
+  }
+
+  /** Returns whether {@code read} has {@code append}, which the version order lacks. */
+  private boolean containsAppend(int read, int append) {
+    for (int list = history.getValue(read);
+        !order.includesVersion(list);
+        list = lists.getPrefix(list)) {
+      if (findLastAppend(list) == append) {
+        return true;
+      }
+    }
+    return false;
   }
 }

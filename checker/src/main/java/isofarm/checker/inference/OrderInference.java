@@ -8,6 +8,7 @@ import isofarm.history.table.History;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 
 /** Adds session order and real-time order between committed transactions. */
 final class OrderInference {
@@ -37,7 +38,7 @@ final class OrderInference {
         events.add((long) history.getEndPosition(transaction) << 33 | END_EVENT_BIT | transaction);
       }
     }
-    events.unstableSort(null);
+    Arrays.sort(events.elements(), 0, events.size());
     IntArrayList ended = new IntArrayList();
     int relay = NONE;
     for (int index = 0; index < events.size(); index++) {

@@ -1,5 +1,6 @@
 package isofarm.checker.inference;
 
+import static isofarm.checker.inference.ValueIndex.AMBIGUOUS;
 import static isofarm.history.table.History.NONE;
 
 import isofarm.history.proof.EdgeType;
@@ -8,78 +9,113 @@ import isofarm.history.table.History;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
- * Infers edges on a register from two rules: the initial state precedes every write, and a write
- * follows each version that its transaction read before.
+ * Infers edges on a key that is not a list of unique elements, from two rules: the initial state
+ * precedes every write, and a write follows each version that its transaction read before. A
+ * version is the write that produced it. A read that several versions explain gives no edge.
  */
 final class RegisterInference {
-  private static final int SEVERAL = -2;
-
   private final KeyContext context;
   private final History history;
   private final WriteSet successors;
+  private final RegisterVersions versions;
 
-  /** The transaction that may have committed a delete; {@code NONE} or {@code SEVERAL}. */
+  /** The transaction that may have committed a delete; {@code NONE} or {@code AMBIGUOUS}. */
   private int deleter;
 
-  RegisterInference(KeyContext context) {
+  /** The last write of each committed transaction, and the version that it read before. */
+  private final IntArrayList finalWrites = new IntArrayList();
+
+  private final IntArrayList overwrittenVersions = new IntArrayList();
+  private boolean hasAmbiguousValue;
+
+  RegisterInference(KeyContext context, RegisterVersions versions) {
     this.context = context;
+    this.versions = versions;
     history = context.history;
     successors = new WriteSet(context);
   }
 
-  void inferKey() {
-    collectExternalReads();
+  void inferKey(ValueIndex values) {
+    collectExternalReads(values);
     int readCount = context.sortExternalReads();
     int start = 0;
+    boolean isCompatible = true;
     for (int end = 1; end <= readCount; end++) {
       if (end == readCount || context.getVersion(end) != context.getVersion(start)) {
-        inferVersion(context.getVersion(start), start, end);
+        if (context.getVersion(start) != AMBIGUOUS) {
+          isCompatible &= checkResults(values, start, end);
+          if (isCompatible) {
+            inferVersion(start, end);
+          }
+        }
         start = end;
       }
     }
+    if (isCompatible && hasOpenVersionOrder()) {
+      recordVersions(readCount);
+    }
   }
 
-  private void collectExternalReads() {
+  /** Returns whether several writers explain a non-nil read of the latest key. */
+  boolean hasAmbiguousValue() {
+    return hasAmbiguousValue;
+  }
+
+  private void collectExternalReads(ValueIndex values) {
     IntArrayList writes = context.writes;
     deleter = NONE;
+    hasAmbiguousValue = false;
+    finalWrites.clear();
+    overwrittenVersions.clear();
     int writeCount = 0;
     int lastValueWrite = NONE;
     for (int index = 0; index < context.accesses.size(); index++) {
       int access = context.accesses.getInt(index);
-      int value = history.getValue(access);
       int lastWrite = writeCount == 0 ? NONE : writes.getInt(writeCount - 1);
-      int nextWrite = writeCount == writes.size() ? NONE : writes.getInt(writeCount);
-      if (access == nextWrite) {
-        writeCount++;
-        if (value != NONE) {
-          lastValueWrite = access;
-        } else if (mayBeCommittedState(writeCount - 1)) {
-          int transaction = history.getTransaction(access);
-          deleter = deleter == NONE || deleter == transaction ? transaction : SEVERAL;
-        }
-      } else if (context.isSameTransaction(lastWrite, access)) {
-        if (value != history.getValue(lastWrite)) {
-          reportInternalRead(lastWrite, access, context.isSameTransaction(lastValueWrite, access));
-        }
-      } else if (value == NONE || checkWriter(access, value)) {
-        boolean isWriter = context.isSameTransaction(nextWrite, access);
-        int update = value == NONE && isWriter ? findInsert(writeCount) : nextWrite;
-        context.addExternalRead(access, value, isWriter ? update : NONE);
+      if (writeCount < writes.size() && access == writes.getInt(writeCount)) {
+        collectWrite(writeCount++);
+        lastValueWrite = history.getValue(access) == NONE ? lastValueWrite : access;
+      } else if (!context.isSameTransaction(lastWrite, access)) {
+        collectExternalRead(values, access, writeCount);
+      } else if (!values.producesResult(lastWrite, access)) {
+        reportInternalRead(lastWrite, access, context.isSameTransaction(lastValueWrite, access));
+      } else {
+        checkDelete(values, lastWrite, access);
       }
     }
   }
 
-  /** Returns false if {@code writes[index]} is aborted, or committed with a later overwrite. */
-  private boolean mayBeCommittedState(int index) {
+  private void collectWrite(int index) {
+    if (!context.mayBeCommittedState(index)) {
+      return;
+    }
     int write = context.writes.getInt(index);
-    return context.hasOutcome(write, Outcome.UNKNOWN)
-        || (context.hasOutcome(write, Outcome.COMMITTED) && !isOverwritten(index));
+    int transaction = history.getTransaction(write);
+    if (history.getValue(write) == NONE) {
+      deleter = deleter == NONE || deleter == transaction ? transaction : AMBIGUOUS;
+    }
+    if (history.isCommitted(transaction)) {
+      finalWrites.add(write);
+      overwrittenVersions.add(context.findReadVersion(write));
+    }
   }
 
-  private boolean isOverwritten(int index) {
-    IntArrayList writes = context.writes;
-    return index + 1 < writes.size()
-        && context.isSameTransaction(writes.getInt(index + 1), writes.getInt(index));
+  private void collectExternalRead(ValueIndex values, int read, int nextWriteIndex) {
+    int result = values.identifyResult(read);
+    int version = result == NONE ? NONE : values.findSource(read);
+    hasAmbiguousValue |= version == AMBIGUOUS;
+    if (result != NONE && version != AMBIGUOUS && !checkSource(read, version)) {
+      return;
+    }
+    if (version >= 0) {
+      checkDelete(values, version, read);
+    }
+    int update = NONE;
+    if (nextWriteIndex < context.writes.size()
+        && context.isSameTransaction(context.writes.getInt(nextWriteIndex), read)) {
+      update = result == NONE ? findInsert(nextWriteIndex) : context.writes.getInt(nextWriteIndex);
+    }
+    context.addExternalRead(read, result, version, update);
   }
 
   /**
@@ -88,7 +124,7 @@ final class RegisterInference {
    */
   private int findInsert(int index) {
     int last = index;
-    while (isOverwritten(last)) {
+    while (context.isOverwritten(last)) {
       last++;
     }
     int write = context.writes.getInt(last);
@@ -96,41 +132,56 @@ final class RegisterInference {
   }
 
   private void reportInternalRead(int lastWrite, int read, boolean hasWrittenValue) {
-    if (hasWrittenValue) {
-      context.sink.acceptViolation(Violation.INTERNAL, lastWrite, read);
-    } else if (context.rules.includesAntiDependency(EdgeType.PREDICATE_RW)) {
-      context.sink.acceptViolation(Violation.READ_AFTER_DELETE, lastWrite, read);
+    context.reportViolation(
+        hasWrittenValue ? Violation.INTERNAL : Violation.READ_AFTER_DELETE, lastWrite, read);
+  }
+
+  private void checkDelete(ValueIndex values, int write, int read) {
+    int delete = values.findIgnoredDelete(write, read);
+    if (delete != NONE) {
+      context.reportViolation(Violation.APPEND_AFTER_DELETE, delete, write, read);
     }
   }
 
-  /** Reports a bad source of {@code value}. Returns whether the value may be a real version. */
-  private boolean checkWriter(int read, int value) {
-    int write = context.writeOfValue[value];
+  /** Reports an invalid source of {@code read}. Returns whether {@code write} may be a version. */
+  private boolean checkSource(int read, int write) {
     if (write == NONE) {
-      context.sink.acceptViolation(Violation.GARBAGE_READ, read);
+      context.reportViolation(Violation.GARBAGE_READ, read);
     } else if (context.isSameTransaction(write, read)) {
-      context.sink.acceptViolation(Violation.FUTURE_READ, read, write);
+      context.reportViolation(Violation.FUTURE_READ, read, write);
     } else if (context.hasOutcome(write, Outcome.ABORTED)) {
-      context.sink.acceptViolation(Violation.ABORTED_READ, write, read);
+      context.reportViolation(Violation.ABORTED_READ, write, read);
     } else {
-      context.checkIntermediateRead(read, value);
+      context.checkIntermediateRead(read, write);
       return true;
     }
     return false;
   }
 
+  /** Returns whether the reads of one version agree. One append cannot extend two values. */
+  private boolean checkResults(ValueIndex values, int start, int end) {
+    int first = context.getRead(start);
+    for (int rank = start + 1; rank < end; rank++) {
+      if (values.identifyResult(context.getRead(rank)) != values.identifyResult(first)) {
+        context.reportViolation(Violation.INCOMPATIBLE_ORDER, context.getRead(rank), first);
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Adds the edges of the external reads {@code start} to {@code end}, which share a version. */
-  private void inferVersion(int version, int start, int end) {
+  private void inferVersion(int start, int end) {
+    int version = context.getVersion(start);
     collectSuccessors(version, start, end);
-    int write = version == NONE ? NONE : context.writeOfValue[version];
     int previousUpdater = NONE;
     for (int rank = start; rank < end; rank++) {
       int read = context.getRead(rank);
       if (version == NONE && deleter != NONE && deleter != history.getTransaction(read)) {
         continue; // Either the initial state or a delete explains this read.
       }
-      if (context.hasOutcome(write, Outcome.COMMITTED)) {
-        context.addEdge(EdgeType.WR, write, read);
+      if (context.hasOutcome(version, Outcome.COMMITTED)) {
+        context.addEdge(EdgeType.WR, version, read);
       }
       successors.addEdges(context.getAntiDependencyType(read), read);
       if (context.getUpdate(rank) != NONE) {
@@ -156,6 +207,31 @@ final class RegisterInference {
     for (int rank = start; rank < end; rank++) {
       if (context.getUpdate(rank) != NONE) {
         successors.addWrite(context.getUpdate(rank));
+      }
+    }
+  }
+
+  /** Returns false if every version but one was written after a read of a committed version. */
+  private boolean hasOpenVersionOrder() {
+    int chainCount = 0;
+    for (int index = 0; index < overwrittenVersions.size(); index++) {
+      int version = overwrittenVersions.getInt(index);
+      chainCount += version == AMBIGUOUS || !context.hasOutcome(version, Outcome.COMMITTED) ? 1 : 0;
+    }
+    return chainCount > 1;
+  }
+
+  private void recordVersions(int readCount) {
+    for (int index = 0; index < finalWrites.size(); index++) {
+      int write = finalWrites.getInt(index);
+      int overwritten = overwrittenVersions.getInt(index);
+      boolean isBlindDelete = overwritten == NONE && history.getValue(write) == NONE;
+      versions.addVersion(write, overwritten == AMBIGUOUS ? NONE : overwritten, isBlindDelete);
+    }
+    for (int rank = 0; rank < readCount; rank++) {
+      int version = context.getVersion(rank);
+      if (version >= 0 && versions.containsAccess(version)) {
+        versions.addRead(context.getRead(rank), version);
       }
     }
   }

@@ -1,6 +1,9 @@
 package isofarm.checker.inference;
 
+import isofarm.base.EnumNames;
+import isofarm.checker.graph.ModelRules;
 import isofarm.config.ConsistencyModel;
+import isofarm.history.proof.EdgeType;
 
 /** A violation with no cycle. Each constant states the accesses that show it, in order. */
 public enum Violation {
@@ -17,8 +20,15 @@ public enum Violation {
    * that permit phantoms permit this too: the delete may have found no row, and so locked none.
    */
   READ_AFTER_DELETE("internal"),
+  /**
+   * A delete as above, its transaction's later append, and a read that shows that the append
+   * extended a value.
+   */
+  APPEND_AFTER_DELETE("internal"),
   /** Two reads of one transaction that return different versions of other transactions. */
   CHANGED_REREAD("internal"),
+  /** A {@link #CHANGED_REREAD} in which one read is a scan that lacks the key. */
+  CHANGED_RESCAN("internal"),
   /** A read, and the same transaction's later write of a value that the read returned. */
   FUTURE_READ("future-read"),
   /** A list read with a repeated element. */
@@ -28,7 +38,12 @@ public enum Violation {
   /** Two list reads of which neither is a prefix of the other. */
   INCOMPATIBLE_ORDER("incompatible-order"),
   /** Two appends of one transaction, and a read that has the second without the first before it. */
-  REORDERED_APPENDS("incompatible-order");
+  REORDERED_APPENDS("incompatible-order"),
+  /**
+   * A committed append, an append of a later transaction of its session, and a read that has only
+   * the second.
+   */
+  LOST_APPEND("lost-append");
 
   private final String adyaClass;
 
@@ -36,10 +51,23 @@ public enum Violation {
     this.adyaClass = adyaClass;
   }
 
+  public String getName() {
+    return EnumNames.formatName(this == CHANGED_RESCAN ? CHANGED_REREAD : this);
+  }
+
+  public boolean isForbiddenBy(ModelRules rules) {
+    return switch (this) {
+      case CHANGED_REREAD -> rules.includesAntiDependency(EdgeType.RW);
+      case CHANGED_RESCAN, READ_AFTER_DELETE, APPEND_AFTER_DELETE ->
+          rules.includesAntiDependency(EdgeType.PREDICATE_RW);
+      default -> true;
+    };
+  }
+
   public ConsistencyModel getWeakestViolatedModel() {
-    return this == CHANGED_REREAD || this == READ_AFTER_DELETE
-        ? ConsistencyModel.SNAPSHOT_ISOLATION
-        : ConsistencyModel.READ_COMMITTED;
+    return isForbiddenBy(ModelRules.forModel(ConsistencyModel.READ_COMMITTED))
+        ? ConsistencyModel.READ_COMMITTED
+        : ConsistencyModel.SNAPSHOT_ISOLATION;
   }
 
   public String getAdyaClass() {

@@ -80,4 +80,8 @@ final class WriteSet {
       graph.addRelayEdge(suffixRelay, writers.getInt(index), writes.getInt(index));
     }
   }
+
+  boolean isEmpty() {
+    return writes.isEmpty();
+  }
 }

@@ -1,6 +1,7 @@
 package isofarm.checker.render;
 
 import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.Derivation;
 import isofarm.history.proof.Edge;
 import isofarm.history.proof.Failure;
 import isofarm.history.proof.Observation;
@@ -21,11 +22,14 @@ public final class ProofText {
     this.names = names;
   }
 
-  /** Returns one plain-text sentence per edge, or per cited operation, and then the conclusion. */
+  /**
+   * Returns one plain-text sentence per edge, cited operation and derivation, and the conclusion.
+   */
   public static List<String> describeProof(Failure failure, LongFunction<String> transactionNames) {
     if (!(failure instanceof Anomaly anomaly)) {
       return List.of("The target failed: " + ((TargetFailure) failure).cause() + ".");
     }
+
     ProofText text = new ProofText(transactionNames);
     List<String> sentences = new ArrayList<>();
     for (Edge edge : anomaly.proof().cycle()) {
@@ -33,6 +37,13 @@ public final class ProofText {
     }
     for (Observation observation : anomaly.proof().observations()) {
       sentences.add(text.describeObservation(observation) + ".");
+    }
+    List<Derivation> derivations = anomaly.proof().derivations();
+    for (int index = 0; index < derivations.size(); index++) {
+      sentences.add(text.describeDerivation(index, derivations.get(index)));
+      for (Edge edge : derivations.get(index).path()) {
+        sentences.add("For " + nameOrder(index) + ", " + describeEdge(edge, transactionNames));
+      }
     }
     sentences.add(text.describeConclusion(anomaly));
     return sentences;
@@ -52,6 +63,23 @@ public final class ProofText {
     return edge.type().name().toLowerCase(Locale.ROOT).replace('_', ' ');
   }
 
+  private static String nameOrder(int derivation) {
+    return "version order " + (derivation + 1);
+  }
+
+  private String describeDerivation(int index, Derivation derivation) {
+    Observation read = derivation.read();
+    return String.format(
+        "In %s, %s before %s, because %s precedes %s.",
+        nameOrder(index),
+        describeObservation(derivation.earlier()),
+        describeObservation(derivation.later()),
+        names.apply(derivation.earlier().transaction()),
+        read == null
+            ? names.apply(derivation.later().transaction())
+            : names.apply(read.transaction()) + ", which " + describeAction(read));
+  }
+
   private String describeCause(Edge edge) {
     String from = names.apply(edge.from());
     String to = names.apply(edge.to());
@@ -61,13 +89,15 @@ public final class ProofText {
       case REALTIME -> "the commit of " + from + " was acknowledged before " + to + " began";
       case WR -> cited.get(0) + ", and " + cited.get(1);
       case WW ->
-          String.format(
-              "%s, %s, and %s, which has %s with no %s before it",
-              cited.get(0),
-              cited.get(1),
-              cited.get(2),
-              formatValue(edge.evidence().get(0)),
-              formatValue(edge.evidence().get(1)));
+          edge.derivation() != null
+              ? cited.get(0) + " before " + cited.get(1) + ", by " + nameOrder(edge.derivation())
+              : String.format(
+                  "%s, %s, and %s, which has %s with no %s before it",
+                  cited.get(0),
+                  cited.get(1),
+                  cited.get(2),
+                  formatValue(edge.evidence().get(0)),
+                  formatValue(edge.evidence().get(1)));
       case RW, PREDICATE_RW -> describeAntiDependency(edge, cited);
     };
   }
@@ -81,6 +111,9 @@ public final class ProofText {
                 + names.apply(edge.to())
                 + " read the same value and then "
                 + describeAction(edge.evidence().get(2));
+    if (edge.derivation() != null) {
+      cause += ", which is later by " + nameOrder(edge.derivation());
+    }
     return edge.citesWriteConflict()
         ? cause + "; " + cited.get(cited.size() - 1) + ", so the edge is also a write conflict"
         : cause;
@@ -130,13 +163,22 @@ public final class ProofText {
           case "dirty-update" -> first + " did not commit, yet a committed append follows its own";
           case "internal" -> "The read does not reflect the earlier writes of " + first;
           case "read-after-delete" -> first + " read a value after it deleted the key";
+          case "append-after-delete" ->
+              "The append extended a value that " + first + " had deleted";
           case "changed-reread" -> "The two reads of " + first + " returned different versions";
           case "future-read" -> first + " read a value before it wrote that value";
           case "duplicate-elements" -> "The list repeats an element";
           case "garbage-read" -> "The result has a value that no transaction writes to this key";
           case "reordered-appends" ->
               "The list does not have the appends of " + first + " in order";
-          default -> "Neither list is a prefix of the other";
+          case "lost-append" ->
+              "The list lacks the acknowledged append of "
+                  + first
+                  + ", yet has a later append of the same session";
+          case "duplicate-row" -> "One scan returned the key twice";
+          case "unordered-scan" -> "One scan returned these keys in descending order";
+          case "row-out-of-range" -> "The key is outside the range of the scan";
+          default -> "No order of the appends gives both values";
         };
     return reason + ": " + verdict;
   }

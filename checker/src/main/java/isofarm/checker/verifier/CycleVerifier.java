@@ -6,22 +6,28 @@ import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Edge;
 import isofarm.history.proof.EdgeType;
-import isofarm.history.proof.Observation;
+import isofarm.history.proof.Proof;
 import isofarm.history.proof.Signatures;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /** Verifies that the edges of a proof form a cycle of the stated class that a model forbids. */
 final class CycleVerifier {
   private final List<Edge> cycle;
   private final List<EdgeType> types;
+
+  /** The types of the cycle and of its derivations. */
+  private final List<EdgeType> proofTypes;
+
   private final boolean hasPredicate;
   private final int rwCount;
   private final boolean isSingleKey;
 
-  CycleVerifier(List<Edge> cycle) {
-    this.cycle = cycle;
+  CycleVerifier(Proof proof) {
+    cycle = proof.cycle();
+    proofTypes = proof.listEdges().stream().map(Edge::type).toList();
     types = cycle.stream().map(Edge::type).toList();
     hasPredicate = types.contains(EdgeType.PREDICATE_RW);
     rwCount =
@@ -42,43 +48,22 @@ final class CycleVerifier {
       require(
           cycle.get(index).to() == cycle.get((index + 1) % cycle.size()).from(),
           "edge " + index + " does not end where the next one starts");
-      EdgeVerifier.verifyEdge(keys, cycle.get(index));
-      verifyConflictCitation(keys.getHistory(), cycle.get(index));
+      EdgeVerifier.verifyEdge(keys, cycle.get(index), anomaly.proof().derivations());
+      EdgeVerifier.verifyConflictCitation(
+          keys.getHistory(), cycle.get(index), rwCount > 1 && !isSingleKey);
     }
     require(anomaly.adyaClass().equals(getAdyaClass()), "the cycle's class is " + getAdyaClass());
     require(anomaly.anomaly().equals(getName()), "the cycle's name is " + getName());
     require(
         anomaly.signature().equals(Signatures.formatSignature(anomaly.anomaly(), types)),
         "the signature does not match the cycle");
-    require(isForbidden(model), model + " allows the cycle");
+    require(isForbidden(model, types, isG2()), model + " allows the cycle");
     require(
-        isForbidden(anomaly.weakestViolatedModel()),
+        isForbidden(anomaly.weakestViolatedModel(), types, isG2()),
         anomaly.weakestViolatedModel() + " allows the cycle");
   }
 
-  private void verifyConflictCitation(RecordedHistory history, Edge edge) {
-    boolean isExpected =
-        edge.type().isAntiDependency()
-            && rwCount > 1
-            && !isSingleKey
-            && updatesKey(history, edge.evidence().get(0));
-    require(
-        edge.citesWriteConflict() == isExpected,
-        "an rw edge misstates whether its reader writes the key");
-  }
-
-  /** A transaction that finds a key absent and leaves it absent does not update it. */
-  private static boolean updatesKey(RecordedHistory history, Observation read) {
-    boolean isUpdated = false;
-    for (Observation access : history.listAccesses(read.transaction(), read.key())) {
-      if (access.verb().isWrite()) {
-        isUpdated = access.value() != null || read.value() != null;
-      }
-    }
-    return isUpdated;
-  }
-
-  private static boolean isVulnerable(Edge edge) {
+  static boolean isVulnerable(Edge edge) {
     return edge.type().isAntiDependency() && !edge.citesWriteConflict();
   }
 
@@ -92,19 +77,21 @@ final class CycleVerifier {
   }
 
   private boolean isG2() {
-    for (int index = 0; index < types.size(); index++) {
-      if (isVulnerable(cycle.get(index)) && isVulnerable(cycle.get((index + 1) % cycle.size()))) {
-        return !isLostUpdate();
-      }
-    }
-    return false;
+    return !isLostUpdate()
+        && hasAdjacentPair(cycle.stream().map(CycleVerifier::isVulnerable).toList());
+  }
+
+  /** Returns whether two cyclically adjacent members of {@code flags} are true. */
+  static boolean hasAdjacentPair(List<Boolean> flags) {
+    return IntStream.range(0, flags.size())
+        .anyMatch(index -> flags.get(index) && flags.get((index + 1) % flags.size()));
   }
 
   private String getOrderSuffix() {
-    if (types.contains(EdgeType.REALTIME)) {
+    if (proofTypes.contains(EdgeType.REALTIME)) {
       return "-realtime";
     }
-    return types.contains(EdgeType.PROCESS) ? "-process" : "";
+    return proofTypes.contains(EdgeType.PROCESS) ? "-process" : "";
   }
 
   private String getAdyaClass() {
@@ -131,17 +118,18 @@ final class CycleVerifier {
     return name + getOrderSuffix();
   }
 
-  private boolean isForbidden(ConsistencyModel model) {
+  /** Returns whether {@code model} forbids a cycle with edges of {@code types}. */
+  static boolean isForbidden(ConsistencyModel model, List<EdgeType> types, boolean isG2) {
     boolean needsRealTime = types.contains(EdgeType.REALTIME);
     boolean needsOrder = needsRealTime || types.contains(EdgeType.PROCESS);
     return switch (model) {
-      case READ_COMMITTED -> !needsOrder && rwCount == 0;
-      case REPEATABLE_READ -> !needsOrder && !hasPredicate;
-      case SNAPSHOT_ISOLATION -> !needsOrder && !isG2();
+      case READ_COMMITTED -> !needsOrder && types.stream().noneMatch(EdgeType::isAntiDependency);
+      case REPEATABLE_READ -> !needsOrder && !types.contains(EdgeType.PREDICATE_RW);
+      case SNAPSHOT_ISOLATION -> !needsOrder && !isG2;
       case SERIALIZABLE -> !needsOrder;
-      case STRONG_SESSION_SNAPSHOT_ISOLATION -> !needsRealTime && !isG2();
+      case STRONG_SESSION_SNAPSHOT_ISOLATION -> !needsRealTime && !isG2;
       case STRONG_SESSION_SERIALIZABLE -> !needsRealTime;
-      case STRONG_SNAPSHOT_ISOLATION -> !isG2();
+      case STRONG_SNAPSHOT_ISOLATION -> !isG2;
       case STRICT_SERIALIZABLE -> true;
     };
   }

@@ -3,6 +3,7 @@ package isofarm.checker.verifier;
 import static isofarm.checker.verifier.Rejection.require;
 
 import isofarm.checker.verifier.RecordedHistory.Summary;
+import isofarm.history.proof.Derivation;
 import isofarm.history.proof.Edge;
 import isofarm.history.proof.EdgeType;
 import isofarm.history.proof.Observation;
@@ -13,19 +14,20 @@ import java.util.List;
 final class EdgeVerifier {
   private EdgeVerifier() {}
 
-  static void verifyEdge(KeyIndex keys, Edge edge) {
+  /** Verifies {@code edge}, which may cite one of the verified {@code derivations}. */
+  static void verifyEdge(KeyIndex keys, Edge edge, List<Derivation> derivations) {
     Summary from = keys.getHistory().getTransaction(edge.from());
     Summary to = keys.getHistory().getTransaction(edge.to());
     require(
         from.outcome() == Outcome.COMMITTED && to.outcome() == Outcome.COMMITTED,
         "a transaction of the cycle is not known to have committed");
     if (edge.type().isOrder()) {
-      require(edge.evidence().isEmpty() && edge.key() == null, "an order edge cites a key");
-      boolean isSameSession = from.session() >= 0 && from.session() == to.session();
       require(
-          edge.type() == EdgeType.PROCESS
-              ? isSameSession && from.end() < to.end()
-              : from.end() < to.start(),
+          edge.evidence().isEmpty() && edge.key() == null && edge.derivation() == null,
+          "an order edge cites a key");
+
+      require(
+          edge.type() == EdgeType.PROCESS ? from.precedesInSession(to) : from.end() < to.start(),
           "transaction " + edge.from() + " does not precede transaction " + edge.to());
       return;
     }
@@ -36,6 +38,12 @@ final class EdgeVerifier {
             && evidence.getCited(1).transaction() == edge.to()
             && evidence.getCited(0).key().equals(edge.key()),
         "the evidence belongs to another edge");
+    Integer index = edge.derivation();
+    if (index != null) {
+      require(index >= 0 && index < derivations.size(), "an edge cites no preceding derivation");
+      verifyDerivedEdge(keys.getHistory(), evidence, edge, derivations.get(index));
+      return;
+    }
     switch (edge.type()) {
       case WR -> verifyReadDependency(evidence);
       case WW -> verifyWriteDependency(evidence);
@@ -76,13 +84,66 @@ final class EdgeVerifier {
     } else if (read.value() == null) {
       require(evidence.getCited(1).value() != null, "a nil read does not miss a delete");
       require(
-          evidence.getWrites().deleters().stream().allMatch(id -> id == read.transaction()),
+          evidence.getWrites().findSources(read).isEmpty(),
           "a delete may explain the nil read of an rw edge");
     } else {
       require(
-          version.equals(evidence.listExternalValues(evidence.getCited(1)))
+          evidence.haveSameSource(read, evidence.getCited(1))
               && KeyEvidence.precedes(evidence.getCited(1), evidence.getCited(2)),
-          "the write of an rw edge does not follow a read of the same value");
+          "the write of an rw edge does not follow a read of the same version");
     }
+  }
+
+  private static void verifyDerivedEdge(
+      RecordedHistory history, KeyEvidence evidence, Edge edge, Derivation derivation) {
+    require(
+        evidence.getCited(1).equals(derivation.later()),
+        "a derived edge does not end at the later version");
+    if (edge.type() == EdgeType.WW) {
+      evidence.requireShape("ww");
+      require(
+          evidence.getCited(0).equals(derivation.earlier())
+              && !isBlindDelete(history, derivation.later()),
+          "a derived ww edge does not join the versions of its derivation");
+    } else {
+      evidence.requireShape(edge.citesWriteConflict() ? "rww" : "rw");
+      require(
+          edge.type() == EdgeType.RW
+              && evidence.returnsWrite(evidence.getCited(0), derivation.earlier()),
+          "the read of a derived rw edge does not return the earlier version");
+    }
+  }
+
+  /**
+   * Returns whether {@code write} is a delete whose transaction read no value before its first
+   * write.
+   */
+  static boolean isBlindDelete(RecordedHistory history, Observation write) {
+    return write.value() == null
+        && history.listAccesses(write.transaction(), write.key()).stream()
+            .takeWhile(access -> access.verb().isRead())
+            .allMatch(read -> read.value() == null);
+  }
+
+  /**
+   * Verifies that {@code edge} cites a write conflict exactly if it has one and {@code isRelevant}.
+   */
+  static void verifyConflictCitation(RecordedHistory history, Edge edge, boolean isRelevant) {
+    boolean isExpected =
+        isRelevant && edge.type().isAntiDependency() && updatesKey(history, edge.evidence().get(0));
+    require(
+        edge.citesWriteConflict() == isExpected,
+        "an rw edge misstates whether its reader writes the key");
+  }
+
+  /** A transaction that finds a key absent and leaves it absent does not update it. */
+  private static boolean updatesKey(RecordedHistory history, Observation read) {
+    boolean isUpdated = false;
+    for (Observation access : history.listAccesses(read.transaction(), read.key())) {
+      if (access.verb().isWrite()) {
+        isUpdated = access.value() != null || read.value() != null;
+      }
+    }
+    return isUpdated;
   }
 }

@@ -2,7 +2,6 @@ package isofarm.checker.verifier;
 
 import static isofarm.checker.verifier.Rejection.require;
 
-import isofarm.checker.verifier.KeyIndex.KeyWrites;
 import isofarm.checker.verifier.RecordedHistory.Summary;
 import isofarm.history.proof.Observation;
 import isofarm.history.step.Outcome;
@@ -10,7 +9,7 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Cited operations on one key. Constructing it verifies that each of them was observed. */
@@ -67,14 +66,35 @@ final class KeyEvidence {
   /** Returns the elements of a list read, or the value of a register read unless it is nil. */
   List<String> listValues(Observation read) {
     String text = read.value();
-    if (text == null || (isList && text.isEmpty() && !writes.values().isEmpty())) {
+    if (text == null) {
       return List.of();
     }
     return isList ? List.of(AFTER_TERMINATOR.split(text)) : List.of(text);
   }
 
+  /**
+   * Returns whether {@code read} shows {@code write}, and no other transaction's write explains
+   * that.
+   */
   boolean returnsWrite(Observation read, Observation write) {
-    return write.value() != null && listValues(read).contains(write.value());
+    if (isList) {
+      return listValues(read).contains(write.value());
+    }
+    return read.value() != null
+        && listOwnWrites(read).isEmpty()
+        && writes.listProducers(read).contains(write)
+        && Set.of(write.transaction()).containsAll(writes.findSources(read));
+  }
+
+  /** Returns whether one write, and no other, explains two external non-nil reads of a register. */
+  boolean haveSameSource(Observation first, Observation second) {
+    List<Observation> producers = writes.listProducers(first);
+    if (producers.isEmpty()) {
+      // The one writer of the value may follow the end of a cut history.
+      return listExternalValues(first).equals(listExternalValues(second));
+    }
+    return producers.stream()
+        .anyMatch(write -> returnsWrite(first, write) && returnsWrite(second, write));
   }
 
   /** Returns the writes to the key that the transaction of {@code read} made before it. */
@@ -93,7 +113,7 @@ final class KeyEvidence {
   boolean reflectsOwnWrites(Observation read) {
     List<Observation> own = listOwnWrites(read);
     if (!isList) {
-      return own.isEmpty() || Objects.equals(own.get(own.size() - 1).value(), read.value());
+      return own.isEmpty() || writes.listProducers(read).contains(own.get(own.size() - 1));
     }
     List<String> values = listValues(read);
     return own.size() <= values.size()

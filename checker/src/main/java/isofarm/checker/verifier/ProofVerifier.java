@@ -32,10 +32,14 @@ public final class ProofVerifier {
   /** Returns why the proof is rejected, or empty if it shows a violation of {@code model}. */
   public Optional<String> verifyProof(ConsistencyModel model, Anomaly anomaly) {
     try {
-      if (anomaly.proof().cycle().isEmpty()) {
-        new WitnessVerifier(keys, anomaly).verifyWitness(model);
+      DerivationVerifier.verifyDerivations(
+          keys, anomaly.proof().derivations(), List.of(model, anomaly.weakestViolatedModel()));
+      if (!anomaly.proof().cycle().isEmpty()) {
+        new CycleVerifier(anomaly.proof()).verifyCycle(keys, model, anomaly);
+      } else if (anomaly.adyaClass().equals("malformed-scan")) {
+        ScanVerifier.verifyScan(keys.getHistory(), anomaly);
       } else {
-        new CycleVerifier(anomaly.proof().cycle()).verifyCycle(keys, model, anomaly);
+        new WitnessVerifier(keys, anomaly).verifyWitness(model);
       }
       return Optional.empty();
     } catch (Rejection rejection) {

@@ -2,7 +2,9 @@ package isofarm.checker.verifier;
 
 import isofarm.history.proof.Observation;
 import isofarm.history.step.Outcome;
+import isofarm.history.step.Request;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What the clients observed, as text and with nothing inferred. */
@@ -12,7 +14,22 @@ interface RecordedHistory {
    *
    * @param hasFailedWrite whether a write may have had no effect even if the transaction committed
    */
-  record Summary(int session, int start, int end, Outcome outcome, boolean hasFailedWrite) {}
+  record Summary(int session, int start, int end, Outcome outcome, boolean hasFailedWrite) {
+    boolean precedesInSession(Summary other) {
+      return session >= 0
+          && session == other.session
+          && (start >= 0 && other.start >= 0 ? start < other.start : end < other.end);
+    }
+  }
+
+  /** A scan and the rows that it returned, in order. */
+  record Scan(Request request, List<Observation> rows) {}
+
+  /**
+   * Returns an operation of an existing transaction if it is a scan. A well-formed one may be
+   * omitted.
+   */
+  Optional<Scan> findScan(long id, int operation);
 
   @Nullable Summary findTransaction(long id);
 

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the verifier's questions from requests and replies. */
@@ -98,5 +99,23 @@ final class RecordedSteps implements RecordedHistory {
       }
     }
     return operation.reply() instanceof Reply.Value value ? value.text() : null;
+  }
+
+  @Override
+  public Optional<Scan> findScan(long id, int operation) {
+    List<Statement> operations = transactions.getTransaction(id).operations();
+    if (operation < 0
+        || operation >= operations.size()
+        || !(operations.get(operation).reply() instanceof Reply.Rows reply)) {
+      return Optional.empty();
+    }
+    Request request = operations.get(operation).request();
+    List<String> cells = reply.keysAndValues();
+    List<Observation> rows = new ArrayList<>();
+    for (int index = 0; index + 1 < cells.size(); index += 2) {
+      rows.add(
+          new Observation(id, operation, request.verb(), cells.get(index), cells.get(index + 1)));
+    }
+    return Optional.of(new Scan(request, rows));
   }
 }

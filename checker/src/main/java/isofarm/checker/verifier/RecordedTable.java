@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,5 +65,16 @@ final class RecordedTable implements RecordedHistory {
         .intStream()
         .mapToObj(history::describeAccess)
         .toList();
+  }
+
+  @Override
+  public Optional<Scan> findScan(long id, int operation) {
+    return history.listMalformedScans().stream()
+        .filter(
+            scan ->
+                scan.rows().get(0).transaction() == id
+                    && scan.rows().get(0).operation() == operation)
+        .map(scan -> new Scan(scan.request(), scan.rows()))
+        .findFirst();
   }
 }

@@ -7,8 +7,10 @@ import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Observation;
 import isofarm.history.step.Outcome;
+import isofarm.history.step.Verb;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 
 /** Verifies a violation that has no cycle. */
 final class WitnessVerifier {
@@ -34,6 +36,11 @@ final class WitnessVerifier {
                   && !hasWrittenValue()
                   && forbidsPhantoms(model)
                   && forbidsPhantoms(anomaly.weakestViolatedModel());
+          case "append-after-delete" ->
+              hasForm("internal", "wwr")
+                  && showsAppendAfterDelete()
+                  && forbidsPhantoms(model)
+                  && forbidsPhantoms(anomaly.weakestViolatedModel());
           case "changed-reread" ->
               hasForm("internal", "rr")
                   && showsChangedReread(model)
@@ -43,6 +50,7 @@ final class WitnessVerifier {
           case "garbage-read" -> hasForm("garbage-read", "r") && showsGarbage();
           case "incompatible-order" -> hasForm("incompatible-order", "rr") && showsFork();
           case "reordered-appends" -> hasForm("incompatible-order", "wwr") && showsReordering();
+          case "lost-append" -> hasForm("lost-append", "wwr") && showsLostAppend();
           default -> false;
         };
     require(isShown, "the cited operations do not show " + anomaly.anomaly());
@@ -81,11 +89,15 @@ final class WitnessVerifier {
     return areCertainWritesInOrder()
         && getCited(0).transaction() != getCited(2).transaction()
         && !version.isEmpty()
-        && version.get(version.size() - 1).equals(getCited(0).value());
+        && (evidence.isList()
+            ? version.get(version.size() - 1).equals(getCited(0).value())
+            : evidence.returnsWrite(getCited(2), getCited(0))
+                && evidence.getWrites().findSources(getCited(2)).isEmpty());
   }
 
   private boolean showsDirtyUpdate() {
-    return getOutcome(0) == Outcome.ABORTED
+    return evidence.isList()
+        && getOutcome(0) == Outcome.ABORTED
         && getOutcome(1) == Outcome.COMMITTED
         && findPosition(0) >= 0
         && evidence.listExternalValues(getCited(2)).lastIndexOf(getCited(1).value())
@@ -124,14 +136,17 @@ final class WitnessVerifier {
   }
 
   private boolean showsGarbage() {
-    return !evidence.getWrites().values().containsAll(evidence.listValues(getCited(0)));
+    return evidence.isList()
+        ? !evidence.getWrites().containsElements(evidence.listValues(getCited(0)))
+        : evidence.getWrites().listProducers(getCited(0)).isEmpty() && getCited(0).value() != null;
   }
 
   private boolean showsFork() {
     List<String> first = evidence.listExternalValues(getCited(0));
     List<String> second = evidence.listExternalValues(getCited(1));
     int length = Math.min(first.size(), second.size());
-    return evidence.isList() && !first.subList(0, length).equals(second.subList(0, length));
+    return !first.subList(0, length).equals(second.subList(0, length))
+        && (evidence.isList() || evidence.haveSameSource(getCited(0), getCited(1)));
   }
 
   private boolean showsReordering() {
@@ -139,5 +154,36 @@ final class WitnessVerifier {
         && areCertainWritesInOrder()
         && findPosition(1) >= 0
         && (findPosition(0) < 0 || findPosition(0) > findPosition(1));
+  }
+
+  private boolean showsLostAppend() {
+    return evidence.isList()
+        && getOutcome(0) == Outcome.COMMITTED
+        && evidence
+            .getTransaction(getCited(0))
+            .precedesInSession(evidence.getTransaction(getCited(1)))
+        && evidence.returnsWrite(getCited(2), getCited(1))
+        && !evidence.returnsWrite(getCited(2), getCited(0));
+  }
+
+  private boolean showsAppendAfterDelete() {
+    Observation append = getCited(1);
+    Observation read = getCited(2);
+    String expected = "";
+    for (Observation write : evidence.listOwnWrites(append)) {
+      expected =
+          (write.verb() == Verb.APPEND ? expected : "")
+              + Objects.requireNonNullElse(write.value(), "");
+    }
+    List<Observation> ownWrites = evidence.listOwnWrites(read);
+    boolean readsAppend =
+        ownWrites.isEmpty()
+            ? evidence.returnsWrite(read, append)
+            : ownWrites.get(ownWrites.size() - 1).equals(append);
+    return getCited(0).verb() == Verb.DELETE
+        && append.verb() == Verb.APPEND
+        && areCertainWritesInOrder()
+        && readsAppend
+        && !(expected + append.value()).equals(read.value());
   }
 }

@@ -4,15 +4,15 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import isofarm.base.InconclusiveException;
 import isofarm.checker.CheckResult;
-import isofarm.checker.Checker;
 import isofarm.checker.verifier.ProofVerifier;
 import isofarm.cli.ExitCodes;
-import isofarm.config.ConsistencyModel;
 import isofarm.history.format.HistoryFiles;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.table.History;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -21,17 +21,18 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Checks one history file. */
-@Command(description = "Check a history: isofarm's own, or Jepsen EDN or JSON, plain or gzip.")
+@Command(description = "Check a history: isofarm's, Jepsen's or PolySI's, plain or gzip.")
 public final class CheckCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FILE", description = "A history, case or finding file.")
   private Path file = Path.of("");
 
   @Option(
-      names = "--model",
+      names = {"--model", "--consistency-models"},
       required = true,
       paramLabel = "MODEL",
-      description = "One of: ${COMPLETION-CANDIDATES}.")
-  private ConsistencyModel model = ConsistencyModel.SERIALIZABLE;
+      description =
+          "One or several, separated by commas: read-uncommitted, read-committed, repeatable-read, snapshot-isolation, serializable, strong-session-snapshot-isolation, strong-session-serializable, strong-snapshot-isolation, strict-serializable.")
+  private List<String> modelNames = new ArrayList<>();
 
   @Option(names = "--json", description = "Print the result as JSON.")
   private boolean printsJson;
@@ -55,12 +56,14 @@ public final class CheckCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    ModelSelection selection = ModelSelection.parseNames(modelNames);
     long startNanos = System.nanoTime();
     History history = HistoryFiles.readHistory(file);
     long readNanos = System.nanoTime();
-    CheckResult result = Checker.checkHistory(history, model, signatureLimit);
+    CheckResult result = selection.checkHistory(history, signatureLimit);
     long checkNanos = System.nanoTime();
     verifyProofs(history, result);
+
     if (printsTimings) {
       System.err.printf(
           "read %d ms, check %d ms, verify %d ms%n",
@@ -68,8 +71,10 @@ public final class CheckCommand implements Callable<Integer> {
           NANOSECONDS.toMillis(checkNanos - readNanos),
           NANOSECONDS.toMillis(System.nanoTime() - checkNanos));
     }
-    result.warnings().forEach(warning -> System.err.println("warning: " + warning));
-    CheckOutput output = new CheckOutput(result, model, history.detectWorkload());
+    List<String> warnings = new ArrayList<>(result.omissions());
+    warnings.addAll(history.listWarnings());
+    warnings.forEach(warning -> System.err.println("warning: " + warning));
+    CheckOutput output = new CheckOutput(result, selection, history.detectWorkload(), warnings);
     if (outputDirectory != null) {
       output.writeProofs(outputDirectory);
     }
@@ -77,16 +82,16 @@ public final class CheckCommand implements Callable<Integer> {
     if (!result.anomalies().isEmpty()) {
       return ExitCodes.ANOMALY;
     }
-    return result.isCheckable() ? ExitCodes.NO_ANOMALY : ExitCodes.INCONCLUSIVE;
+    return result.isConclusive() ? ExitCodes.NO_ANOMALY : ExitCodes.INCONCLUSIVE;
   }
 
-  private void verifyProofs(History history, CheckResult result) {
+  private static void verifyProofs(History history, CheckResult result) {
     if (result.anomalies().isEmpty()) {
       return;
     }
     ProofVerifier verifier = ProofVerifier.forHistory(history);
     for (Anomaly anomaly : result.anomalies()) {
-      Optional<String> rejection = verifier.verifyProof(model, anomaly);
+      Optional<String> rejection = verifier.verifyProof(anomaly.weakestViolatedModel(), anomaly);
       if (rejection.isPresent()) {
         throw new InconclusiveException(
             "internal error: the verifier rejected " + anomaly + ": " + rejection.get());

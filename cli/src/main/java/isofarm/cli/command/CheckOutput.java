@@ -20,7 +20,8 @@ import java.util.Map;
 import java.util.Set;
 
 /** The result of {@code check} as text, as JSON and as proof files. */
-record CheckOutput(CheckResult result, ConsistencyModel model, String workload) {
+record CheckOutput(
+    CheckResult result, ModelSelection model, String workload, List<String> warnings) {
   /** The text output counts this many signatures at most. */
   private static final int MAXIMUM_SIGNATURE_ROWS = 20;
 
@@ -55,6 +56,12 @@ record CheckOutput(CheckResult result, ConsistencyModel model, String workload) 
     if (omittedCount > 0) {
       text.append("           and " + omittedCount + " more signatures; --json lists them\n");
     }
+    if (listStrongestNames().length > 0) {
+      text.append(
+          "Strongest model without an anomaly: "
+              + String.join(" and ", listStrongestNames())
+              + "\n");
+    }
     return text.append(
             String.format(
                 Locale.ROOT,
@@ -67,9 +74,20 @@ record CheckOutput(CheckResult result, ConsistencyModel model, String workload) 
         .toString();
   }
 
+  private String[] listStrongestNames() {
+    return ConsistencyModel.listStrongest(
+            result.isConclusive() ? result.satisfiedModels() : Set.of())
+        .stream()
+        .map(ConsistencyModel::toString)
+        .toArray(String[]::new);
+  }
+
   private String formatVerdict() {
     if (!result.anomalies().isEmpty()) {
       return "Invalid under " + model + "; the weakest violated model is " + findWeakestModel();
+    }
+    if (!result.omissions().isEmpty()) {
+      return "Inconclusive: " + String.join("; ", result.omissions());
     }
     return result.isCheckable()
         ? "No anomaly under " + model
@@ -92,7 +110,7 @@ record CheckOutput(CheckResult result, ConsistencyModel model, String workload) 
     try (JsonGenerator json = new JsonFactory().createGenerator(text).useDefaultPrettyPrinter()) {
       boolean hasAnomaly = !result.anomalies().isEmpty();
       json.writeStartObject();
-      if (hasAnomaly || result.isCheckable()) {
+      if (hasAnomaly || result.isConclusive()) {
         json.writeBooleanField("valid", !hasAnomaly);
       } else {
         json.writeNullField("valid");
@@ -100,12 +118,14 @@ record CheckOutput(CheckResult result, ConsistencyModel model, String workload) 
       json.writeStringField("model", model.toString());
       json.writeStringField(
           "weakest_violated_model", hasAnomaly ? findWeakestModel().toString() : null);
+      json.writeFieldName("strongest_models");
+      json.writeArray(listStrongestNames(), 0, listStrongestNames().length);
       json.writeStringField("workload", workload);
       json.writeNumberField("transaction_count", result.transactionCount());
       json.writeNumberField("committed_count", result.committedCount());
       json.writeNumberField("operation_count", result.operationCount());
       json.writeFieldName("warnings");
-      json.writeArray(result.warnings().toArray(String[]::new), 0, result.warnings().size());
+      json.writeArray(warnings.toArray(String[]::new), 0, warnings.size());
       json.writeObjectFieldStart("signature_counts");
       for (Map.Entry<String, Integer> count : result.signatureCounts().entrySet()) {
         json.writeNumberField(count.getKey(), count.getValue());

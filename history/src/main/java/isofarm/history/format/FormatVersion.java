@@ -8,7 +8,8 @@ import java.util.List;
 
 /**
  * The version that every stored form of this package carries. A file states the lowest version that
- * can express it: format 2 adds steps that are not requests, and failures that are not anomalies.
+ * can express it: format 2 adds steps that are not requests, failures that are not anomalies, and
+ * derivations.
  */
 final class FormatVersion {
   private FormatVersion() {}
@@ -18,7 +19,10 @@ final class FormatVersion {
   }
 
   static int chooseVersion(Counterexample counterexample) {
-    return counterexample.failure() instanceof Anomaly ? chooseVersion(counterexample.steps()) : 2;
+    return counterexample.failure() instanceof Anomaly anomaly
+            && anomaly.proof().derivations().isEmpty()
+        ? chooseVersion(counterexample.steps())
+        : 2;
   }
 
   static void checkVersion(String version) {

@@ -3,7 +3,9 @@ package isofarm.history.format;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import isofarm.base.InputFiles;
+import isofarm.base.InvalidInputException;
 import isofarm.history.jepsen.JepsenReader;
+import isofarm.history.jepsen.TextColumns;
 import isofarm.history.table.History;
 import isofarm.history.table.StepTabulator;
 import java.io.BufferedInputStream;
@@ -19,6 +21,7 @@ public final class HistoryFiles {
   private static final int BUFFER_BYTES = 1 << 16;
   private static final int PREFIX_BYTES = 4096;
   private static final String GZIP_MAGIC = "\u001f\u008b";
+  private static final String JEPSEN_STORE_MAGIC = "JEPSEN";
   private static final String BYTE_ORDER_MARK = "\u00ef\u00bb\u00bf";
   private static final Pattern JSON_START = Pattern.compile("[\\s\\[]*\\{\\s*\"[^\"]*\"\\s*:");
   private static final Pattern STEP_FIELD = Pattern.compile("\"(format|request|anomaly)\"\\s*:");
@@ -27,7 +30,9 @@ public final class HistoryFiles {
 
   private HistoryFiles() {}
 
-  /** Reads a history, case or finding file, or Jepsen EDN or JSON; each plain or gzip. */
+  /**
+   * Reads a history, case or finding file, or a history of Jepsen or PolySI; each plain or gzip.
+   */
   public static History readHistory(Path file) {
     return InputFiles.readFile(
         file,
@@ -51,6 +56,13 @@ public final class HistoryFiles {
     if (FindingFormat.hasFindingMagic(prefix.getBytes(ISO_8859_1))) {
       return StepTabulator.tabulateSteps(
           FindingFormat.decodeFinding(input.readAllBytes()).counterexample().steps());
+    } else if (prefix.startsWith(JEPSEN_STORE_MAGIC)) {
+      throw new InvalidInputException(
+          "this is Jepsen's binary test file; check history.edn or history.txt of the same directory");
+    } else if (PolySiReader.matchesPrefix(prefix)) {
+      return PolySiReader.readHistory(input);
+    } else if (TextColumns.matchesPrefix(prefix)) {
+      return JepsenReader.readText(input);
     } else if (!JSON_START.matcher(prefix).lookingAt()) {
       return JepsenReader.readEdn(input);
     } else if (STEP_FIELD.matcher(prefix).find() && !JEPSEN_FIELD.matcher(prefix).find()) {

@@ -1,7 +1,9 @@
 package isofarm.history.format;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * and a string cannot contain a line break.
  */
 final class JsonChunks {
+  /** No chunk is extended past this size, so that an endless value is never held in memory. */
+  private static final int MAXIMUM_CHUNK_BYTES = 1 << 22;
+
   private final InputStream input;
   private final int chunkBytes;
   private byte[] remainder = new byte[0];
@@ -20,9 +25,9 @@ final class JsonChunks {
     this.chunkBytes = chunkBytes;
   }
 
-  /** Returns the next whole values, or null at the end of the input. */
+  /** Returns the next whole values, or null if only {@link #openRemainder} is left. */
   byte @Nullable [] readChunk() throws IOException {
-    while (true) {
+    while (remainder.length < MAXIMUM_CHUNK_BYTES) {
       int offset = remainder.length;
       byte[] buffer = Arrays.copyOf(remainder, Math.addExact(offset, Math.max(offset, chunkBytes)));
       int length = offset + input.readNBytes(buffer, offset, buffer.length - offset);
@@ -32,6 +37,12 @@ final class JsonChunks {
         return length == 0 ? null : Arrays.copyOf(buffer, end);
       }
     }
+    return null;
+  }
+
+  /** Returns the input after the last chunk. */
+  InputStream openRemainder() {
+    return new SequenceInputStream(new ByteArrayInputStream(remainder), input);
   }
 
   /** Returns the index of the last top-level object that starts a line, or 0. */

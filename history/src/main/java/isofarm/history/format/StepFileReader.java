@@ -11,6 +11,7 @@ import isofarm.history.step.Step;
 import isofarm.history.step.StepJson;
 import isofarm.history.step.StepParser;
 import isofarm.history.step.StringCache;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayDeque;
@@ -44,13 +45,14 @@ final class StepFileReader {
     JsonChunks chunks = new JsonChunks(input, CHUNK_BYTES);
     Queue<CompletableFuture<Chunk>> pending = new ArrayDeque<>();
     for (byte[] next = chunks.readChunk(); next != null; next = chunks.readChunk()) {
-      byte[] content = next;
+      InputStream content = new ByteArrayInputStream(next);
       pending.add(CompletableFuture.supplyAsync(() -> reader.parseChunk(content)));
       if (pending.size() == MAXIMUM_PENDING_CHUNKS) {
         reader.appendChunk(pending.remove().join());
       }
     }
     pending.forEach(chunk -> reader.appendChunk(chunk.join()));
+    reader.appendChunk(reader.parseChunk(chunks.openRemainder()));
     return StepParser.resolveDelays(reader.steps);
   }
 
@@ -65,7 +67,7 @@ final class StepFileReader {
     }
   }
 
-  private Chunk parseChunk(byte[] content) {
+  private Chunk parseChunk(InputStream content) {
     List<Step> chunkSteps = new ArrayList<>();
     int lineNumber = 1;
     try (JsonParser parser = JSON_FACTORY.createParser(content)) {

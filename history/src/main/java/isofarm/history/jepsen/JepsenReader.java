@@ -32,6 +32,10 @@ public final class JepsenReader {
   private int operationCount;
   private long lastIndex = -1;
   private int ignoredCount;
+  private boolean hasIgnoredData;
+
+  /** The first line whose {@code :index} does not ascend, or 0. */
+  private int unorderedLineNumber;
 
   private static final class Session {
     final int number;
@@ -66,6 +70,11 @@ public final class JepsenReader {
     return readTokens(new EdnTokenizer(input));
   }
 
+  /** Reads the columns of {@code history.txt}. */
+  public static History readText(InputStream input) throws IOException {
+    return readEdn(new TextColumns(input));
+  }
+
   public static History readJson(InputStream input) throws IOException {
     return readTokens(new JsonTokenizer(input));
   }
@@ -95,8 +104,19 @@ public final class JepsenReader {
         .filter(Objects::nonNull)
         .sorted(Comparator.comparingInt(invocation -> invocation.position))
         .forEach(invocation -> addTransaction(invocation, invocation, Outcome.UNKNOWN));
-    if (ignoredCount > 0) {
-      history.addWarning(ignoredCount + " client operations are not transactions and are ignored");
+    String ignored = ignoredCount + " client operations are not transactions and are ignored";
+    if (hasIgnoredData) {
+      history.addOmission(ignored);
+    } else if (ignoredCount > 0) {
+      history.addWarning(ignored);
+    }
+    if (unorderedLineNumber > 0) {
+      history.renumberTransactions();
+      history.addWarning(
+          "line "
+              + unorderedLineNumber
+              + ": :index does not ascend, so operations are numbered in file order, and real-time order is unknown");
+      history.discardRealTimeOrder();
     }
     history.finishAdding();
     return history;
@@ -148,10 +168,8 @@ public final class JepsenReader {
       return;
     }
     operation.index = token;
-    if (operation.index <= lastIndex) {
-      throw createError(
-          operation.lineNumber,
-          "expected an :index above " + lastIndex + ", got " + operation.index);
+    if (operation.index <= lastIndex && unorderedLineNumber == 0) {
+      unorderedLineNumber = operation.lineNumber;
     }
   }
 
@@ -180,6 +198,7 @@ public final class JepsenReader {
     String defect = operation.value.getDefect();
     if (defect != null && !operation.function.equals("txn")) {
       ignoredCount++;
+      hasIgnoredData |= operation.value.hasData() || operation.function.equals("read");
       return;
     }
     Session session = findSession(operation.process);
@@ -188,6 +207,9 @@ public final class JepsenReader {
     boolean mayOmitValue = outcome != null && outcome != Outcome.COMMITTED && invocation != null;
     if (defect != null && !mayOmitValue) {
       throw createError(operation.lineNumber, defect);
+    }
+    if (outcome == Outcome.COMMITTED && operation.value.hasReadWithoutResult()) {
+      throw createError(operation.lineNumber, "a read of an :ok operation has no result");
     }
     session.invocation = outcome == null ? operation : null;
     if (outcome == null && invocation != null) {

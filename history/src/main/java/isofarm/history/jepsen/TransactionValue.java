@@ -9,6 +9,7 @@ import isofarm.history.table.ListTrie;
 import isofarm.history.table.Symbols;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class TransactionValue {
   /** Strings that would be confused with an integer, a keyword or a symbol. */
   private static final Pattern AMBIGUOUS_STRING = Pattern.compile("-?[0-9.]+|:.*|true|false|nil");
+
+  private static final Set<String> READ_FUNCTIONS = Set.of("r", ":r", "read");
 
   private static final int WRITE = 0;
   private static final int APPEND = 1;
@@ -39,6 +42,8 @@ final class TransactionValue {
 
   private @Nullable String defect = "the operation has no :value";
   private int depth;
+  private boolean hasData;
+  private boolean hasReadWithoutResult;
 
   TransactionValue(TokenPipeline tokens, History history) {
     this.tokens = tokens;
@@ -49,6 +54,16 @@ final class TransactionValue {
   /** Returns why the value is not a sequence of micro-operations, or null if it is one. */
   @Nullable String getDefect() {
     return defect;
+  }
+
+  /** Returns whether the value is present and not nil. */
+  boolean hasData() {
+    return hasData;
+  }
+
+  /** Returns whether a read has the form {@code [:r key]}. */
+  boolean hasReadWithoutResult() {
+    return hasReadWithoutResult;
   }
 
   int getOperationCount() {
@@ -75,11 +90,13 @@ final class TransactionValue {
   }
 
   private @Nullable String readMicroOperations() throws IOException {
-    if (readToken() != Token.SEQUENCE_START) {
+    long first = readToken();
+    hasData = first != Token.NIL;
+    if (first != Token.SEQUENCE_START) {
       return "expected a vector of micro-operations as :value";
     }
     for (long token = readToken(); token != Token.END; token = readToken()) {
-      if (token != Token.SEQUENCE_START || !readMicroOperation() || readToken() != Token.END) {
+      if (token != Token.SEQUENCE_START || !readMicroOperation()) {
         return "expected each micro-operation to be [:r key value], [:w key value] or"
             + " [:append key element], and no value to be a set";
       }
@@ -94,19 +111,26 @@ final class TransactionValue {
       return false;
     }
     int key = symbols.internKey(internForm(token, false));
-    if ((token = readToken()) == Token.END || token == Token.SET_START) {
+    token = readToken();
+    if (token == Token.END && READ_FUNCTIONS.contains(function)) {
+      hasReadWithoutResult = true;
+      addFields(NIL_READ, key, NONE);
+      return true;
+    } else if (token == Token.END || token == Token.SET_START) {
       return false;
     }
     switch (function) {
-      case "r", ":r", "read" -> readResult(key, token);
       case "append", ":append" -> addFields(APPEND, key, internForm(token, true));
       case "w", ":w", "write" ->
           addFields(token == Token.NIL ? DELETE : WRITE, key, internForm(token, false));
       default -> {
-        return false;
+        if (!READ_FUNCTIONS.contains(function)) {
+          return false;
+        }
+        readResult(key, token);
       }
     }
-    return true;
+    return readToken() == Token.END;
   }
 
   private void readResult(int key, long first) throws IOException {

@@ -26,7 +26,6 @@ public record Anomaly(
   @Override
   public boolean isConfirmable() {
     return !proof.cycle().isEmpty()
-        && proof.cycle().stream()
-            .noneMatch(edge -> edge.type() == EdgeType.PROCESS || edge.type() == EdgeType.REALTIME);
+        && proof.listEdges().stream().noneMatch(edge -> edge.type().isOrder());
   }
 }

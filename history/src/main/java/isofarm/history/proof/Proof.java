@@ -1,6 +1,12 @@
 package isofarm.history.proof;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -8,13 +14,30 @@ import java.util.stream.Stream;
  *
  * @param cycle the edges in order; empty for a violation with no cycle
  * @param observations the operations that show a violation with no cycle
+ * @param derivations the version orders that edges cite
  */
-public record Proof(List<Edge> cycle, List<Observation> observations) {
+public record Proof(
+    List<Edge> cycle,
+    List<Observation> observations,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Derivation> derivations) {
+  public Proof(List<Edge> cycle, List<Observation> observations) {
+    this(cycle, observations, List.of());
+  }
+
+  /** Returns the edges of the cycle, and then those of the derivations. */
+  public List<Edge> listEdges() {
+    List<Edge> edges = new ArrayList<>(cycle);
+    derivations.forEach(derivation -> edges.addAll(derivation.path()));
+    return edges;
+  }
+
   /** Returns every cited operation. */
   public List<Observation> listEvidence() {
-    return Stream.concat(
-            cycle.stream().flatMap(edge -> edge.evidence().stream()), observations.stream())
-        .toList();
+    List<Observation> evidence = new ArrayList<>(observations);
+    listEdges().forEach(edge -> evidence.addAll(edge.evidence()));
+    derivations.forEach(derivation -> evidence.addAll(derivation.listEvidence()));
+    return evidence;
   }
 
   /** Returns the cycle's transactions, or all cited ones if there is no cycle, ascending. */
@@ -22,12 +45,38 @@ public record Proof(List<Edge> cycle, List<Observation> observations) {
     return cycle.isEmpty() ? listTransactions() : cycle.stream().map(Edge::from).sorted().toList();
   }
 
-  /** Returns the cycle's transactions and their witnesses, ascending. */
+  /** Returns the transactions of the cycle and the derivations, and their witnesses, ascending. */
   public List<Long> listTransactions() {
     return Stream.concat(
-            cycle.stream().map(Edge::from), listEvidence().stream().map(Observation::transaction))
+            listEdges().stream().map(Edge::from),
+            listEvidence().stream().map(Observation::transaction))
         .distinct()
         .sorted()
         .toList();
+  }
+
+  /** Returns this proof with each transaction identifier and each cited operation replaced. */
+  public Proof mapReferences(
+      LongUnaryOperator idMapper, UnaryOperator<Observation> observationMapper) {
+    UnaryOperator<Edge> edgeMapper =
+        edge ->
+            new Edge(
+                idMapper.applyAsLong(edge.from()),
+                idMapper.applyAsLong(edge.to()),
+                edge.type(),
+                edge.key(),
+                edge.evidence().stream().map(observationMapper).toList(),
+                edge.derivation());
+    UnaryOperator<Derivation> derivationMapper =
+        derivation ->
+            new Derivation(
+                observationMapper.apply(derivation.earlier()),
+                observationMapper.apply(derivation.later()),
+                derivation.read() == null ? null : observationMapper.apply(derivation.read()),
+                derivation.path().stream().map(edgeMapper).toList());
+    return new Proof(
+        cycle.stream().map(edgeMapper).toList(),
+        observations.stream().map(observationMapper).toList(),
+        derivations.stream().map(derivationMapper).toList());
   }
 }

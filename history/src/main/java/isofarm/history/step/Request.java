@@ -40,6 +40,13 @@ public record Request(Verb verb, String first, String second, int form) implemen
     return request;
   }
 
+  /** Returns whether this is an APPEND of exactly one list element. */
+  public boolean appendsElement() {
+    return verb == Verb.APPEND
+        && !second.isEmpty()
+        && second.indexOf(ELEMENT_TERMINATOR) == second.length() - 1;
+  }
+
   /** Returns whether this operation reads or writes {@code key}. */
   public boolean coversKey(String key) {
     return verb == Verb.SCAN

@@ -24,6 +24,7 @@ final class TransactionSplitter {
   private static final class Session {
     @Nullable Builder lastTransaction;
     int pausedStepIndex = NO_STEP;
+    int node = 1;
   }
 
   private static final class Builder {
@@ -36,6 +37,9 @@ final class TransactionSplitter {
 
     /** After a failed statement, {@code +OK} to COMMIT does not say which writes took effect. */
     boolean hasFailedStatement;
+
+    /** Whether a disconnect or a kill ended the connection, so that no later COMMIT arrives. */
+    boolean isDisconnected;
 
     int endIndex;
 
@@ -83,14 +87,11 @@ final class TransactionSplitter {
 
   private void acceptStep(int index, Step step) {
     if (!step.isRequest()) {
+      acceptAction(step);
       statementStartOfStep[index] = index;
       return;
     }
-    Session session = sessions.get(step.session());
-    if (session == null) {
-      session = new Session();
-      sessions.put(step.session(), session);
-    }
+    Session session = getSession(step);
     int start = index;
     Builder owner;
     if (step.request().verb() == Verb.RESUME && session.pausedStepIndex != NO_STEP) {
@@ -109,9 +110,33 @@ final class TransactionSplitter {
     transactionIndexOfStep[index] = owner.index;
     owner.stepIndexes.add(index);
     boolean isReplyInPrefix = step.delay() < steps.size() - index;
-    owner.endIndex = isReplyInPrefix ? index + step.delay() : steps.size() - 1;
+    owner.endIndex =
+        Math.max(owner.endIndex, isReplyInPrefix ? index + step.delay() : steps.size() - 1);
     if (!isPaused) {
       finishStatement(owner, start, index, isReplyInPrefix ? step.reply() : Reply.CLOSED);
+    }
+  }
+
+  private Session getSession(Step step) {
+    return sessions.computeIfAbsent(step.session(), unused -> new Session());
+  }
+
+  private void acceptAction(Step step) {
+    if (step.action() instanceof Action.Connect connect) {
+      getSession(step).node = connect.node();
+    } else if (step.action() instanceof Action.Disconnect) {
+      disconnectSession(getSession(step));
+    } else if (step.action() instanceof Action.Kill kill) {
+      sessions.values().stream()
+          .filter(session -> session.node == kill.node())
+          .forEach(this::disconnectSession);
+    }
+  }
+
+  private void disconnectSession(Session session) {
+    cancelPausedStatement(session);
+    if (session.lastTransaction != null) {
+      session.lastTransaction.isDisconnected = true;
     }
   }
 
@@ -178,6 +203,8 @@ final class TransactionSplitter {
       return;
     }
     if (Reply.isAborted(reply) || (verb == Verb.ROLLBACK && !(reply instanceof Reply.Failure))) {
+      owner.close(Outcome.ABORTED);
+    } else if (verb == Verb.COMMIT && owner.isDisconnected && reply.equals(Reply.CLOSED)) {
       owner.close(Outcome.ABORTED);
     } else if (verb == Verb.COMMIT) {
       boolean isCommitted = reply.equals(Reply.OK) && !owner.hasFailedStatement;

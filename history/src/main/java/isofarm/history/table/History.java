@@ -7,8 +7,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +25,8 @@ public final class History {
   private final ListTrie lists = new ListTrie(symbols);
   private final BitSet listKeys = new BitSet();
   private final BitSet registerKeys = new BitSet();
-  private final SortedMap<Integer, String> keyDefects = new TreeMap<>();
+  private final BitSet textKeys = new BitSet();
+  private final List<MalformedScan> malformedScans = new ArrayList<>();
 
   // Plain arrays, because a check of a short history runs before the JIT compiler inlines lists.
   private long[] transactionIds = new long[INITIAL_CAPACITY];
@@ -47,7 +46,9 @@ public final class History {
   private byte[] accessVerbs = new byte[INITIAL_CAPACITY];
   private int accessCount;
   private long operationCount;
+  private boolean hasRealTimeOrder = true;
   private final List<String> warnings = new ArrayList<>();
+  private final List<String> omissions = new ArrayList<>();
 
   /** Adds a write of {@code token}, or a register read that returned it. */
   public void addValueAccess(int operation, Verb verb, int key, int token) {
@@ -123,12 +124,44 @@ public final class History {
     partialTransactions.set(transactionCount);
   }
 
-  /** Records why nothing can be inferred from {@code key}. */
-  void markDefect(int key, String description) {
-    keyDefects.putIfAbsent(key, description);
+  /** Declares that the values of {@code key} are strings, which appends extend. */
+  void markText(int key) {
+    textKeys.set(key);
   }
 
-  /** Records that a part of the input is not in this history. */
+  void addMalformedScan(MalformedScan scan) {
+    malformedScans.add(scan);
+  }
+
+  public List<MalformedScan> listMalformedScans() {
+    return List.copyOf(malformedScans);
+  }
+
+  /** Replaces each transaction's identifier, if those of the input repeat, by its end position. */
+  public void renumberTransactions() {
+    Arrays.setAll(transactionIds, transaction -> endPositions[transaction]);
+  }
+
+  /** Makes every start unknown, so that no transaction precedes another in real time. */
+  public void discardRealTimeOrder() {
+    Arrays.fill(startPositions, NONE);
+    hasRealTimeOrder = false;
+  }
+
+  public boolean hasRealTimeOrder() {
+    return hasRealTimeOrder;
+  }
+
+  /** Records that a part of the input that could show an anomaly cannot be checked. */
+  public void addOmission(String omission) {
+    omissions.add(omission);
+  }
+
+  public List<String> listOmissions() {
+    return List.copyOf(omissions);
+  }
+
+  /** Records an irregularity of the input that does not affect the verdict. */
   public void addWarning(String warning) {
     warnings.add(warning);
   }
@@ -148,10 +181,13 @@ public final class History {
   /** Ends the additions. */
   public void finishAdding() {
     symbols.releaseIndexes();
-    for (int key = listKeys.nextSetBit(0); key >= 0; key = listKeys.nextSetBit(key + 1)) {
-      if (registerKeys.get(key)) {
-        markDefect(key, "it is used both as a list and as a register");
-      }
+    BitSet inconsistentKeys = (BitSet) listKeys.clone();
+    inconsistentKeys.and(registerKeys);
+    inconsistentKeys.andNot(textKeys);
+    if (!inconsistentKeys.isEmpty()) {
+      addOmission(
+          "a key that is used both as a list and as a register is not checked: "
+              + symbols.formatKeys(inconsistentKeys));
     }
   }
 
@@ -163,13 +199,13 @@ public final class History {
     return lists;
   }
 
-  public boolean isList(int key) {
-    return listKeys.get(key);
-  }
-
-  /** Returns the keys from which nothing can be inferred, with the reasons. */
-  public SortedMap<Integer, String> copyKeyDefects() {
-    return new TreeMap<>(keyDefects);
+  public KeyType getKeyType(int key) {
+    if (!listKeys.get(key)) {
+      return KeyType.REGISTER;
+    } else if (textKeys.get(key)) {
+      return KeyType.TEXT;
+    }
+    return registerKeys.get(key) ? KeyType.INCONSISTENT : KeyType.LIST;
   }
 
   public int getTransactionCount() {
@@ -252,16 +288,15 @@ public final class History {
         formatValue(access));
   }
 
-  private @Nullable String formatValue(int access) {
+  /** Returns the text that {@code access} wrote or returned; null for a delete or a nil read. */
+  public @Nullable String formatValue(int access) {
     int value = getValue(access);
     Verb verb = getVerb(access);
     if (value == NONE) {
       return null;
-    } else if (verb == Verb.APPEND) {
-      return symbols.formatElement(value);
+    } else if (getKeyType(getKey(access)) != KeyType.LIST) {
+      return symbols.formatValue(value);
     }
-    return verb.isRead() && isList(getKey(access))
-        ? lists.formatList(value)
-        : symbols.formatValue(value);
+    return verb.isRead() ? lists.formatList(value) : symbols.formatElement(value);
   }
 }

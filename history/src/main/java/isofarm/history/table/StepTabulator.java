@@ -2,6 +2,7 @@ package isofarm.history.table;
 
 import static isofarm.history.table.History.NONE;
 
+import isofarm.history.proof.Observation;
 import isofarm.history.step.Outcome;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
@@ -46,7 +47,8 @@ public final class StepTabulator {
   private static final class KeyState {
     final String name;
     final int key;
-    boolean isList;
+    boolean hasElementAppend;
+    boolean hasOtherWrite;
     boolean mayBeDeleted;
     int firstCommittedWriteStep = Integer.MAX_VALUE;
     int lastScanStep = NONE;
@@ -59,6 +61,10 @@ public final class StepTabulator {
     KeyState(String name, int key) {
       this.name = name;
       this.key = key;
+    }
+
+    boolean isList() {
+      return hasElementAppend && !hasOtherWrite;
     }
   }
 
@@ -94,13 +100,33 @@ public final class StepTabulator {
       }
       KeyState state = getKeyState(operation.request().first());
       keyOfStep[operation.stepIndex()] = state;
-      state.isList |= verb == Verb.APPEND;
+      boolean appendsElement = operation.request().appendsElement();
+      state.hasElementAppend |= appendsElement;
+      state.hasOtherWrite |= verb.isWrite() && !appendsElement;
       state.mayBeDeleted |= verb == Verb.DELETE && transaction.outcome() != Outcome.ABORTED;
       if (verb.isWrite() && transaction.isCommitted()) {
         state.firstCommittedWriteStep =
             Math.min(state.firstCommittedWriteStep, operation.stepIndex());
       }
     }
+  }
+
+  private static boolean isWellFormed(Request scan, List<String> rows) {
+    for (int row = 2; row < rows.size(); row += 2) {
+      if (rows.get(row - 2).compareTo(rows.get(row)) >= 0) {
+        return false;
+      }
+    }
+    return rows.isEmpty()
+        || (scan.coversKey(rows.get(0)) && scan.coversKey(rows.get(rows.size() - 2)));
+  }
+
+  private void addMalformedScan(long id, int index, Request scan, List<String> rows) {
+    List<Observation> observations = new ArrayList<>();
+    for (int row = 0; row < rows.size(); row += 2) {
+      observations.add(new Observation(id, index, Verb.SCAN, rows.get(row), rows.get(row + 1)));
+    }
+    history.addMalformedScan(new MalformedScan(scan, observations));
   }
 
   private void addTransaction(Transaction transaction) {
@@ -113,6 +139,9 @@ public final class StepTabulator {
         addWrite(index, operation);
       } else if (transaction.isCommitted() && operation.reply() instanceof Reply.Rows rows) {
         deletedKeys = deletedKeys == null ? listDeletedKeys(operations) : deletedKeys;
+        if (!isWellFormed(request, rows.keysAndValues())) {
+          addMalformedScan(transaction.id(), index, request, rows.keysAndValues());
+        }
         addReturnedRows(index, operation, rows.keysAndValues());
         addAbsentRows(index, operation, deletedKeys, transaction.endIndex());
       } else if (transaction.isCommitted()) {
@@ -155,7 +184,8 @@ public final class StepTabulator {
 
   private void addWrite(int index, Statement operation) {
     Request request = operation.request();
-    int key = keyOfStep[operation.stepIndex()].key;
+    KeyState state = keyOfStep[operation.stepIndex()];
+    int key = state.key;
     String text = request.second();
     if (operation.reply() instanceof Reply.Failure) {
       history.markPartial();
@@ -164,12 +194,11 @@ public final class StepTabulator {
       history.addNilAccess(index, Verb.DELETE, key);
       return;
     }
-    if (request.verb() == Verb.APPEND
-        && (text.isEmpty() || text.indexOf(Request.ELEMENT_TERMINATOR) != text.length() - 1)) {
-      history.markDefect(key, "the APPEND suffix '" + text + "' is not one element ending in ','");
+    if (request.verb() == Verb.APPEND && !state.isList()) {
+      history.markText(key);
     }
     int token =
-        request.verb() == Verb.APPEND
+        state.isList()
             ? symbols.internElementText(text, 0, text.length())
             : symbols.internRegisterText(text);
     history.addValueAccess(index, request.verb(), key, token);
@@ -178,7 +207,7 @@ public final class StepTabulator {
   private void addRead(int index, Verb verb, KeyState state, @Nullable String text) {
     if (text == null) {
       history.addNilAccess(index, verb, state.key);
-    } else if (state.isList) {
+    } else if (state.isList()) {
       history.addListRead(index, verb, state.key, parseList(state, text));
     } else {
       history.addValueAccess(index, verb, state.key, symbols.internRegisterText(text));
@@ -187,6 +216,10 @@ public final class StepTabulator {
 
   private int parseList(KeyState state, String text) {
     ListTrie lists = history.getLists();
+    if (text.isEmpty()) {
+      // Only nil is the empty list, so this is an element that no transaction appends.
+      return lists.extendList(state.key, NONE, symbols.internText(text));
+    }
     String lastText = state.lastListText;
     int list = state.lastList;
     int offset = lastText.length();

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -105,6 +106,15 @@ public final class Symbols {
 
   public String formatKey(int key) {
     return formatToken(keyTokens.getInt(key));
+  }
+
+  /** Names the first member of {@code keys}, which must exist, and counts the others. */
+  public String formatKeys(BitSet keys) {
+    int otherCount = keys.cardinality() - 1;
+    return "'"
+        + formatKey(keys.nextSetBit(0))
+        + "'"
+        + (otherCount == 0 ? "" : " and " + otherCount + " more");
   }
 
   String formatValue(int value) {

@@ -12,6 +12,9 @@ import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -52,6 +55,29 @@ class StepFileReaderTest {
   void readsLongHistoryInOrder(String separator) throws IOException {
     assertThat(readSteps("\ufeff{\"format\":1}\n" + formatSteps(separator)))
         .isEqualTo(EXPECTED_STEPS);
+  }
+
+  @Test
+  void refusesAnEndlessStringWithItsLine() {
+    String start = formatSteps("\n") + "\n{\"session\":1,\"reply\":\"";
+    InputStream endless =
+        new InputStream() {
+          @Override
+          public int read() {
+            return 'x';
+          }
+
+          @Override
+          public int read(byte[] target, int offset, int length) {
+            Arrays.fill(target, offset, offset + length, (byte) 'x');
+            return length;
+          }
+        };
+    InputStream input =
+        new SequenceInputStream(new ByteArrayInputStream(start.getBytes(UTF_8)), endless);
+
+    assertThatThrownBy(() -> StepFileReader.readSteps(input))
+        .hasMessageStartingWith("line " + (EXPECTED_STEPS.size() + 1) + ": String value length");
   }
 
   @Test

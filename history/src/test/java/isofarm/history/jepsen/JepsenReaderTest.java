@@ -118,12 +118,64 @@ class JepsenReaderTest {
           {:type :ok :value 3}                | expected a vector of micro-operations
           {:type :ok :value [[:cas 1 [1 2]]]} | expected each micro-operation
           {:type :ok :value [[:r 1 #{1 2}]]}  | expected each micro-operation
-          {:type :ok :index 2 :value []}      | expected an :index above 3, got 2
+          {:type :ok :value [[:r 1]]}         | a read of an :ok operation has no result
           """)
   void namesTheLineAndCauseOfAnError(String line, String cause) {
     assertThatThrownBy(() -> readText(EDN + line))
         .isInstanceOf(InvalidInputException.class)
         .hasMessageStartingWith("line 5: " + cause);
+  }
+
+  @Test
+  void readsTheColumnsOfHistoryTxt() throws IOException {
+    String text =
+        """
+        0\t:invoke\t:txn\t[[:append 1 5] [:r 1]]\r
+        1 :invoke :txn [[:w 2 7] [:r 2 nil]]
+
+        0\t:ok\t:txn\t[[:append 1 5] [:r 1 [4 5]]]
+        1\t:info\t:txn\t[[:w 2 7] [:r 2 nil]]\tERROR: "timeout
+          Hint: [retry
+        :nemesis\t:info\t:start\tnil
+        """;
+
+    assertThat(describeTransactions(readText(text))).isEqualTo(EXPECTED);
+    assertThatThrownBy(() -> readText(text + "0\t:done"))
+        .hasMessageStartingWith("line 8: expected the columns");
+  }
+
+  @Test
+  void readsThePolySiFormat() throws IOException {
+    String text =
+        "r(1,0,0,4)\r\nw(1,5,1,7)\n\nW(1, 6, 0, 4)\nw(2,0,1,7)\nr(2,0,0,4)\nw(1,9,0,-1)\n";
+
+    assertThat(describeTransactions(readText(text)))
+        .containsExactly(
+            "T4 COMMITTED: GET 1=null PUT 1=6 GET 2=0",
+            "T7 COMMITTED: PUT 1=5 PUT 2=0",
+            "T-1 ABORTED: PUT 1=9");
+    assertThatThrownBy(() -> readText(text + "r(1,2,3)"))
+        .hasMessageStartingWith("line 8: expected r(key,");
+  }
+
+  @Test
+  void namesTheFileToUseInsteadOfTestJepsen() {
+    assertThatThrownBy(() -> readText("JEPSEN\0\0\0\1")).hasMessageContaining("history.edn");
+  }
+
+  @Test
+  void renumbersOperationsWhoseIndexesRepeat() throws IOException {
+    History history = readText(EDN.replace("{", "{:index 1, "));
+
+    assertThat(describeTransactions(history)).isEqualTo(EXPECTED);
+    assertThat(history.listWarnings()).singleElement().asString().startsWith("line 2: :index");
+    assertThat(history.hasRealTimeOrder()).isFalse();
+  }
+
+  @Test
+  void recordsAnOmissionOnlyForSkippedOperationsWithData() throws IOException {
+    assertThat(readText(EDN + "{:type :ok :f :init :value nil}").listOmissions()).isEmpty();
+    assertThat(readText(EDN + "{:type :ok :f :cas :value [1 2]}").listOmissions()).hasSize(1);
   }
 
   @Test

@@ -1,15 +1,14 @@
 package isofarm.shrinker.edit;
 
 import isofarm.history.proof.Anomaly;
-import isofarm.history.proof.Edge;
 import isofarm.history.proof.Observation;
 import isofarm.history.proof.Proof;
 import isofarm.history.step.Step;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongUnaryOperator;
 
 /** Moves the proof of a recording to another schedule that has the cited steps. */
 public final class ProofMapping {
@@ -18,19 +17,12 @@ public final class ProofMapping {
   /** Returns the anomaly with the indexes of {@code target}. The caller must verify it. */
   public static Optional<Anomaly> mapProof(Recording source, Schedule target) {
     Anomaly anomaly = source.anomaly();
-    List<Edge> cycle = new ArrayList<>();
-    for (Edge edge : anomaly.proof().cycle()) {
-      List<Observation> evidence = mapObservations(source.schedule(), edge.evidence(), target);
-      int from = target.findIndex(source.schedule().getId((int) edge.from()));
-      int to = target.findIndex(source.schedule().getId((int) edge.to()));
-      if (from < 0 || to < 0 || evidence.size() < edge.evidence().size()) {
-        return Optional.empty();
-      }
-      cycle.add(new Edge(from, to, edge.type(), edge.key(), evidence));
-    }
-    List<Observation> observations =
-        mapObservations(source.schedule(), anomaly.proof().observations(), target);
-    if (observations.size() < anomaly.proof().observations().size()) {
+    Proof proof = anomaly.proof();
+    Schedule schedule = source.schedule();
+    LongUnaryOperator idMapper = id -> target.findIndex(schedule.getId((int) id));
+    if (proof.listTransactions().stream().anyMatch(id -> idMapper.applyAsLong(id) < 0)
+        || proof.listEvidence().stream()
+            .anyMatch(cited -> mapObservation(schedule, cited, target).isEmpty())) {
       return Optional.empty();
     }
     return Optional.of(
@@ -39,15 +31,8 @@ public final class ProofMapping {
             anomaly.adyaClass(),
             anomaly.signature(),
             anomaly.weakestViolatedModel(),
-            new Proof(cycle, observations)));
-  }
-
-  /** Leaves out the observations whose steps {@code target} lacks. */
-  private static List<Observation> mapObservations(
-      Schedule source, List<Observation> observations, Schedule target) {
-    return observations.stream()
-        .flatMap(observation -> mapObservation(source, observation, target).stream())
-        .toList();
+            proof.mapReferences(
+                idMapper, cited -> mapObservation(schedule, cited, target).orElseThrow())));
   }
 
   private static Optional<Observation> mapObservation(

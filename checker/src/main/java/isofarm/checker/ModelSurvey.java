@@ -1,0 +1,41 @@
+package isofarm.checker;
+
+import isofarm.checker.graph.CycleSearch;
+import isofarm.checker.graph.ModelRules;
+import isofarm.checker.inference.Inference;
+import isofarm.config.ConsistencyModel;
+import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Decides several models on one dependency graph, without building proofs. */
+final class ModelSurvey {
+  private ModelSurvey() {}
+
+  /** Starts with the strongest model, which decides the most others and saturates fastest. */
+  static Set<ConsistencyModel> findSatisfiedModels(
+      DerivedAnomalies derived, Set<ConsistencyModel> candidates) {
+    Set<ConsistencyModel> satisfied = EnumSet.noneOf(ConsistencyModel.class);
+    for (ConsistencyModel model : new TreeSet<>(candidates).descendingSet()) {
+      if (satisfied.stream().anyMatch(stronger -> stronger.implies(model))
+          || !isViolated(derived, model)) {
+        satisfied.add(model);
+      }
+    }
+    return satisfied;
+  }
+
+  private static boolean isViolated(DerivedAnomalies derived, ConsistencyModel model) {
+    ModelRules rules = ModelRules.forModel(model);
+    Inference inference = derived.inference();
+    if (inference.hasViolation(rules) || !derived.history().listMalformedScans().isEmpty()) {
+      return true;
+    }
+    inference.addOrderEdges(rules);
+    // A saturation starts by sorting the graph, which finds the cycles without derived edges too.
+    return derived.mayForceOrders(model)
+        ? derived.hasAnomaly(model, new BitSet())
+        : CycleSearch.hasCycle(inference.getGraph(), rules);
+  }
+}

@@ -1,0 +1,79 @@
+package isofarm.history.jepsen;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import isofarm.history.table.LineReader;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Converts each line of Jepsen's {@code history.txt} to one line of EDN. The columns are the
+ * process, the type, the function, the value and, after a tab, an error in free text.
+ */
+public final class TextColumns extends InputStream {
+  private static final Pattern OPERATION =
+      Pattern.compile(
+          "\\s*(?:(\\d+)[ \\t]+)?(:?[\\w-]+)[ \\t]+(:(?:invoke|ok|fail|info))[ \\t]+(\\S+)[ \\t]+([^\\t]+)(\\t)?");
+
+  private static final Pattern PROCESS_COLUMN = Pattern.compile("\\d+\\s+:");
+
+  private final LineReader lines;
+  private ByteArrayInputStream pending = new ByteArrayInputStream(new byte[0]);
+
+  /** Whether the latest operation has an error, whose text may span lines. */
+  private boolean isInErrorText;
+
+  TextColumns(InputStream input) {
+    lines = new LineReader(input);
+  }
+
+  /** Returns whether a file that starts with {@code prefix} has this format. */
+  public static boolean matchesPrefix(String prefix) {
+    return OPERATION.matcher(prefix).lookingAt();
+  }
+
+  @Override
+  public int read() throws IOException {
+    return hasPendingBytes() ? pending.read() : -1;
+  }
+
+  @Override
+  public int read(byte[] target, int offset, int length) throws IOException {
+    return hasPendingBytes() ? pending.read(target, offset, length) : -1;
+  }
+
+  private boolean hasPendingBytes() throws IOException {
+    String line = pending.available() > 0 ? null : lines.readLine();
+    if (line != null) {
+      pending = new ByteArrayInputStream((convertLine(line) + "\n").getBytes(UTF_8));
+    }
+    return pending.available() > 0;
+  }
+
+  private String convertLine(String line) {
+    Matcher columns = OPERATION.matcher(line);
+    if (columns.lookingAt()) {
+      isInErrorText = columns.group(6) != null;
+      return "{:index "
+          + Objects.requireNonNullElse(columns.group(1), "nil")
+          + " :process "
+          + columns.group(2)
+          + " :type "
+          + columns.group(3)
+          + " :f "
+          + columns.group(4)
+          + " :value "
+          + columns.group(5)
+          + "}";
+    } else if (line.isEmpty()
+        || line.startsWith(";")
+        || (isInErrorText && !PROCESS_COLUMN.matcher(line).lookingAt())) {
+      return "";
+    }
+    throw lines.createError("expected the columns process, type, function and value");
+  }
+}

@@ -1,0 +1,12 @@
+package isofarm.history.table;
+
+import isofarm.history.proof.Observation;
+import isofarm.history.step.Request;
+import java.util.List;
+
+/**
+ * A scan of a committed transaction whose keys do not ascend strictly within its range.
+ *
+ * @param rows the returned rows, in order
+ */
+public record MalformedScan(Request request, List<Observation> rows) {}
