@@ -59,7 +59,8 @@ final class CorrectDatabaseRun {
     }
     keys.sort(null);
     int sessionCount = 2 + random.nextInt(7);
-    int stepCount = 8 << random.nextInt(7);
+    // A few runs are longer than the window of the transitive closure.
+    int stepCount = seed % 100 == 99 ? 8192 : 8 << random.nextInt(7);
     while (steps.size() < stepCount) {
       if (!lateCommits.isEmpty() && random.nextInt(10) == 0) {
         commitTransaction(lateCommits.remove(0));

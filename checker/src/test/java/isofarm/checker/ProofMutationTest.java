@@ -123,6 +123,18 @@ class ProofMutationTest {
         .isEmpty();
   }
 
+  @Test
+  void keepsALateReplyToAnEarlierStatementInTheProofPrefix() {
+    List<Step> steps = Notation.parseSteps("3:d:x 3:w:x:3 3:c 1:r:x 1:c 4:x");
+    steps.set(1, new Step(3, steps.get(1).action(), Reply.OK, steps.size() - 2));
+    Anomaly staleRead = Checker.checkSteps(steps, MODEL).anomalies().get(0);
+
+    int lastIndex = Transactions.splitSteps(steps).findLastProofStep(staleRead.proof());
+
+    assertThat(ProofVerifier.verifyProof(steps.subList(0, lastIndex + 1), MODEL, staleRead))
+        .isEmpty();
+  }
+
   private static List<Step> markUnknown(List<Step> steps, long id) {
     Transaction transaction = Transactions.splitSteps(steps).getTransaction(id);
     int index = transaction.stepIndexes().getInt(transaction.stepIndexes().size() - 1);

@@ -125,7 +125,8 @@ final class KeyTimelines {
       int rank = ranks[access];
       if (rank == firstRanks[history.getKey(access)]) {
         continue;
-      } else if (history.getVerb(access).isWrite() && !installsVersion(access)) {
+      }
+      if (history.getVerb(access).isWrite() && !installsVersion(access)) {
         deletedRanks.set(rank - 1);
       } else if (installsVersion(access)
           ? commits[rank - 1] > snapshots[rank]
