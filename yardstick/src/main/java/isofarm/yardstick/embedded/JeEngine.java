@@ -18,6 +18,7 @@ import com.sleepycat.je.TransactionConfig;
 import com.sleepycat.je.txn.LockImpl;
 import com.sleepycat.je.txn.LockInfo;
 import com.sleepycat.je.txn.LockManager;
+import com.sleepycat.je.txn.LockType;
 import com.sleepycat.je.txn.Locker;
 import isofarm.yardstick.server.AbortedException;
 import isofarm.yardstick.server.Engine;
@@ -162,6 +163,7 @@ public final class JeEngine implements Engine {
   private final class JeTransaction implements Transaction {
     private final com.sleepycat.je.Transaction handle;
     private final Locker locker;
+    private boolean holdsGapLock;
 
     JeTransaction(com.sleepycat.je.Transaction handle, long sessionId) {
       this.handle = handle;
@@ -179,18 +181,33 @@ public final class JeEngine implements Engine {
       return readValue(key, LockMode.RMW);
     }
 
+    /**
+     * In JE, a key inserted into a gap that its own transaction has locked leaves the lower part of
+     * that gap unlocked, which permits a phantom. A range lock on the new key avoids this bug.
+     */
     @Override
     public void putValue(String key, String value) {
-      runStatement(() -> database.put(handle, encodeEntry(key), encodeEntry(value)));
+      try (Cursor cursor = database.openCursor(handle, null)) {
+        runStatement(() -> cursor.put(encodeEntry(key), encodeEntry(value)));
+        if (holdsGapLock) {
+          runStatement(
+              () ->
+                  DbInternal.getCursorImpl(cursor)
+                      .lockAndGetCurrent(
+                          new DatabaseEntry(), new DatabaseEntry(), LockType.RANGE_READ));
+        }
+      }
     }
 
     @Override
     public void deleteKey(String key) {
-      runStatement(() -> database.delete(handle, encodeEntry(key)));
+      holdsGapLock |=
+          runStatement(() -> database.delete(handle, encodeEntry(key))) != OperationStatus.SUCCESS;
     }
 
     @Override
     public SortedMap<String, String> scanRange(String start, String end) {
+      holdsGapLock = true;
       return runStatement(
           () -> {
             var rows = new TreeMap<String, String>();
@@ -223,6 +240,7 @@ public final class JeEngine implements Engine {
       var value = new DatabaseEntry();
       OperationStatus status =
           runStatement(() -> database.get(handle, encodeEntry(key), value, mode));
+      holdsGapLock |= status != OperationStatus.SUCCESS;
       return status == OperationStatus.SUCCESS ? decodeEntry(value) : null;
     }
   }
