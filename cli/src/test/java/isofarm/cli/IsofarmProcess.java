@@ -39,7 +39,7 @@ public final class IsofarmProcess implements AutoCloseable {
     this(Map.of(), launcher, directory, arguments);
   }
 
-  private IsofarmProcess(
+  IsofarmProcess(
       Map<String, String> environment, Path launcher, Path directory, Object... arguments)
       throws IOException {
     stdout = Files.createTempFile(directory, "stdout", ".txt");

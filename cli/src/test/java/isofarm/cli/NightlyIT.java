@@ -7,12 +7,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpServer;
 import isofarm.api.ApiException;
 import isofarm.api.CoordinatorClient;
 import isofarm.api.campaign.CampaignState;
+import isofarm.api.campaign.Submission;
 import isofarm.api.finding.FindingUpload;
 import isofarm.api.report.CampaignSummary;
+import isofarm.api.report.CaseSummary;
+import isofarm.api.report.FindingSummary;
+import isofarm.api.report.GroupStatus;
 import isofarm.api.report.GroupSummary;
 import isofarm.base.Json;
 import isofarm.checker.Checker;
@@ -31,6 +36,8 @@ import isofarm.history.step.Verb;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -38,6 +45,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -79,6 +87,7 @@ class NightlyIT {
   private IsofarmProcess coordinator;
   private CoordinatorClient client;
   private int buildCount;
+  private boolean hasBundle = true;
 
   @BeforeEach
   void startCluster() throws Exception {
@@ -165,6 +174,68 @@ class NightlyIT {
   }
 
   @Test
+  void pendingFindingCarriesOverAndRegressesWithoutBundle() throws Exception {
+    hasBundle = false;
+    String firstNight = runCommand(0, "submit", writeCampaign("nightly", "--bug lost-update", ""));
+    uploadFinding(firstNight, "lost update", LOST_UPDATE);
+    client.cancelCampaign(firstNight);
+    runCommand(1, "report", "--out", "out");
+    runCommand(0, "group", "annotate", readReport().at("/groups/0/id").asText(), "ticket 42");
+    startWorker();
+
+    runNight(1, "--bug lost-update");
+    assertThat(listStatuses()).containsExactly("g1 still-failing");
+    assertThat(readReport().at("/groups/0/note").asText()).isEqualTo("ticket 42");
+    assertThat(readReport().at("/cases/0/label").asText()).isEqualTo("confirmed");
+    assertThat(readReport().get("pending")).isEmpty();
+
+    runNight(3, "");
+    assertThat(readReport().at("/groups/0/verdict").asText()).isEqualTo("absent");
+
+    runNight(1, "--bug lost-update");
+    assertThat(listStatuses()).containsExactly("g1 regressed");
+    assertThat(findGroup("g1").lastGoodBuild().campaignId()).isEqualTo("c3");
+  }
+
+  @Test
+  void releasedDataFinishesItsWorkAndKeepsItsGroups() throws Exception {
+    Path backup = IsofarmProcess.ROOT.resolve("testdata/format-1/snapshot/backup.zip");
+    runCommand(0, "admin", "restore", backup);
+    List<String> pendingIds =
+        client.getReport("c3").pending().stream().map(FindingSummary::id).toList();
+    // Resuming the campaign drains it without the rest of its minute of fuzzing.
+    client.cancelCampaign("c3");
+    try (FileSystem archive = FileSystems.newFileSystem(backup)) {
+      ObjectNode submission =
+          Json.MAPPER
+              .readTree(Files.readAllBytes(archive.getPath("state.json")))
+              .withObject("/state/campaigns/2/header/submission");
+      client.submitCampaign(
+          Json.MAPPER.treeToValue(submission.put("resume", true), Submission.class));
+    }
+    startWorker();
+
+    runCommand(1, "submit", "--attach", "c3", "--out", "out");
+    assertThat(getSummary("c3").seeds().completed()).isEqualTo(3);
+    assertThat(client.getReport("c3").groups())
+        .filteredOn(group -> group.status() == GroupStatus.NEW)
+        .isNotEmpty()
+        .allMatch(group -> !group.caseIds().isEmpty());
+    assertThat(client.getReport("c3").cases())
+        .extracting(CaseSummary::id)
+        .containsAnyElementsOf(pendingIds);
+
+    runNight(1, "--bug read-skew,lost-update");
+    assertThat(listStatuses())
+        .contains("g1 still-failing", "g2 regressed")
+        .noneMatch(status -> status.endsWith(" new"));
+    assertThat(findGroup("g1").caseIds()).isNotEmpty();
+    assertThat(findGroup("g1").note()).isEqualTo("ticket 42");
+    assertThat(findGroup("g2").caseIds()).isNotEmpty();
+    assertThat(findGroup("g2").muted()).isTrue();
+  }
+
+  @Test
   void deadlineLeavesUnfinishedFindingPendingAndStartsTheQueuedCampaign() throws Exception {
     String shared = runCommand(0, "submit", writeCampaign("shared", "", "duration: 1h"));
     startWorker();
@@ -193,7 +264,12 @@ class NightlyIT {
   }
 
   private void startWorker() throws IOException {
-    workers.add(startIsofarm(directory, "worker", "--slots", 2));
+    // The bundles in testdata start isofarm from the PATH.
+    Map<String, String> environment =
+        Map.of("PATH", IsofarmProcess.LAUNCHER.getParent() + ":" + System.getenv("PATH"));
+    workers.add(
+        new IsofarmProcess(
+            environment, IsofarmProcess.LAUNCHER, directory, "worker", "--slots", 2));
   }
 
   /** Runs a campaign that only retests, and returns its id. */
@@ -228,16 +304,17 @@ class NightlyIT {
         directory.resolve(name + ".yaml"),
         """
         target:
-          bundle: dist
-          command: [./server, --port, "{port}"]
+          command: [./dist/server, --port, "{port}"]
+          %s
         isolation: snapshot-isolation
         webhook: http://127.0.0.1:%d/
         %s
         """
-            .formatted(webhookReceiver.getAddress().getPort(), timing));
+            .formatted(
+                hasBundle ? "bundle: dist" : "", webhookReceiver.getAddress().getPort(), timing));
   }
 
-  private String uploadFinding(String campaignId, String shapeKey, List<Step> steps)
+  private String uploadFinding(String campaignId, String fingerprintKey, List<Step> steps)
       throws InterruptedException {
     Campaign campaign = client.getDefinition(campaignId).campaign();
     RunOrigin origin =
@@ -253,7 +330,7 @@ class NightlyIT {
     return client.uploadFinding(
         campaignId,
         new FindingUpload(
-            new Fingerprint(shapeKey, List.of()),
+            new Fingerprint(fingerprintKey, List.of()),
             FindingFormat.encodeFinding(new Finding(origin, counterexample)),
             "test",
             "",
