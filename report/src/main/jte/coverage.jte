@@ -8,7 +8,7 @@
   @template.facts(facts = CampaignTables.listFacts(report, false))
   <p class="links">
     @for(Verb verb : Verb.values())
-      !{long count = report.summary().totals().statistics().verbCounts().getOrDefault(verb, 0L);}
+      !{long count = report.summary().totals().statistics().countExercised(verb);}
       <span class="verb${count == 0 ? " unused" : ""}"><code>${verb}</code> ${count == 0 ? "not exercised" : Formats.formatCount(count)}</span>
     @endfor
   </p>

@@ -54,6 +54,11 @@ final class ReportJson {
   private static ObjectNode convertTotals(CampaignTotals totals) {
     ObjectNode node = convertRecord(totals).without("statistics");
     node.setAll(convertRecord(totals.statistics()));
+    node.putPOJO(
+        "strongest_models",
+        totals.statistics().evidence().effectiveCounts().isEmpty()
+            ? null
+            : totals.statistics().evidence().listStrongestModels());
     return node.put("commit_rate", totals.statistics().computeCommitRate());
   }
 

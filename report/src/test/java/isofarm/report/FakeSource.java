@@ -172,7 +172,11 @@ public final class FakeSource implements ReportSource {
             0,
             500,
             Map.of(Verb.BEGIN, 10_000L, Verb.GET, 20_000L, Verb.PUT, 20_000L, Verb.COMMIT, 10_000L),
-            new RunEvidence(Map.of(Verb.GET, 5_000L, Verb.PUT, 15_000L), List.of()));
+            new RunEvidence(
+                Map.of(Verb.GET, 5_000L, Verb.PUT, 15_000L),
+                List.of(
+                    ConsistencyModel.STRONG_SNAPSHOT_ISOLATION,
+                    ConsistencyModel.STRICT_SERIALIZABLE)));
     CampaignTotals totals =
         new CampaignTotals(
             seeds.completed(),

@@ -51,6 +51,15 @@ class ReportWriterTest {
   }
 
   @Test
+  void statesTheStrongestModelThatHeld() throws Exception {
+    assertContainsFields(
+        updateReport().get("totals"), "{'strongest_models':['strong-session-serializable']}");
+    assertThat(directory.resolve("summary.md"))
+        .content()
+        .contains("strongest that held: strong-session-serializable");
+  }
+
+  @Test
   void reportJsonHasInterfaceFields() throws Exception {
     source.publishCase(lostUpdate, GroupStatus.NEW, false);
     JsonNode report = updateReport();

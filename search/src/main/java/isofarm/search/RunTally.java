@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Counts what passes between a source and the executor, and records its coverage. */
@@ -123,14 +124,14 @@ final class RunTally implements StatementSource {
         rolledBackCount,
         unknownCount,
         blockedCount,
-        collectCounts(verbCounts),
-        new RunEvidence(collectCounts(effectiveCounts), violatedModels));
+        collectCounts(verbCounts, verb -> true),
+        new RunEvidence(collectCounts(effectiveCounts, Verb::isOperation), violatedModels));
   }
 
-  private static Map<Verb, Long> collectCounts(long[] countsByOrdinal) {
+  private Map<Verb, Long> collectCounts(long[] countsByOrdinal, Predicate<Verb> filter) {
     Map<Verb, Long> counts = new EnumMap<>(Verb.class);
     for (Verb verb : Verb.values()) {
-      if (countsByOrdinal[verb.ordinal()] > 0) {
+      if (verbCounts[verb.ordinal()] > 0 && filter.test(verb)) {
         counts.put(verb, countsByOrdinal[verb.ordinal()]);
       }
     }

@@ -47,7 +47,9 @@ final class ProgressDisplay {
                 ", ",
                 Formats.formatCount(summary.totals().seedCount(), "seed"),
                 Formats.formatCount(
-                    summary.totals().statistics().transactionCount() + summary.runningTransactionCount(), "transaction"),
+                    summary.totals().statistics().transactionCount()
+                        + summary.runningTransactionCount(),
+                    "transaction"),
                 Formats.formatCount(summary.caseCount(), "case"),
                 report.pending().size() + " pending")
             + (summary.state() == CampaignState.DRAINING

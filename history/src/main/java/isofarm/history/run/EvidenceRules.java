@@ -4,6 +4,7 @@ import isofarm.history.step.Verb;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /**
@@ -28,12 +29,10 @@ public final class EvidenceRules {
           "%.1f%% of the transactions committed, below the floor of %.0f%%",
           100 * statistics.computeCommitRate(), 100 * COMMIT_RATE_FLOOR);
     }
-    for (Verb verb : Verb.values()) {
+    for (Verb verb : new TreeSet<>(statistics.evidence().effectiveCounts().keySet())) {
       long sentCount = statistics.verbCounts().getOrDefault(verb, 0L);
       long effectiveCount = countEffective(statistics, verb::equals);
-      if (verb.isOperation()
-          && sentCount >= VERB_SAMPLE_SIZE
-          && effectiveCount < EFFECTIVE_SHARE_FLOOR * sentCount) {
+      if (sentCount >= VERB_SAMPLE_SIZE && effectiveCount < EFFECTIVE_SHARE_FLOOR * sentCount) {
         return formatDeficit(
             "%,d of %,d %s statements %s, below the floor of %.0f%%",
             effectiveCount,
@@ -48,6 +47,10 @@ public final class EvidenceRules {
 
   /** Returns why the runs of a whole campaign are inconclusive. */
   public static Optional<String> findCampaignDeficit(RunStatistics statistics) {
+    // A campaign of format 1 has operations without counts, and keeps its verdict.
+    if (statistics.operationCount() > 0 && statistics.evidence().effectiveCounts().isEmpty()) {
+      return findRunDeficit(statistics);
+    }
     long writeCount = countEffective(statistics, Verb::isWrite);
     long readCount = countEffective(statistics, Verb::isRead);
     return findRunDeficit(statistics)

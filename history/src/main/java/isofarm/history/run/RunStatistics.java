@@ -55,6 +55,11 @@ public record RunStatistics(
         evidence.addEvidence(other.evidence));
   }
 
+  /** Returns the effective count of an operation verb, and the released count of another. */
+  public long countExercised(Verb verb) {
+    return evidence.effectiveCounts().getOrDefault(verb, verbCounts.getOrDefault(verb, 0L));
+  }
+
   /** Returns the committed share of the transactions that were meant to commit; 0 if none was. */
   public double computeCommitRate() {
     long attemptCount = transactionCount - rolledBackCount;

@@ -16,6 +16,8 @@ import isofarm.api.report.GroupSummary;
 import isofarm.api.report.ProgressSample;
 import isofarm.api.report.SeedCounts;
 import isofarm.api.report.TargetFailureSummary;
+import isofarm.config.ConsistencyModel;
+import isofarm.history.run.RunEvidence;
 import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Verb;
 import java.util.ArrayList;
@@ -110,6 +112,9 @@ public final class CampaignTables {
     if (includesCommands && statistics.statementCount() > 0) {
       facts.add(new Fact("Commands", describeVerbs(statistics)));
     }
+    if (!statistics.evidence().effectiveCounts().isEmpty()) {
+      facts.add(new Fact("Models", describeModels(statistics.evidence())));
+    }
     if (totals.seedCount() > 0 && !report.progress().isEmpty()) {
       facts.add(new Fact("Coverage", describeCoverage(report.progress())));
     }
@@ -180,12 +185,21 @@ public final class CampaignTables {
         + formatPart(statistics.blockedCount(), "blocked");
   }
 
+  private static String describeModels(RunEvidence evidence) {
+    List<ConsistencyModel> models = evidence.listStrongestModels();
+    return models.isEmpty()
+        ? "none held"
+        : models.stream()
+            .map(String::valueOf)
+            .collect(joining(" and ", "strongest that held: ", ""));
+  }
+
   private static String describeVerbs(RunStatistics statistics) {
     Map<Boolean, String> namesByUse =
         Arrays.stream(Verb.values())
             .collect(
                 partitioningBy(
-                    verb -> statistics.verbCounts().getOrDefault(verb, 0L) > 0,
+                    verb -> statistics.countExercised(verb) > 0,
                     mapping(Verb::name, joining(" "))));
     String unusedNames = namesByUse.getOrDefault(false, "");
     return namesByUse.get(true) + (unusedNames.isEmpty() ? "" : "; not exercised: " + unusedNames);
