@@ -1,7 +1,5 @@
 package isofarm.shrinker.cause;
 
-import static isofarm.shrinker.cause.ScheduleEditor.createStep;
-
 import isofarm.execution.replay.Replayer;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
@@ -9,9 +7,11 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.cause.Experiments.Series;
-import isofarm.shrinker.cause.Need.Rank;
+import isofarm.shrinker.cause.Need.Kind;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -30,7 +30,7 @@ final class Analysis {
    */
   record Effort(ReplayMode mode, int hitLimit, int missLimit, double error) {
     /** A common bug is classified hundreds of times, and each error adds a group. */
-    static final Effort REUSED_PROCESS = new Effort(ReplayMode.ACCELERATED, 6, 48, 0.002);
+    static final Effort REUSED_PROCESS = new Effort(ReplayMode.ACCELERATED, 8, 64, 0.002);
 
     /** Each replay costs a process start. */
     static final Effort FRESH_PROCESSES = new Effort(ReplayMode.FRESH, 3, 6, 0.05);
@@ -39,9 +39,13 @@ final class Analysis {
   /** A key is irrelevant if it can have each of these prefixes instead of its own bytes. */
   private static final List<String> KEY_PREFIXES = List.of("q", "key-", "m");
 
+  /** Drift of a few percent rarely causes this many misses in one series. */
+  private static final int DRIFT_MISS_LIMIT = 3;
+
   private final Experiments experiments;
   private final Effort effort;
   private final List<String> tasks;
+  private final Map<List<Map.Entry<Integer, Action>>, Integer> missCounts = new HashMap<>();
   private Occurrence current;
   private Series series = new Series(0, 0);
 
@@ -56,11 +60,25 @@ final class Analysis {
   /** Returns nothing if the occurrence reproduces too rarely for experiments. */
   Optional<Result> findNeeds() throws InterruptedException {
     if (experiments.findHit(getSteps(), effort.hitLimit()).isPresent()) {
-      current = Minimizer.minimizeOccurrence(current, each -> experiments.findHit(each, 1));
+      current = Minimizer.minimizeOccurrence(current, each -> testCandidate(each, 1));
+      if (isLong() && mayFillBuffer()) {
+        replaceBackgroundTask();
+      }
+      if (isLong()) {
+        return Optional.of(
+            new Result(
+                current,
+                NeedExtractor.listNeeds(current).stream()
+                    .filter(
+                        need ->
+                            need.kind() == Kind.LARGE_TRANSACTION
+                                || need.kind() == Kind.MANY_OPERATIONS)
+                    .toList()));
+      }
       confirmMinimality();
     }
-    if (!isReliable() || getSteps().stream().anyMatch(Analysis::isSleep)) {
-      replaceTimer();
+    if (!isReliable() || hasNeed(Kind.SLEEP) || mayFillBuffer()) {
+      replaceBackgroundTask();
     }
     if (series.hitCount() < effort.hitLimit()) {
       return Optional.empty();
@@ -68,9 +86,9 @@ final class Analysis {
     List<Need> needs = new ArrayList<>(NeedExtractor.listNeeds(current));
     findTaskNeed().ifPresent(needs::add);
     if (!isReliable()) {
-      needs.add(new Need(Rank.DETAIL, "", "a condition that only some replays meet"));
+      needs.add(new Need(Kind.CHANCE));
     } else if (dependsOnKeys()) {
-      needs.add(new Need(Rank.DETAIL, "particular-keys", "particular keys"));
+      needs.add(new Need(Kind.PARTICULAR_KEYS));
     }
     return Optional.of(new Result(current, needs));
   }
@@ -79,13 +97,31 @@ final class Analysis {
     return current.trace().getSteps();
   }
 
+  private boolean isLong() {
+    return getSteps().size() > Minimizer.MAXIMUM_STEP_COUNT;
+  }
+
   private boolean isReliable() {
     return series.missCount() < series.hitCount();
   }
 
   private Optional<Occurrence> testCandidate(List<Step> schedule) throws InterruptedException {
-    return experiments.findHit(
+    return testCandidate(
         schedule, series.countSignificantMisses(effort.error(), effort.missLimit()));
+  }
+
+  /**
+   * Replays {@code schedule} until it hits or has missed {@code missLimit} times in this analysis.
+   */
+  private Optional<Occurrence> testCandidate(List<Step> schedule, int missLimit)
+      throws InterruptedException {
+    var releases = Minimizer.listReleases(schedule);
+    Optional<Occurrence> hit =
+        experiments.findHit(schedule, missLimit - missCounts.getOrDefault(releases, 0));
+    if (hit.isEmpty()) {
+      missCounts.merge(releases, missLimit, Math::max);
+    }
+    return hit;
   }
 
   private void confirmMinimality() throws InterruptedException {
@@ -99,31 +135,37 @@ final class Analysis {
     } while (!current.equals(measured));
   }
 
-  /** Runs a task after every step, in case the occurrence depends on a timer that runs it. */
-  private void replaceTimer() throws InterruptedException {
-    for (String task : tasks) {
-      ScheduleEditor editor = new ScheduleEditor(current.trace());
-      Step maintenance = createStep(editor.allocateSession(), new Request(Verb.MAINTAIN, task, ""));
-      for (int index = 0; index < getSteps().size(); index++) {
-        if (isSleep(getSteps().get(index))) {
-          editor.removeStep(index);
-        }
-        editor.insertAfter(index, maintenance);
-      }
-      Optional<Occurrence> hit = findReliableHit(editor.buildSchedule());
+  private boolean hasNeed(Kind kind) {
+    return NeedExtractor.listNeeds(current).stream().anyMatch(need -> need.kind() == kind);
+  }
+
+  /** Operations that trigger a task by their number can mostly precede the core transactions. */
+  private boolean mayFillBuffer() throws InterruptedException {
+    return !tasks.isEmpty()
+        && hasNeed(Kind.MANY_OPERATIONS)
+        && testCandidate(TaskInsertion.moveFillerToStart(current), DRIFT_MISS_LIMIT).isPresent();
+  }
+
+  /**
+   * Replaces a timer or a size limit that runs a task by MAINTAIN steps, if they have that effect.
+   */
+  private void replaceBackgroundTask() throws InterruptedException {
+    for (List<Step> schedule : TaskInsertion.listSchedules(current, tasks)) {
+      Optional<Occurrence> hit = findReliableHit(schedule, 2 * effort.hitLimit());
       if (hit.isPresent()) {
-        current = Minimizer.minimizeOccurrence(hit.get(), this::findReliableHit);
+        current =
+            Minimizer.minimizeOccurrence(
+                hit.get(), each -> findReliableHit(each, effort.hitLimit()));
         series = new Series(effort.hitLimit(), 0);
         return;
       }
     }
   }
 
-  /** Requires five hits for each miss, which a schedule that misses half the time rarely has. */
-  private Optional<Occurrence> findReliableHit(List<Step> schedule) throws InterruptedException {
-    int missLimit = effort.hitLimit() / 2;
-    return experiments.runSeries(schedule, 5 * missLimit, missLimit).missCount() < missLimit
-        ? experiments.findHit(schedule, effort.hitLimit())
+  private Optional<Occurrence> findReliableHit(List<Step> schedule, int hitCount)
+      throws InterruptedException {
+    return experiments.runSeries(schedule, hitCount, DRIFT_MISS_LIMIT).hitCount() == hitCount
+        ? experiments.findHit(schedule, hitCount)
         : Optional.empty();
   }
 
@@ -146,8 +188,8 @@ final class Analysis {
     }
     return Optional.of(
         new Need(
-            Rank.EVENT,
-            "task:" + String.join(":", names),
+            Kind.TASK,
+            String.join(":", names),
             "a " + String.join(" or ", names) + NeedExtractor.describePosition(current, index)));
   }
 
@@ -158,9 +200,5 @@ final class Analysis {
       }
     }
     return false;
-  }
-
-  private static boolean isSleep(Step step) {
-    return step.action() instanceof Action.Sleep;
   }
 }

@@ -18,7 +18,6 @@ import java.util.concurrent.ConcurrentHashMap;
  * phenomenon that it usually prevents marks a bug. Thread-safe.
  */
 final class Baseline {
-  private static final String WRITE_SKEW = "r1x r2y w1y c1 w2x c2";
 
   /** Schedules in the notation of Berenson et al. (1995): {@code r1x} is "session 1 reads x". */
   private static final Map<Phenomenon, String> PLAIN_SCHEDULES =
@@ -31,21 +30,15 @@ final class Baseline {
           "r1x w2x c1 c2",
           Phenomenon.CONCURRENT_WRITES,
           "r1y r2z w1x c1 w2x c2",
-          Phenomenon.STALE_READ,
-          "w1x c1 r2x c2",
           Phenomenon.READ_AFTER_SNAPSHOT,
           "r1y r2z w1x c1 r2x c2",
-          Phenomenon.SNAPSHOT_READ,
-          "r1y w2x c2 r1x c1",
           Phenomenon.UNVALIDATED_READ,
           "r1x w2x c2 w1y c1",
           Phenomenon.UNVALIDATED_READ_ONLY,
-          "r1x w2x c2 c1",
-          Phenomenon.CYCLE,
-          WRITE_SKEW);
+          "r1x w2x c2 c1");
 
   private static final List<String> PLAIN_CYCLES =
-      List.of(WRITE_SKEW, "r1x r2y r3z w1y c1 w2z c2 w3x c3");
+      List.of("r1x r2y w1y c1 w2x c2", "r1x r2y r3z w1y c1 w2z c2 w3x c3");
 
   /** Every other run starts with this transaction, since absent keys often take another path. */
   private static final String PRELOAD = "w9x w9y w9z c9 ";
@@ -72,6 +65,12 @@ final class Baseline {
     return notation != null && runProbe(new Probe(phenomenon, notation, begin), replayer);
   }
 
+  /** Returns whether a commit between BEGIN and the first operation is invisible or conflicts. */
+  boolean takesSnapshotsAtBegin(Request begin, Replayer replayer) throws InterruptedException {
+    return runProbe(new Probe(Phenomenon.SNAPSHOT_READ, "b1 w2x c2 r1x c1", begin), replayer)
+        || !runProbe(new Probe(Phenomenon.CONCURRENT_WRITES, "b1 w2x c2 w1x c1", begin), replayer);
+  }
+
   /** Returns whether write skews of two and of three transactions commit. */
   boolean ignoresAntiDependencies(Request begin, Replayer replayer) throws InterruptedException {
     for (String notation : PLAIN_CYCLES) {
@@ -88,7 +87,10 @@ final class Baseline {
       return cached;
     }
     Experiments experiments =
-        new Experiments(replayer, ReplayMode.ACCELERATED, Oracle.forPhenomenon(probe.phenomenon()));
+        new Experiments(
+            replayer,
+            ReplayMode.ACCELERATED,
+            new PhenomenonDetector(true).createOracle(probe.phenomenon()));
     int score = 0;
     for (int runIndex = 0; Math.abs(score) < DECISION_THRESHOLD; runIndex++) {
       boolean isHit = experiments.findHit(buildSchedule(probe, runIndex), 1).isPresent();
@@ -107,7 +109,10 @@ final class Baseline {
       if (sessions.add(session)) {
         steps.add(new Step(session, probe.begin(), Reply.OK, 0));
       }
-      Verb verb = VERBS.getOrDefault(word.charAt(0), Verb.COMMIT);
+      Verb verb = VERBS.get(word.charAt(0));
+      if (verb == null) {
+        continue; // A "b" only begins.
+      }
       String key = verb.isOperation() ? word.substring(2) + runIndex : "";
       String value = verb.isWrite() ? Integer.toString(steps.size()) : "";
       steps.add(new Step(session, new Request(verb, key, value), Reply.OK, 0));

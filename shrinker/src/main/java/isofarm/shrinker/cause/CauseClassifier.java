@@ -11,8 +11,11 @@ import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.cause.Analysis.Effort;
 import isofarm.shrinker.cause.Analysis.Result;
+import isofarm.shrinker.cause.DeviationFinder.Deviation;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Finds the {@link Cause} of counterexamples of one build. Thread-safe. */
 public final class CauseClassifier {
@@ -63,21 +66,29 @@ public final class CauseClassifier {
     if (!(failure instanceof Anomaly) || begin.isEmpty()) {
       return Optional.empty();
     }
-    for (Phenomenon phenomenon : Phenomenon.values()) {
-      Optional<Occurrence> occurrence = PhenomenonDetector.findOccurrence(phenomenon, trace);
-      if (occurrence.isEmpty()
-          || (!phenomenon.isForbidden(model)
-              && baseline.isUsual(phenomenon, begin.get(), replayer))) {
-        continue;
-      }
+    PhenomenonDetector detector =
+        new PhenomenonDetector(baseline.takesSnapshotsAtBegin(begin.get(), replayer));
+    DeviationFinder finder = new DeviationFinder(model, baseline, detector, begin.get(), replayer);
+    Set<Phenomenon> analyzed = EnumSet.noneOf(Phenomenon.class);
+    Optional<Cause> cause = Optional.empty();
+
+    Optional<Deviation> deviation = finder.findDeviation(trace);
+    while (deviation.isPresent() && analyzed.add(deviation.get().phenomenon())) {
+      Phenomenon phenomenon = deviation.get().phenomenon();
       if (phenomenon == Phenomenon.CYCLE
           && baseline.ignoresAntiDependencies(begin.get(), replayer)) {
         return Optional.of(CauseFormatter.formatUnprotectedReads());
       }
-      return analyzeOccurrence(occurrence.get(), Oracle.forPhenomenon(phenomenon), replayer)
-          .map(result -> CauseFormatter.formatCause(phenomenon, result));
+      Optional<Result> result =
+          analyzeOccurrence(
+              deviation.get().occurrence(), detector.createOracle(phenomenon), replayer);
+      if (result.isEmpty()) {
+        break;
+      }
+      cause = Optional.of(CauseFormatter.formatCause(phenomenon, result.get()));
+      deviation = finder.generalizeDeviation(new Deviation(phenomenon, result.get().occurrence()));
     }
-    return Optional.empty();
+    return cause;
   }
 
   private Optional<Result> analyzeOccurrence(Occurrence recorded, Oracle oracle, Replayer replayer)

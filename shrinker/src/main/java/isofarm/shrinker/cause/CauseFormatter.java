@@ -6,27 +6,24 @@ import isofarm.base.EnumNames;
 import isofarm.history.finding.Cause;
 import isofarm.history.proof.Failure;
 import isofarm.history.proof.TargetFailure;
+import isofarm.shrinker.cause.Need.Kind;
 import isofarm.shrinker.cause.Need.Rank;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
 /** Turns the result of an analysis into a key, a variant and text. */
 final class CauseFormatter {
+  private static final Comparator<Need> SIGNIFICANCE = Comparator.comparing(Need::kind);
+
   private CauseFormatter() {}
 
   static Cause formatCause(Phenomenon phenomenon, Analysis.Result result) {
-    List<Need> needs = new ArrayList<>(result.needs());
-    String title = phenomenon.title;
-    if (phenomenon == Phenomenon.CYCLE) {
-      title = nameCycle(result.occurrence().core());
-    }
-    List<Need> keyNeeds = selectKeyNeeds(needs);
-    // Without a distinctive need, only the phenomenon separates the bugs of one family.
-    boolean isPlain = keyNeeds.stream().allMatch(need -> need.rank() == Rank.CONTEXT);
-    String head = isPlain ? title.replace(' ', '-') : EnumNames.formatName(phenomenon.family);
+    List<Need> needs = result.needs();
+    String title =
+        phenomenon == Phenomenon.CYCLE ? nameCycle(result.occurrence().core()) : phenomenon.title;
     return new Cause(
-        head + joinNames(keyNeeds),
+        formatKeyHead(phenomenon, title, needs) + joinNames(selectKeyNeeds(needs)),
         EnumNames.formatName(phenomenon) + joinNames(selectVariantNeeds(needs)),
         formatTitle(title, needs),
         phenomenon.sentence + ". " + describeNeeds(needs));
@@ -35,7 +32,7 @@ final class CauseFormatter {
   /** Formats a failure that no phenomenon explains, such as a crash. */
   static Cause formatCause(Failure failure, List<Need> allNeeds) {
     // Without core accesses, every plain operation would count as a need.
-    List<Need> needs = allNeeds.stream().filter(need -> need.rank() != Rank.CONTEXT).toList();
+    List<Need> needs = allNeeds.stream().filter(need -> need.kind().rank != Rank.CONTEXT).toList();
     String title = failure.anomaly().replace('-', ' ');
     String key = failure.anomaly();
     String sentence = "The history violates the model";
@@ -71,23 +68,40 @@ final class CauseFormatter {
             + " transactions commit.");
   }
 
+  /** The fewer needs separate bugs, the more precisely the key names the phenomenon. */
+  private static String formatKeyHead(Phenomenon phenomenon, String title, List<Need> needs) {
+    if (needs.isEmpty()) {
+      return title.replace(' ', '-');
+    }
+    Kind first = Collections.min(needs, SIGNIFICANCE).kind();
+    if (first == Kind.PAUSE_POINT) {
+      return "intermediate-state"; // Its effect depends on the statement that runs next.
+    }
+    return first.rank == Rank.STATE || first.rank == Rank.EVENT
+        ? EnumNames.formatName(phenomenon.family)
+        : phenomenon.title.replace(' ', '-');
+  }
+
   private static List<Need> selectKeyNeeds(List<Need> needs) {
-    Rank highest =
-        needs.stream().map(Need::rank).min(Comparator.naturalOrder()).orElse(Rank.DETAIL);
-    return needs.stream().filter(need -> need.rank() == highest && highest != Rank.DETAIL).toList();
+    List<Need> first =
+        needs.stream().min(SIGNIFICANCE).filter(need -> need.kind().rank != Rank.DETAIL).stream()
+            .toList();
+    return first.stream().anyMatch(CauseFormatter::isEvent) ? selectVariantNeeds(needs) : first;
   }
 
   private static List<Need> selectVariantNeeds(List<Need> needs) {
-    return needs.stream().filter(need -> need.rank() != Rank.CONTEXT).toList();
+    return needs.stream().filter(CauseFormatter::isEvent).toList();
+  }
+
+  private static boolean isEvent(Need need) {
+    return need.kind().rank == Rank.EVENT;
   }
 
   private static String joinNames(List<Need> needs) {
     return needs.stream()
-        .map(Need::name)
-        .filter(name -> !name.isEmpty())
+        .sorted(SIGNIFICANCE)
+        .map(need -> "+" + need.formatName())
         .distinct()
-        .sorted()
-        .map(name -> "+" + name)
         .collect(joining());
   }
 
@@ -106,11 +120,7 @@ final class CauseFormatter {
 
   private static String joinPhrases(List<Need> needs) {
     List<String> phrases =
-        needs.stream()
-            .sorted(Comparator.comparing(Need::rank))
-            .map(Need::phrase)
-            .distinct()
-            .toList();
+        needs.stream().sorted(SIGNIFICANCE).map(Need::phrase).distinct().toList();
     int lastIndex = phrases.size() - 1;
     return lastIndex == 0
         ? phrases.get(0)
@@ -118,10 +128,7 @@ final class CauseFormatter {
   }
 
   private static String nameCycle(List<Access> core) {
-    int antiDependencyCount = 0;
-    for (int index = 0; index < core.size(); index += 2) {
-      antiDependencyCount += core.get(index).verb().isRead() ? 1 : 0;
-    }
+    long antiDependencyCount = ConflictGraph.countAntiDependencies(core);
     if (antiDependencyCount < 2) {
       return antiDependencyCount == 0 ? "circular information flow" : "read skew";
     } else if (core.size() == 4) {

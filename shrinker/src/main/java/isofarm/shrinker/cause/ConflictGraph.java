@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /**
  * The dependencies of committed transactions. Unlike the checker, it assumes that writes which are
@@ -65,6 +66,12 @@ final class ConflictGraph {
     return backEdgeSources.stream()
         .flatMap(id -> findCycle(id).stream())
         .min(Comparator.comparingInt(List::size));
+  }
+
+  static long countAntiDependencies(List<Access> cycle) {
+    return IntStream.range(0, cycle.size() / 2)
+        .filter(edge -> cycle.get(2 * edge).verb().isRead())
+        .count();
   }
 
   private Optional<List<Access>> findCycle(int startId) {

@@ -92,6 +92,17 @@ final class KeyHistory {
                     || (each.verb() != Verb.APPEND && each.mayFollow(write)));
   }
 
+  /** Returns whether {@code read} missed a later write by the transaction of {@code write}. */
+  boolean isIntermediate(Access write, Access read) {
+    return !write.sharesTransaction(read)
+        && writes.stream()
+            .anyMatch(
+                later ->
+                    later.sharesTransaction(write)
+                        && later.mayFollow(write)
+                        && missesWrite(read, later));
+  }
+
   boolean missesWrite(Access read, Access write) {
     return streamExplanations(read, write).findAny().isEmpty();
   }

@@ -1,7 +1,6 @@
 package isofarm.shrinker.cause;
 
 import isofarm.history.step.Action;
-import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import java.util.HashSet;
 import java.util.List;
@@ -13,9 +12,9 @@ import java.util.function.BiFunction;
 /** Applies {@link Simplifications} until none of them keeps the occurrence. */
 final class Minimizer {
   /** A longer trace needs a volume of operations, whose exact size does not affect its cause. */
-  private static final int MAXIMUM_STEP_COUNT = 100;
+  static final int MAXIMUM_STEP_COUNT = 200;
 
-  /** Bounds the steps of all candidates, so that the work is bounded on any target. */
+  /** Bounds the steps of all rejected candidates, so that the work is bounded on any target. */
   private static final int STEP_BUDGET = 15_000;
 
   /** Replays a candidate as often as the required evidence takes. */
@@ -65,7 +64,7 @@ final class Minimizer {
   private boolean adoptFirstHit(List<List<Step>> candidates) throws InterruptedException {
     for (List<Step> candidate : candidates) {
       if (remainingStepCount > 0 && markTested(candidate)) {
-        remainingStepCount -= candidate.size();
+
         Optional<Occurrence> hit = test.testCandidate(candidate).filter(this::isSimpler);
         if (hit.isPresent()) {
           current = hit.get();
@@ -73,6 +72,7 @@ final class Minimizer {
           adoptionCount++;
           return true;
         }
+        remainingStepCount -= candidate.size();
       }
     }
     return false;
@@ -80,19 +80,15 @@ final class Minimizer {
 
   /** Returns false if {@code schedule} was already marked. */
   private boolean markTested(List<Step> schedule) {
-    return testedSchedules.add(
-        schedule.stream().map(step -> Map.entry(step.session(), step.action())).toList());
+    return testedSchedules.add(listReleases(schedule));
   }
 
-  /** A replacement must not introduce a wait or a failed statement. */
+  /** Returns the session and the action of each step, which identify a schedule. */
+  static List<Map.Entry<Integer, Action>> listReleases(List<Step> schedule) {
+    return schedule.stream().map(step -> Map.entry(step.session(), step.action())).toList();
+  }
+
   private boolean isSimpler(Occurrence hit) {
-    return hit.trace().countSteps() < current.trace().countSteps()
-        || countConflicts(hit) <= countConflicts(current);
-  }
-
-  private static long countConflicts(Occurrence occurrence) {
-    return occurrence.trace().getSteps().stream()
-        .filter(step -> step.isBlocked() || step.reply() instanceof Reply.Failure)
-        .count();
+    return new Complexity(hit).isLessThan(new Complexity(current));
   }
 }

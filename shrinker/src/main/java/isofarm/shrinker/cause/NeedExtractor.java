@@ -6,15 +6,14 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Statement;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
-import isofarm.history.step.Verb;
-import isofarm.shrinker.cause.Need.Rank;
+import isofarm.shrinker.cause.Need.Kind;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Lists how a minimal occurrence differs from plain reads and writes of its core transactions. */
 final class NeedExtractor {
   /** From this many further operations on, their number matters and not their kind. */
-  private static final int MINIMUM_VOLUME = 4;
+  static final int MINIMUM_VOLUME = 4;
 
   private final Occurrence occurrence;
   private final Trace trace;
@@ -48,8 +47,8 @@ final class NeedExtractor {
         : " between the two commits";
   }
 
-  private void addNeed(Rank rank, String name, String phrase) {
-    needs.add(new Need(rank, name, phrase));
+  private void addNeed(Kind kind) {
+    needs.add(new Need(kind));
   }
 
   private void addStepNeeds(int index) {
@@ -58,36 +57,33 @@ final class NeedExtractor {
     if (action instanceof Request request) {
       addRequestNeeds(request);
     } else if (action instanceof Action.Kill) {
-      addNeed(Rank.STATE, "kill", "a killed node");
+      addNeed(Kind.KILL);
     } else if (action instanceof Action.Pause || action instanceof Action.LinkAction) {
-      addNeed(Rank.STATE, "unreachable-node", "a paused node or a partition");
+      addNeed(Kind.UNREACHABLE_NODE);
     } else if (action instanceof Action.Disconnect) {
-      addNeed(Rank.EVENT, "disconnect", "a disconnect");
+      addNeed(Kind.DISCONNECT);
     } else if (action instanceof Action.Sleep) {
-      addNeed(Rank.EVENT, "sleep", "elapsed time");
+      addNeed(Kind.SLEEP);
     }
     if (step.raced()) {
-      addNeed(Rank.STATE, "race", "statements that run simultaneously");
+      addNeed(Kind.RACE);
     }
-    if (Reply.isYield(step.reply())
-        && step.reply() instanceof Reply.Status status
-        && index + 1 < trace.countSteps()
-        && trace.getStep(index + 1).session() != step.session()) {
-      addNeed(Rank.STATE, "pause-point", "a pause at" + status.text().replaceFirst("YIELD", ""));
+    if (trace.isPausedSwitch(index) && step.reply() instanceof Reply.Status status) {
+      String point = status.text().replaceFirst("YIELD *", "");
+      needs.add(new Need(Kind.PAUSE_POINT, point, Kind.PAUSE_POINT.phrase + " " + point));
     }
   }
 
   private void addRequestNeeds(Request request) {
     switch (request.verb()) {
-      case GETFORUPDATE -> addNeed(Rank.EVENT, "locking-read", "a locking read");
-      case SCAN -> addNeed(Rank.EVENT, "scan", "a scan");
-      case DELETE -> addNeed(Rank.EVENT, "delete", "a delete");
-      case APPEND -> addNeed(Rank.EVENT, "append", "an append");
+      case GETFORUPDATE -> addNeed(Kind.LOCKING_READ);
+      case SCAN -> addNeed(Kind.SCAN);
+      case DELETE -> addNeed(Kind.DELETE);
+      case APPEND -> addNeed(Kind.APPEND);
       default -> {}
     }
-    if (request.verb().isWrite()
-        && request.second().length() > Simplifications.SHORT_VALUE_LENGTH) {
-      addNeed(Rank.EVENT, "long-value", "a long value");
+    if (Simplifications.hasLongValue(request)) {
+      addNeed(Kind.LONG_VALUE);
     }
   }
 
@@ -101,33 +97,30 @@ final class NeedExtractor {
       }
       hasDeadlock |= index <= waitEndIndex && step.isOperation() && Reply.isAborted(step.reply());
     }
-    if (needs.stream().anyMatch(need -> need.rank() == Rank.STATE)) {
-      return; // A fault or a paused statement makes other statements wait.
-    }
+
     if (hasDeadlock) {
-      addNeed(Rank.STATE, "deadlock", "an abort during a lock wait");
+      addNeed(Kind.DEADLOCK);
     } else if (waitEndIndex >= 0) {
-      addNeed(Rank.STATE, "lock-wait", "a lock wait");
+      addNeed(Kind.LOCK_WAIT);
     }
   }
 
   private void addTransactionNeeds(Transaction transaction) {
     if (!transaction.isCommitted() && trace.findCommitIndex(transaction) < trace.countSteps()) {
-      addNeed(Rank.EVENT, "abort", "an aborted transaction");
+      addNeed(Kind.ABORT);
     }
     if (trace.reusesSession(transaction)) {
-      addNeed(Rank.EVENT, "reused-session", "an earlier transaction of the same session");
+      addNeed(Kind.REUSED_SESSION);
     }
     if (!occurrence.isCoreTransaction(transaction)) {
-      addNeed(Rank.CONTEXT, "third-transaction", "a further transaction");
+      addNeed(Kind.THIRD_TRANSACTION);
       return;
     }
     for (Request request : listFurtherOperations(transaction)) {
-      String verb = request.verb().isRead() ? "read" : "write";
       if (occurrence.core().stream().anyMatch(access -> request.coversKey(access.key()))) {
-        addNeed(Rank.CONTEXT, verb + "-of-key", "a further " + verb + " of the key");
+        addNeed(request.verb().isRead() ? Kind.READ_OF_KEY : Kind.WRITE_OF_KEY);
       } else {
-        addNeed(Rank.CONTEXT, "other-key", "a " + verb + " of another key");
+        addNeed(Kind.OTHER_KEY);
       }
     }
   }
@@ -142,11 +135,9 @@ final class NeedExtractor {
         otherCount += Math.max(1, transaction.operations().size());
       }
     }
-    if (Math.max(coreCount, otherCount) >= MINIMUM_VOLUME) {
-      needs.add(
-          coreCount > otherCount
-              ? new Need(Rank.STATE, "large-transaction", "a transaction with many operations")
-              : new Need(Rank.STATE, "many-operations", "many operations of other transactions"));
+    // Without core accesses, the operations of the failure itself are counted too.
+    if (Math.max(coreCount, otherCount) >= MINIMUM_VOLUME * (occurrence.core().isEmpty() ? 3 : 1)) {
+      addNeed(coreCount > otherCount ? Kind.LARGE_TRANSACTION : Kind.MANY_OPERATIONS);
     }
   }
 
@@ -154,9 +145,7 @@ final class NeedExtractor {
   private List<Request> listFurtherOperations(Transaction transaction) {
     List<Statement> operations = transaction.operations();
     boolean startsWithPrivateRead =
-        !operations.isEmpty()
-            && operations.get(0).request().verb() == Verb.GET
-            && trace.hasPrivateKey(operations.get(0).stepIndex());
+        !operations.isEmpty() && trace.isPrivateRead(operations.get(0).stepIndex());
     return operations.stream()
         .skip(startsWithPrivateRead ? 1 : 0)
         .filter(operation -> !occurrence.isCoreStep(operation.stepIndex()))

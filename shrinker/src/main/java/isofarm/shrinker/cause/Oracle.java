@@ -12,10 +12,6 @@ import java.util.Optional;
 interface Oracle {
   Optional<Occurrence> findOccurrence(Replay replay);
 
-  static Oracle forPhenomenon(Phenomenon phenomenon) {
-    return replay -> PhenomenonDetector.findOccurrence(phenomenon, new Trace(replay.steps()));
-  }
-
   /** Accepts any anomaly for an anomaly, and the same signature for another failure. */
   static Oracle forFailure(Failure failure, ConsistencyModel model) {
     return replay -> {

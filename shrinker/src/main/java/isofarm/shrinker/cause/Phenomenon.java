@@ -1,7 +1,5 @@
 package isofarm.shrinker.cause;
 
-import isofarm.config.ConsistencyModel;
-
 /**
  * An event that some concurrency control protocols prevent. It needs no witness reads, so one
  * phenomenon underlies anomalies of many names and cycles of many lengths. It is not a proof.
@@ -39,14 +37,18 @@ enum Phenomenon {
   SNAPSHOT_READ(
       Family.WRONG_VERSION, "stale read", "A read misses a write that committed before the read"),
   UNVALIDATED_READ(
-      Family.READ_VALIDATION,
+      Family.MISSED_CONFLICT,
       "missed read conflict",
       "A writing transaction commits although a key that it read was overwritten"),
   UNVALIDATED_READ_ONLY(
-      Family.READ_VALIDATION,
+      Family.MISSED_CONFLICT,
       "missed read conflict",
       "A transaction commits although a key that it read was overwritten"),
-  CYCLE(Family.CYCLE, "dependency cycle", "Transactions that have no serial order all commit");
+  CYCLE(Family.CYCLE, "dependency cycle", "Transactions that have no serial order all commit"),
+  FRACTURED_READ(
+      Family.WRONG_VERSION,
+      "read skew",
+      "A transaction reads one write of a commit and misses another");
 
   /** The phenomena that one faulty mechanism can produce. A group key starts with one of these. */
   enum Family {
@@ -54,7 +56,6 @@ enum Phenomenon {
     DIRTY_READ,
     OWN_WRITE,
     WRONG_VERSION,
-    READ_VALIDATION,
     CYCLE
   }
 
@@ -66,15 +67,5 @@ enum Phenomenon {
     this.family = family;
     this.title = title;
     this.sentence = sentence;
-  }
-
-  /** Returns whether no correct implementation of {@code model} shows this phenomenon. */
-  boolean isForbidden(ConsistencyModel model) {
-    return switch (this) {
-      case DIRTY_READ, CORRUPT_READ, MISSED_OWN_WRITE -> true;
-      case CONCURRENT_WRITES, READ_AFTER_SNAPSHOT -> model.name().endsWith("SNAPSHOT_ISOLATION");
-      case CYCLE -> model.name().endsWith("SERIALIZABLE");
-      default -> false;
-    };
   }
 }

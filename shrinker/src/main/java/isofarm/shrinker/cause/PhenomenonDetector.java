@@ -8,17 +8,33 @@ import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
-/** Finds a {@link Phenomenon} in a trace. */
-final class PhenomenonDetector {
-  private PhenomenonDetector() {}
+/**
+ * Finds a {@link Phenomenon} in a trace.
+ *
+ * @param snapshotsAtBegin whether the build takes snapshots at BEGIN, and not at the first
+ *     operation
+ */
+record PhenomenonDetector(boolean snapshotsAtBegin) {
+  private static final Comparator<Access> GRANT_ORDER =
+      Comparator.comparingInt(Access::replyIndex).thenComparingInt(Access::stepIndex);
+
+  Oracle createOracle(Phenomenon phenomenon) {
+    return replay -> findOccurrence(phenomenon, new Trace(replay.steps()));
+  }
 
   /** Returns the occurrence of {@code phenomenon} whose accesses complete first. */
-  static Optional<Occurrence> findOccurrence(Phenomenon phenomenon, Trace trace) {
+  Optional<Occurrence> findOccurrence(Phenomenon phenomenon, Trace trace) {
     Stream<List<Access>> cores =
-        phenomenon == Phenomenon.CYCLE
-            ? new ConflictGraph(trace).findShortestCycle().stream()
-            : trace.listKeyHistories().stream()
-                .flatMap(history -> streamPairs(phenomenon, trace, history));
+        switch (phenomenon) {
+          case CYCLE -> new ConflictGraph(trace).findShortestCycle().stream();
+          case FRACTURED_READ ->
+              new ConflictGraph(trace)
+                  .findShortestCycle().stream()
+                      .filter(cycle -> ConflictGraph.countAntiDependencies(cycle) < 2);
+          default ->
+              trace.listKeyHistories().stream()
+                  .flatMap(history -> streamPairs(phenomenon, trace, history));
+        };
     return cores
         .min(
             Comparator.comparingInt(
@@ -27,8 +43,7 @@ final class PhenomenonDetector {
   }
 
   /** Returns pairs of a write and the access that conflicts with it. */
-  private static Stream<List<Access>> streamPairs(
-      Phenomenon phenomenon, Trace trace, KeyHistory history) {
+  private Stream<List<Access>> streamPairs(Phenomenon phenomenon, Trace trace, KeyHistory history) {
     List<Access> reads = history.getReads();
     List<Access> writes = history.getWrites();
     return switch (phenomenon) {
@@ -38,8 +53,12 @@ final class PhenomenonDetector {
           joinAccesses(writes, reads, (write, read) -> isUnblocked(trace, write, read));
       case UNBLOCKED_WRITE ->
           joinAccesses(writes, reads, (write, read) -> isUnblocked(trace, read, write));
-      case DIRTY_READ -> joinObserved(history, (write, read) -> !KeyHistory.isVisible(write, read));
-      case CONCURRENT_WRITES -> joinAccesses(writes, writes, PhenomenonDetector::commitsDuring);
+      case DIRTY_READ ->
+          joinObserved(
+              history,
+              (write, read) ->
+                  !KeyHistory.isVisible(write, read) || history.isIntermediate(write, read));
+      case CONCURRENT_WRITES -> joinAccesses(writes, writes, this::commitsDuring);
       case CORRUPT_READ -> reads.stream().filter(history::isCorrupt).map(List::of);
       case MISSED_OWN_WRITE ->
           joinAccesses(
@@ -53,33 +72,34 @@ final class PhenomenonDetector {
                           .noneMatch(read::sharesTransaction));
       case STALE_READ ->
           joinMissed(history, (write, read) -> write.isCommittedBefore(read.transaction().id()));
-      case READ_AFTER_SNAPSHOT -> joinObserved(history, PhenomenonDetector::commitsDuring);
+      case READ_AFTER_SNAPSHOT -> joinObserved(history, this::commitsDuring);
       case SNAPSHOT_READ ->
           joinMissed(
               history,
               (write, read) -> read.isCommitted() && write.isCommittedBefore(read.stepIndex()));
       case UNVALIDATED_READ ->
           joinMissed(history, (write, read) -> commitsDuring(write, read) && !read.isReadOnly());
-      case UNVALIDATED_READ_ONLY -> joinMissed(history, PhenomenonDetector::commitsDuring);
-      case CYCLE -> Stream.empty();
+      case UNVALIDATED_READ_ONLY -> joinMissed(history, this::commitsDuring);
+      case CYCLE, FRACTURED_READ -> Stream.empty();
     };
   }
 
   /**
    * Returns whether {@code write} committed between the snapshot and the commit of {@code peer}.
    */
-  private static boolean commitsDuring(Access write, Access peer) {
+  private boolean commitsDuring(Access write, Access peer) {
     return write.isCommitted()
         && peer.isCommitted()
         && !write.sharesTransaction(peer)
-        && peer.snapshotIndex() < write.transaction().endIndex()
+        && (snapshotsAtBegin ? peer.transaction().id() : peer.snapshotIndex())
+            < write.transaction().endIndex()
         && write.transaction().endIndex() <= peer.transaction().endIndex();
   }
 
   /** A holder that the target aborts may have lost its locks earlier, as under wound-wait. */
   private static boolean isUnblocked(Trace trace, Access holder, Access requester) {
     return !holder.sharesTransaction(requester)
-        && holder.replyIndex() <= requester.replyIndex()
+        && GRANT_ORDER.compare(holder, requester) < 0
         && requester.replyIndex() < holder.commitIndex()
         && holder
             .transaction()

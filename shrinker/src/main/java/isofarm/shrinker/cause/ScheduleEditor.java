@@ -16,6 +16,7 @@ final class ScheduleEditor {
   /** The steps that replace each step of the trace. */
   private final List<List<Step>> slots = new ArrayList<>();
 
+  private final List<Step> prefix = new ArrayList<>();
   private int highestSession;
 
   ScheduleEditor(Trace trace) {
@@ -32,6 +33,27 @@ final class ScheduleEditor {
 
   int allocateSession() {
     return ++highestSession;
+  }
+
+  boolean isRemoved(int index) {
+    return slots.get(index).isEmpty();
+  }
+
+  /** Runs {@code transaction} without interruption before all other steps. */
+  void moveToStart(Transaction transaction) {
+    removeTransaction(transaction);
+    prefix.addAll(
+        0,
+        transaction
+            .stepIndexes()
+            .intStream()
+            .mapToObj(trace::getStep)
+            .map(ScheduleEditor::removeDelay)
+            .toList());
+  }
+
+  private static Step removeDelay(Step step) {
+    return new Step(step.session(), step.action(), step.reply(), 0);
   }
 
   ScheduleEditor removeStep(int index) {
@@ -80,9 +102,18 @@ final class ScheduleEditor {
     List<Step> moved = List.copyOf(slots.get(index));
     removeStep(index);
     for (Step step : moved) {
-      insertAfter(destinationIndex, new Step(step.session(), step.action(), step.reply(), 0));
+      insertAfter(destinationIndex, removeDelay(step));
     }
     return this;
+  }
+
+  /** Moves the operation at {@code index} from {@code transaction} to a transaction of its own. */
+  ScheduleEditor moveToNewTransaction(Transaction transaction, int index) {
+    int session = allocateSession();
+    return removeStatement(index)
+        .insertAfter(index, createStep(session, trace.getStep(transaction.id()).request()))
+        .insertAfter(index, createStep(session, trace.getStep(index).request()))
+        .insertAfter(index, createStep(session, Request.COMMIT));
   }
 
   /** Returns the schedule, in which each blocked step expects its reply after the same step. */
@@ -91,7 +122,7 @@ final class ScheduleEditor {
     for (int index = 0; index < slots.size(); index++) {
       endOffsets[index] = (index == 0 ? 0 : endOffsets[index - 1]) + slots.get(index).size();
     }
-    List<Step> schedule = new ArrayList<>();
+    List<Step> schedule = new ArrayList<>(prefix);
     for (int index = 0; index < slots.size(); index++) {
       for (Step step : slots.get(index)) {
         int replyOffset = endOffsets[Math.min(index + step.delay(), slots.size() - 1)];

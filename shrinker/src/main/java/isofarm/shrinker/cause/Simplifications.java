@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 /** The schedules that lack one property of an occurrence. Each is one experiment. */
 final class Simplifications {
   /** Longer values are replaced. */
-  static final int SHORT_VALUE_LENGTH = 12;
+  private static final int SHORT_VALUE_LENGTH = 12;
 
   private final Occurrence occurrence;
   private final Trace trace;
@@ -80,6 +80,10 @@ final class Simplifications {
     return editor.buildSchedule();
   }
 
+  static boolean hasLongValue(Request request) {
+    return request.verb().isWrite() && request.second().length() > SHORT_VALUE_LENGTH;
+  }
+
   private List<List<Step>> buildSchedules() {
     return candidates.stream().map(ScheduleEditor::buildSchedule).toList();
   }
@@ -91,9 +95,15 @@ final class Simplifications {
   }
 
   private void removeUninvolvedTransactions() {
-    trace.listTransactions().stream()
-        .filter(transaction -> !occurrence.isCoreTransaction(transaction))
-        .forEach(addCandidate()::removeTransaction);
+    List<Transaction> all =
+        trace.listTransactions().stream()
+            .filter(transaction -> !occurrence.isCoreTransaction(transaction))
+            .toList();
+    int middle = all.size() / 2;
+    for (List<Transaction> part :
+        List.of(all, all.subList(0, middle), all.subList(middle, all.size()))) {
+      part.forEach(addCandidate()::removeTransaction);
+    }
   }
 
   private void removeSteps(Predicate<Step> isRemoved) {
@@ -134,11 +144,15 @@ final class Simplifications {
     }
     if (index == transaction.id()) {
       simplifyTransaction(transaction);
-    } else if (step.reply() instanceof Reply.Failure) {
-      int startIndex = trace.getStatementStart(index);
-      addCandidate()
-          .removeStatement(startIndex)
-          .insertAfter(index + step.delay(), createStep(step.session(), Request.ROLLBACK));
+    } else if (step.reply() instanceof Reply.Failure
+        && trace.getStatementStart(index) <= trace.findCommitIndex(transaction)) {
+      ScheduleEditor editor = addCandidate();
+      transaction
+          .stepIndexes()
+          .intStream()
+          .filter(later -> later >= trace.getStatementStart(index))
+          .forEach(editor::removeStep);
+      editor.insertAfter(index + step.delay(), createStep(step.session(), Request.ROLLBACK));
     } else if (step.hasVerb(Verb.ROLLBACK) && trace.findCommitIndex(transaction) == index) {
       addCandidate().replaceRequest(index, Request.COMMIT);
     }
@@ -147,7 +161,9 @@ final class Simplifications {
     }
   }
 
-  /** Joins the RESUME at {@code index} with the earlier steps of its statement, at either end. */
+  /**
+   * Removes the pause before the RESUME at {@code index}, or moves it to an earlier pause point.
+   */
   private void removePause(int index) {
     int startIndex = trace.getStatementStart(index);
     int[] earlierIndexes =
@@ -157,6 +173,7 @@ final class Simplifications {
     if (earlierIndexes.length > 0 && earlierIndexes[earlierIndexes.length - 1] < index - 1) {
       addCandidate().moveStep(index, earlierIndexes[earlierIndexes.length - 1]);
       moveSteps(IntList.of(earlierIndexes), index - 1);
+      addCandidate().moveStep(earlierIndexes[earlierIndexes.length - 1], index - 1);
     }
   }
 
@@ -217,44 +234,46 @@ final class Simplifications {
   private void replaceOperation(Transaction transaction, int index) {
     Request request = trace.getStep(index).request();
     if (!occurrence.isCoreStep(index)) {
-      if (request.verb() != Verb.GET || !trace.hasPrivateKey(index)) {
+      if (!trace.isPrivateRead(index)) {
         addCandidate().replaceRequest(index, createPrivateRead());
       }
       if (request.verb().isWrite() && !trace.hasPrivateKey(index)) {
-        addCandidate().replaceRequest(index, createPut(findUnusedName()));
+        addCandidate().replaceRequest(index, createWrite(Verb.PUT, findUnusedName(), 0));
       }
       if (occurrence.isCoreTransaction(transaction) && request.verb().isWrite()) {
-        moveToNewTransaction(transaction, index);
+        addCandidate().moveToNewTransaction(transaction, index);
       }
     }
-    listPlainerRequests(request).forEach(each -> addCandidate().replaceRequest(index, each));
+    if (request.verb() == Verb.SCAN) {
+      replaceScan(index);
+    } else if (request.verb() == Verb.GETFORUPDATE) {
+      addCandidate().replaceRequest(index, new Request(Verb.GET, request.first(), ""));
+    } else if (request.verb() == Verb.APPEND || request.verb() == Verb.DELETE) {
+      addCandidate().replaceRequest(index, createWrite(Verb.PUT, request.first(), request.form()));
+    }
+    if (hasLongValue(request)) {
+      addCandidate()
+          .replaceRequest(index, createWrite(request.verb(), request.first(), request.form()));
+    }
   }
 
-  private void moveToNewTransaction(Transaction transaction, int index) {
+  /** Replaces a scan by a GET of one written key in its range, or of each. */
+  private void replaceScan(int index) {
+    Step scan = trace.getStep(index);
+    List<Request> reads =
+        trace.getSteps().stream()
+            .filter(step -> step.isOperation() && step.request().verb().isWrite())
+            .map(step -> step.request().first())
+            .filter(scan.request()::coversKey)
+            .distinct()
+            .sorted()
+            .map(key -> new Request(Verb.GET, key, ""))
+            .toList();
+    reads.forEach(read -> addCandidate().replaceRequest(index, read));
     ScheduleEditor editor = addCandidate().removeStatement(index);
-    int session = editor.allocateSession();
-    editor
-        .insertAfter(index, createStep(session, trace.getStep(transaction.id()).request()))
-        .insertAfter(index, createStep(session, trace.getStep(index).request()))
-        .insertAfter(index, createStep(session, Request.COMMIT));
-  }
-
-  private List<Request> listPlainerRequests(Request request) {
-    String key = request.first();
-    return switch (request.verb()) {
-      case GETFORUPDATE -> List.of(new Request(Verb.GET, key, ""));
-      case SCAN ->
-          trace.getSteps().stream()
-              .filter(step -> step.isOperation() && step.request().verb().isWrite())
-              .map(step -> new Request(Verb.GET, step.request().first(), ""))
-              .filter(read -> request.coversKey(read.first()))
-              .distinct()
-              .toList();
-      case APPEND, DELETE -> List.of(createPut(key));
-      case PUT ->
-          request.second().length() > SHORT_VALUE_LENGTH ? List.of(createPut(key)) : List.of();
-      default -> List.of();
-    };
+    for (Request read : reads) {
+      editor.insertAfter(index, new Step(scan.session(), read, Reply.NIL, scan.delay()));
+    }
   }
 
   private static boolean isFirstOperation(Transaction transaction, int index) {
@@ -266,8 +285,8 @@ final class Simplifications {
   }
 
   /** The terminator keeps the value distinct from elements that are appended to it. */
-  private Request createPut(String key) {
-    return new Request(Verb.PUT, key, findUnusedName() + Request.ELEMENT_TERMINATOR);
+  private Request createWrite(Verb verb, String key, int form) {
+    return new Request(verb, key, findUnusedName() + Request.ELEMENT_TERMINATOR, form);
   }
 
   /** Returns a name that is no prefix of a key or a value of the trace. */

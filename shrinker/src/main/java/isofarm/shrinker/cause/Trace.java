@@ -13,12 +13,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Recorded steps, indexed by transaction and by key. */
 final class Trace {
   private final List<Step> steps;
   private final Transactions transactions;
+  private final Map<Integer, Integer> firstIdsBySession = new HashMap<>();
   private final NavigableMap<String, KeyHistory> histories = new TreeMap<>();
 
   Trace(List<Step> steps) {
@@ -30,6 +33,7 @@ final class Trace {
       }
     }
     for (Transaction transaction : listTransactions()) {
+      firstIdsBySession.putIfAbsent(transaction.session(), transaction.id());
       for (Statement operation : transaction.operations()) {
         if (!(operation.reply() instanceof Reply.Failure)) {
           addOperation(transaction, operation);
@@ -67,20 +71,37 @@ final class Trace {
     return histories.values();
   }
 
-  /** Returns whether no other operation accesses the key of the operation at {@code stepIndex}. */
-  boolean hasPrivateKey(int stepIndex) {
-    Request request = getStep(stepIndex).request();
-    return request.verb() != Verb.SCAN
-        && steps.stream()
-                .filter(step -> step.isOperation() && step.request().coversKey(request.first()))
-                .count()
-            == 1;
+  /** Returns whether the step at {@code index} is the only access of its key. */
+  boolean hasPrivateKey(int index) {
+    Step step = getStep(index);
+    if (!step.isOperation() || step.hasVerb(Verb.SCAN)) {
+      return false;
+    }
+    KeyHistory history = getKeyHistory(step.request().first());
+    // A scan of a key that is never written has no relation to other reads of it.
+    return Stream.concat(history.getWrites().stream(), history.getReads().stream())
+        .allMatch(
+            access ->
+                access.stepIndex() == index
+                    || (access.verb() == Verb.SCAN && history.getWrites().isEmpty()));
+  }
+
+  boolean isPrivateRead(int index) {
+    return getStep(index).hasVerb(Verb.GET) && hasPrivateKey(index);
+  }
+
+  /** Returns whether the step at {@code index} paused, and another session ran meanwhile. */
+  boolean isPausedSwitch(int index) {
+    return Reply.isYield(getStep(index).reply())
+        && index + 1 < countSteps()
+        && (getStep(index + 1).session() != getStep(index).session()
+            || IntStream.range(0, index)
+                .anyMatch(earlier -> earlier + getStep(earlier).delay() == index));
   }
 
   /** Returns whether an earlier transaction ran on the session of {@code transaction}. */
   boolean reusesSession(Transaction transaction) {
-    return listTransactions().stream()
-        .anyMatch(each -> each.session() == transaction.session() && each.id() < transaction.id());
+    return firstIdsBySession.getOrDefault(transaction.session(), 0) < transaction.id();
   }
 
   /** Returns whether no other step lies between the steps of {@code transaction}. */

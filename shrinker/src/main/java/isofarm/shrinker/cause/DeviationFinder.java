@@ -1,0 +1,82 @@
+package isofarm.shrinker.cause;
+
+import isofarm.config.ConsistencyModel;
+import isofarm.execution.replay.Replayer;
+import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Request;
+import isofarm.shrinker.cause.Grafts.Graft;
+import java.util.Optional;
+
+/**
+ * Finds the point at which a trace leaves the rules that its build usually follows.
+ *
+ * @param begin the BEGIN request for probes
+ */
+record DeviationFinder(
+    ConsistencyModel model,
+    Baseline baseline,
+    PhenomenonDetector detector,
+    Request begin,
+    Replayer replayer) {
+  /** Drift of 10% hides a graft's phenomenon in one of 1,000 classifications. */
+  private static final int GRAFT_ATTEMPT_COUNT = 3;
+
+  /** An occurrence of a phenomenon that the model forbids or that the build usually prevents. */
+  record Deviation(Phenomenon phenomenon, Occurrence occurrence) {}
+
+  Optional<Deviation> findDeviation(Trace trace) throws InterruptedException {
+    for (Phenomenon phenomenon : Phenomenon.values()) {
+      Optional<Occurrence> occurrence = detector.findOccurrence(phenomenon, trace);
+      if (occurrence.isEmpty()) {
+        continue;
+      }
+      Deviation candidate = new Deviation(phenomenon, occurrence.get());
+      if (isDeviant(phenomenon)) {
+        return Optional.of(candidate);
+      }
+      Optional<Deviation> staleRead =
+          phenomenon == Phenomenon.SNAPSHOT_READ ? testGraft(candidate) : Optional.empty();
+      if (staleRead.isPresent()) {
+        return staleRead;
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns a more basic deviation that a minimal one implies, or else its own phenomenon. */
+  Optional<Deviation> generalizeDeviation(Deviation minimal) throws InterruptedException {
+    Optional<Deviation> grafted = testGraft(minimal);
+    return grafted.isPresent() ? grafted : findDeviation(minimal.occurrence().trace());
+  }
+
+  private Optional<Deviation> testGraft(Deviation deviation) throws InterruptedException {
+    Optional<Graft> graft = Grafts.findGraft(deviation.phenomenon(), deviation.occurrence());
+    if (graft.isEmpty() || !isDeviant(graft.get().phenomenon())) {
+      return Optional.empty();
+    }
+    Phenomenon basic = graft.get().phenomenon();
+    return new Experiments(replayer, ReplayMode.ACCELERATED, detector.createOracle(basic))
+        .findHit(graft.get().schedule(), GRAFT_ATTEMPT_COUNT)
+        .map(hit -> new Deviation(basic, hit));
+  }
+
+  private boolean isDeviant(Phenomenon phenomenon) throws InterruptedException {
+    boolean isSerializable = model.implies(ConsistencyModel.SERIALIZABLE);
+    boolean hasSnapshots = model.implies(ConsistencyModel.SNAPSHOT_ISOLATION);
+    return switch (phenomenon) {
+      case DIRTY_READ, CORRUPT_READ, MISSED_OWN_WRITE, STALE_READ -> true;
+      case SNAPSHOT_READ -> false;
+      case CYCLE -> isSerializable;
+      case FRACTURED_READ -> hasSnapshots;
+      case CONCURRENT_WRITES -> (hasSnapshots && !isSerializable) || isPrevented(phenomenon);
+      // Only a build with snapshots has a reason to prevent concurrent blind writes.
+      case READ_AFTER_SNAPSHOT ->
+          isDeviant(Phenomenon.CONCURRENT_WRITES) || isPrevented(phenomenon);
+      default -> isPrevented(phenomenon);
+    };
+  }
+
+  private boolean isPrevented(Phenomenon phenomenon) throws InterruptedException {
+    return !baseline.isUsual(phenomenon, begin, replayer);
+  }
+}

@@ -1,0 +1,46 @@
+package isofarm.shrinker.cause;
+
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import java.util.List;
+import java.util.Optional;
+
+/** Edits that test whether a phenomenon is only a special case of a more basic one. */
+final class Grafts {
+  /** A schedule, and the phenomenon that it shows if the hypothesis is true. */
+  record Graft(List<Step> schedule, Phenomenon phenomenon) {}
+
+  private Grafts() {}
+
+  static Optional<Graft> findGraft(Phenomenon phenomenon, Occurrence occurrence) {
+    if (occurrence.core().size() != 2) {
+      return Optional.empty();
+    }
+    Access write = occurrence.core().get(0);
+    Access peer = occurrence.core().get(1);
+    ScheduleEditor editor = new ScheduleEditor(occurrence.trace());
+    Request put = new Request(Verb.PUT, peer.key(), "graft" + Request.ELEMENT_TERMINATOR);
+    return switch (phenomenon) {
+      // The key may be absent for another reason than the delete.
+      case DIRTY_READ, READ_AFTER_SNAPSHOT ->
+          createGraft(editor.replaceRequest(write.stepIndex(), put), Phenomenon.STALE_READ)
+              .filter(unusedGraft -> write.verb() == Verb.DELETE);
+      // A new transaction may miss the write too.
+      case SNAPSHOT_READ ->
+          createGraft(
+              editor.moveToNewTransaction(peer.transaction(), peer.stepIndex()),
+              Phenomenon.STALE_READ);
+      // A write in the position of the read may be unprotected too.
+      case UNBLOCKED_READ, UNBLOCKED_WRITE ->
+          createGraft(editor.replaceRequest(peer.stepIndex(), put), Phenomenon.UNBLOCKED_OVERWRITE);
+      case UNVALIDATED_READ, UNVALIDATED_READ_ONLY ->
+          createGraft(editor.replaceRequest(peer.stepIndex(), put), Phenomenon.CONCURRENT_WRITES);
+      default -> Optional.empty();
+    };
+  }
+
+  private static Optional<Graft> createGraft(ScheduleEditor editor, Phenomenon phenomenon) {
+    return Optional.of(new Graft(editor.buildSchedule(), phenomenon));
+  }
+}
