@@ -125,7 +125,7 @@ class ProofMutationTest {
 
   @Test
   void keepsALateReplyToAnEarlierStatementInTheProofPrefix() {
-    List<Step> steps = Notation.parseSteps("3:d:x 3:w:x:3 3:c 1:r:x 1:c 4:x");
+    List<Step> steps = Notation.parseSteps("3:d:x 3:w:x:3 3:c 3:r:x 3:c 4:x");
     steps.set(1, new Step(3, steps.get(1).action(), Reply.OK, steps.size() - 2));
     Anomaly staleRead = Checker.checkSteps(steps, MODEL).anomalies().get(0);
 

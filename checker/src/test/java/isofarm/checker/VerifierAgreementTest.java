@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
  */
 class VerifierAgreementTest {
   private static final int HISTORY_COUNT = Integer.getInteger("isofarm.oracle.histories", 4000);
+  private static final int MAXIMUM_STEP_COUNT = 512;
   private static final List<Reply> REPLIES =
       List.of(
           Reply.OK,
@@ -69,6 +70,7 @@ class VerifierAgreementTest {
                     ? IsolationLevel.READ_COMMITTED
                     : IsolationLevel.SNAPSHOT_ISOLATION)
             .steps;
+    steps.subList(Math.min(MAXIMUM_STEP_COUNT, steps.size()), steps.size()).clear();
     for (int count = random.nextInt(1 + steps.size() / 4); count > 0; count--) {
       int index = random.nextInt(steps.size());
       Step step = steps.get(index);

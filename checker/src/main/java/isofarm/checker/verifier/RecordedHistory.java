@@ -18,7 +18,7 @@ interface RecordedHistory {
     boolean precedesInSession(Summary other) {
       return session >= 0
           && session == other.session
-          && (start >= 0 && other.start >= 0 ? start < other.start : end < other.end);
+          && (Math.min(start, other.start) >= 0 ? start < other.start : end < other.end);
     }
   }
 
