@@ -28,6 +28,7 @@ descriptor. The marker is therefore also the soft `RLIMIT_RSS`, which Linux igno
 
 As PID 1 the JVM kept one zombie for each PostgreSQL instance: the shell that translates the stop signal exited before
 its server. That shell now waits, and as PID 1 the launcher stays a shell, which reaps the orphans of any target.
+Ten seconds of replays left 276 zombies before, and none after.
 
 ## Cost
 

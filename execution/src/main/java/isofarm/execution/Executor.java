@@ -220,12 +220,17 @@ public final class Executor {
       return;
     }
     instance.checkHealth();
-    Session latest = sessions.getOutstanding().get(sessions.getOutstanding().size() - 1);
+    List<Session> waiters = sessions.getOutstanding();
+    Session latest = waiters.get(waiters.size() - 1);
     if (!sessions.hasPossibleHolder(latest) || ++consecutiveStallCount > MAX_CONSECUTIVE_STALLS) {
       throw TargetFailureException.forTimeout(
           latest.request.verb().name(), instance.getStatementTimeout());
     }
-    sessions.closeSession(latest);
+    // Any of the waiters may be deadlocked, so all but the earliest are cancelled. A sole waiter is
+    // too.
+    do {
+      sessions.closeSession(waiters.get(waiters.size() - 1));
+    } while (waiters.size() > 1);
   }
 
   private void settleTarget(@Nullable Session released) throws InterruptedException {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,11 +18,12 @@ import java.util.Map;
 /**
  * A server written from the protocol page alone, sharing no code with the product or the stand-in:
  * a thread per connection, exclusive locks, no deadlock detection, and replies written in pieces.
- * System properties: waits, lockTimeoutMillis, delayMillis, defect.
+ * System properties: waits, lockTimeoutMillis, noticesClose, delayMillis, defect.
  */
 public final class ThreadedServer {
   private static final boolean HAS_WAITS = Boolean.getBoolean("waits");
   private static final long LOCK_TIMEOUT_MILLIS = Long.getLong("lockTimeoutMillis", 3_600_000);
+  private static final boolean NOTICES_CLOSE = Boolean.getBoolean("noticesClose");
   private static final long DELAY_MILLIS = Long.getLong("delayMillis", 0);
   private static final String DEFECT = System.getProperty("defect", "");
 
@@ -33,6 +35,7 @@ public final class ThreadedServer {
 
   private final int sessionId;
   private Map<String, String> writes;
+  private Socket socket;
 
   private ThreadedServer(int sessionId) {
     this.sessionId = sessionId;
@@ -50,6 +53,7 @@ public final class ThreadedServer {
   }
 
   private void serveConnection(Socket socket) {
+    this.socket = socket;
     try (socket) {
       socket.setTcpNoDelay(true);
       DataInputStream input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
@@ -127,7 +131,10 @@ public final class ThreadedServer {
         endTransaction(false);
         return "-ABORTED lock timeout";
       }
-      LATCH.wait(remainingMillis);
+      if (NOTICES_CLOSE && isClosedByClient()) {
+        throw new InterruptedException();
+      }
+      LATCH.wait(NOTICES_CLOSE ? 20 : remainingMillis);
     }
     if (words.size() == 3) {
       writes.put(key, words.get(2));
@@ -135,6 +142,19 @@ public final class ThreadedServer {
     }
     String value = writes.getOrDefault(key, DATA.get(key));
     return value == null ? "$-1" : encodeBulk(value);
+  }
+
+  private boolean isClosedByClient() {
+    try {
+      socket.setSoTimeout(1);
+      try {
+        return socket.getInputStream().read() < 0;
+      } finally {
+        socket.setSoTimeout(0);
+      }
+    } catch (IOException e) {
+      return !(e instanceof SocketTimeoutException);
+    }
   }
 
   private String endTransaction(boolean commits) {

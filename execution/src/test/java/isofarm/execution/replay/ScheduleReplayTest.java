@@ -116,6 +116,17 @@ class ScheduleReplayTest {
   }
 
   @Test
+  void deadlockWithLaterWaitersIsNoHangOnATargetWithoutWaits() throws Exception {
+    Replay replay =
+        replaySteps(
+            TestTargets.createThreadedSpec(Duration.ofSeconds(3), "noticesClose=true"),
+            parseSteps(DEADLOCK + "3 BEGIN\n3 GET x\n4 BEGIN\n4 GET x\n1 COMMIT"));
+
+    assertThat(replay.failures()).isEmpty();
+    assertThat(replay.steps()).endsWith(parseSteps("1 COMMIT").get(0));
+  }
+
+  @Test
   void stepsOfANewlyBlockedSessionWaitWhileOthersGoOn() throws Exception {
     Replay replay =
         replayOnStandin(
