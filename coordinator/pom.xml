@@ -20,7 +20,7 @@
     </dependency>
     <dependency>
       <groupId>isofarm</groupId>
-      <artifactId>isofarm-shrinker</artifactId>
+      <artifactId>isofarm-search</artifactId>
     </dependency>
     <dependency>
       <groupId>isofarm</groupId>

@@ -12,7 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>isofarm</groupId>
-      <artifactId>isofarm-search</artifactId>
+      <artifactId>isofarm-execution</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>isofarm</groupId>
+      <artifactId>isofarm-checker</artifactId>
     </dependency>
     <dependency>
       <groupId>isofarm</groupId>

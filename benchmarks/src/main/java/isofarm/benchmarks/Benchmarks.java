@@ -11,9 +11,7 @@ import isofarm.benchmarks.fault.ObserveCommand;
 import isofarm.benchmarks.fault.UploadCommand;
 import isofarm.benchmarks.replication.ReplicationBenchmark;
 import isofarm.benchmarks.search.SearchBenchmark;
-import isofarm.benchmarks.shrinker.DriftBenchmark;
-import isofarm.benchmarks.shrinker.FloodBenchmark;
-import isofarm.benchmarks.shrinker.GroupingBenchmark;
+import isofarm.benchmarks.shrinker.CaseBenchmark;
 import isofarm.benchmarks.shrinker.KillBenchmark;
 import isofarm.benchmarks.shrinker.LargeHistoryBenchmark;
 import isofarm.benchmarks.standin.StandinBenchmark;
@@ -47,9 +45,7 @@ public final class Benchmarks {
     // Search.
     commandLine.addSubcommand(new SearchBenchmark());
     // Shrinker.
-    commandLine.addSubcommand(new DriftBenchmark());
-    commandLine.addSubcommand(new FloodBenchmark());
-    commandLine.addSubcommand(new GroupingBenchmark());
+    commandLine.addSubcommand(new CaseBenchmark());
     commandLine.addSubcommand(new KillBenchmark());
     commandLine.addSubcommand(new LargeHistoryBenchmark());
     // Real databases.

@@ -2,6 +2,7 @@ package isofarm.shrinker;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import isofarm.base.EnumNames;
+import isofarm.shrinker.trial.ReplayCost;
 
 /**
  * The state of a running shrink.
@@ -11,9 +12,9 @@ import isofarm.base.EnumNames;
 public record ShrinkProgress(Stage stage, int operationCount, ReplayCost cost) {
   /** The stages in their usual order; a shrink can return to an earlier one. */
   public enum Stage {
-    CUTTING,
     REDUCING,
     SIMPLIFYING,
+    STABILIZING,
     CONFIRMING,
     CHECKING_MINIMALITY,
     GROUPING;

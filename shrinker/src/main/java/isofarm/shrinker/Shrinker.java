@@ -3,19 +3,40 @@ package isofarm.shrinker;
 import isofarm.config.ConsistencyModel;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Counterexample;
-import isofarm.history.finding.Finding;
+import isofarm.history.run.ReplayMode;
 import isofarm.shrinker.cause.CauseClassifier;
+import isofarm.shrinker.publication.CauseCache;
+import isofarm.shrinker.publication.ProgressTracker;
+import isofarm.shrinker.publication.Publisher;
+import isofarm.shrinker.reduction.Reducer;
+import isofarm.shrinker.reduction.SearchContext;
+import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.trial.BudgetExceededException;
+import isofarm.shrinker.trial.ReplayCost;
+import isofarm.shrinker.trial.TrialRunner;
 import isofarm.target.TargetInfo;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The entry points of the REDUCE and PUBLISH jobs. */
+/**
+ * The two jobs that turn a finding into a case. An interrupt ends a job and cancels its queued
+ * replays; an exception of the replayer passes through. Not thread-safe.
+ */
 public final class Shrinker {
+  /** The statements of a first reduction: a few seconds on a fast target. */
+  private static final long FIRST_REDUCTION_BUDGET = 100_000;
+
+  /** The budget of any other job, before the effort's factor. */
+  private static final long BUDGET = 4000 * ReplayCost.STATEMENTS_PER_START;
+
+  /** The attempts of {@link #shrinkFinding} at each job. */
+  private static final int ATTEMPT_COUNT = 4;
+
   private final ConsistencyModel model;
-  private final CauseClassifier classifier;
-  private final Replayer replayer;
-  private final ShrinkListener listener;
-  private ReplayCost cost = new ReplayCost(0, 0, 0);
+  private final TargetInfo target;
+  private final CauseCache causes;
+  private final ProgressTracker progress;
+  private final TrialRunner runner;
 
   public Shrinker(
       ConsistencyModel model,
@@ -24,55 +45,106 @@ public final class Shrinker {
       Replayer replayer,
       ShrinkListener listener) {
     this.model = model;
-    this.classifier = classifier;
-    this.replayer = replayer;
-    this.listener = listener;
+    this.target = target;
+    causes = new CauseCache(reduced -> classifier.classifyCounterexample(reduced, replayer));
+    progress = new ProgressTracker(listener);
+    runner = new TrialRunner(replayer, progress::reportCost);
   }
 
-  public static ShrinkResult shrinkFinding(
-      Finding finding,
-      @Nullable Counterexample checkpoint,
-      Replayer replayer,
-      ShrinkListener listener)
-      throws InterruptedException {
-    return LegacyShrinker.shrinkFinding(
-        finding.origin().model(), finding.counterexample(), checkpoint, replayer, listener);
-  }
-
+  /** Returns the cost of the replays so far, without those of the classifier. */
   public ReplayCost getCost() {
-    return cost;
+    return runner.getCost();
   }
 
+  /**
+   * Reduces and classifies {@code finding}. Returns nothing if it did not reproduce.
+   *
+   * @param effort the number of earlier attempts; at 0 the reduction uses only a reused process
+   */
   public Optional<ReducedFinding> reduceFinding(Counterexample finding, int effort)
       throws InterruptedException {
-    return shrinkToCase(finding, null)
-        .map(each -> new ReducedFinding(each.schedule().counterexample(), each.cause(), true));
+    progress.recordStored(finding);
+    Optional<Recording> reduced = reduceInMode(finding, effort, ReplayMode.ACCELERATED);
+    if (reduced.isEmpty() && effort > 0) {
+      reduced = reduceInMode(finding, effort, ReplayMode.FRESH);
+    }
+    return reduced.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new ReducedFinding(reduced.get().toCounterexample(), causes.findCause(reduced.get())));
   }
 
+  /**
+   * Makes a case of the first that fails on a fresh instance: {@code checkpoint}, {@code reduced},
+   * or a new reduction of {@code finding}. Returns nothing if none does, or if 1-minimality stays
+   * undecided.
+   *
+   * @param effort the number of earlier attempts
+   */
   public Optional<MinimalCase> publishCase(
       Counterexample finding,
       ReducedFinding reduced,
       @Nullable Counterexample checkpoint,
       int effort)
       throws InterruptedException {
-    return shrinkToCase(finding, checkpoint == null ? reduced.counterexample() : checkpoint);
+    progress.recordStored(checkpoint == null ? finding : checkpoint);
+    SearchContext context = new SearchContext(runner, model, target, effort);
+    Publisher publisher = new Publisher(context, causes, progress);
+    Recording own = Recording.fromCounterexample(reduced.counterexample());
+    causes.putCause(own, reduced.cause());
+    Optional<Recording> candidate =
+        checkpoint == null
+            ? Optional.empty()
+            : publisher.findCandidate(Recording.fromCounterexample(checkpoint));
+    if (candidate.isEmpty()) {
+      candidate = publisher.findCandidate(own);
+    }
+    if (candidate.isEmpty()) {
+      Optional<Recording> fresh = reduceInMode(finding, effort + 1, ReplayMode.FRESH);
+      if (fresh.isEmpty()) {
+        return Optional.empty();
+      }
+      own = fresh.get();
+      candidate = publisher.findCandidate(own);
+    }
+    runner.setBudget(BUDGET * context.getEffortFactor());
+    try {
+      return publisher.publishCase(candidate.orElse(own), own);
+    } catch (BudgetExceededException e) {
+      return Optional.empty();
+    } finally {
+      runner.clearBudget();
+    }
   }
 
-  private Optional<MinimalCase> shrinkToCase(
+  /** Runs both jobs with their retries, resuming from {@code checkpoint} if that reproduces. */
+  public Optional<MinimalCase> shrinkFinding(
       Counterexample finding, @Nullable Counterexample checkpoint) throws InterruptedException {
-    ShrinkResult result =
-        LegacyShrinker.shrinkFinding(model, finding, checkpoint, replayer, listener);
-    cost = result.cost();
-    if (!(result instanceof ShrinkResult.Shrunk shrunk) || shrunk.minimality() == null) {
-      return Optional.empty();
+    Optional<ReducedFinding> reduced = Optional.empty();
+    for (int effort = 0; effort < ATTEMPT_COUNT && reduced.isEmpty(); effort++) {
+      reduced = checkpoint == null ? reduced : reduceFinding(checkpoint, effort);
+      reduced = reduced.isPresent() ? reduced : reduceFinding(finding, effort);
     }
-    return Optional.of(
-        new MinimalCase(
-            new LabeledSchedule(
-                shrunk.counterexample(), shrunk.label(), shrunk.replays(), shrunk.targetLog()),
-            shrunk.minimality(),
-            classifier.classifyCounterexample(shrunk.counterexample(), replayer),
-            null,
-            null));
+    Optional<MinimalCase> result = Optional.empty();
+    for (int effort = 0;
+        effort < ATTEMPT_COUNT && reduced.isPresent() && result.isEmpty();
+        effort++) {
+      result = publishCase(finding, reduced.get(), null, effort);
+    }
+    return result;
+  }
+
+  private Optional<Recording> reduceInMode(Counterexample finding, int effort, ReplayMode mode)
+      throws InterruptedException {
+    SearchContext context = new SearchContext(runner, model, target, effort);
+    progress.enterStage(ShrinkProgress.Stage.REDUCING);
+    runner.setBudget(effort == 0 ? FIRST_REDUCTION_BUDGET : BUDGET * context.getEffortFactor() / 2);
+    try {
+      return new Reducer(context, finding, progress::saveCheckpoint).reduceFinding(mode);
+    } catch (BudgetExceededException e) {
+      return Optional.empty();
+    } finally {
+      runner.clearBudget();
+    }
   }
 }

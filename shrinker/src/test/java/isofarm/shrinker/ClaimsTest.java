@@ -1,21 +1,23 @@
 package isofarm.shrinker;
 
 import static isofarm.shrinker.Scripts.LOST_UPDATE;
-import static isofarm.shrinker.ShrinkerTest.shrinkFinding;
+import static isofarm.shrinker.Shrunk.shrinkFinding;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.Label;
-import isofarm.history.finding.Minimality;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Action;
 import isofarm.history.step.Step;
-import isofarm.shrinker.ReplayReport.Outcome;
-import isofarm.shrinker.ShrinkResult.Shrunk;
-import isofarm.shrinker.edit.Recording;
+import isofarm.shrinker.cause.CauseClassifier;
+import isofarm.shrinker.publication.CauseCache;
+import isofarm.shrinker.publication.LabelSeries;
+import isofarm.shrinker.schedule.Recording;
 import isofarm.standin.engine.Bug;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
@@ -42,48 +44,90 @@ class ClaimsTest {
   }
 
   private static long countOperations(List<Step> schedule) {
-    return schedule.stream().filter(step -> step.request().verb().isOperation()).count();
+    return schedule.stream().filter(Step::isOperation).count();
   }
 
   @ParameterizedTest
   @CsvSource({"0, CONFIRMED", "1, CONFIRMED", "2, FLAKY"})
   void findingNeedsNineOfTen(int missCount, Label expected) throws Exception {
-    assertThat(Confirmation.confirmFinding(finding, missFirstRuns(missCount)))
-        .isEqualTo(new Confirmation(expected, new ReplayCounts(10, 10 - missCount)));
+    LabeledSchedule result = LabelSeries.labelFinding(finding, missFirstRuns(missCount));
+
+    assertThat(result.label()).isEqualTo(expected);
+    assertThat(result.replays()).isEqualTo(new ReplayCounts(10, 10 - missCount));
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 20, CONFIRMED", "1, 40, CONFIRMED", "4, 40, CONFIRMED", "5, 20, FLAKY"})
-  void caseNeedsTwentyOfTwentyOrThirtySixOfForty(int missCount, int runCount, Label expected)
+  @CsvSource({"0, 20, CONFIRMED", "1, 29, CONFIRMED", "4, 56, CONFIRMED", "6, 20, FLAKY"})
+  void eachMissLengthensTheSeries(int missCount, int runCount, Label expected) throws Exception {
+    // The first fresh replay is the verification, and the series follows it.
+    Replayer replayer =
+        failWhen(
+            (schedule, mode) ->
+                mode == ReplayMode.ACCELERATED
+                    || counter.incrementAndGet() == 1
+                    || (counter.get() > 1 + missCount && schedule.size() <= 8));
+
+    Shrunk result = shrinkFinding(finding, replayer);
+
+    assertThat(result.label()).isEqualTo(expected);
+    assertThat(result.replays()).isEqualTo(new ReplayCounts(runCount, runCount - missCount));
+  }
+
+  @Test
+  void removalThatFailsHalfTheTimeAndOnlyWithExactKeysIsFound() throws Exception {
+    Finding padded = buggy.recordFinding(WITH_EXTRA_READ);
+    SplittableRandom random = new SplittableRandom(1);
+    // Without RESET, a reused process sees other keys.
+    Replayer replayer =
+        failWhen(
+            (schedule, mode) ->
+                countOperations(schedule) > 4
+                    || (mode == ReplayMode.FRESH && random.nextBoolean()));
+    int reducibleCount = 0;
+
+    for (int trial = 0; trial < 200; trial++) {
+      reducibleCount +=
+          shrinkFinding(padded, replayer).counterexample().countOperations() > 4 ? 1 : 0;
+    }
+
+    // At the error probability of 0.001, three or more occur once in 900 seeds.
+    assertThat(reducibleCount).isLessThan(3);
+  }
+
+  @Test
+  void removalWithAnotherAnomalyTypeBecomesTheCaseAndTheLargerScheduleIsRetained()
       throws Exception {
-    CaseSeries series =
-        CaseSeries.runSeries(
-            new TrialRunner(missFirstRuns(missCount)),
-            buggy.getModel(),
-            Recording.fromCounterexample(finding.counterexample()));
+    InMemoryBuild skewed = InMemoryBuild.withBugs(Bug.READ_SKEW);
+    String script =
+        "1 GET y; 2 GET x; 2 PUT x 1; 2 PUT y 2; 2 COMMIT; 1 GET x; 1 PUT x 3; 1 COMMIT";
+    Finding larger = buggy.recordFinding(script);
+    List<Action> actions = larger.counterexample().steps().stream().map(Step::action).toList();
+    Replayer replayer =
+        new SynchronousReplayer(
+            (schedule, mode) ->
+                (schedule.stream().map(Step::action).toList().equals(actions) ? buggy : skewed)
+                    .replaySchedule(schedule, mode)
+                    .join());
 
-    assertThat(series.getLabel()).isEqualTo(expected);
-    assertThat(series.getCounts()).isEqualTo(new ReplayCounts(runCount, runCount - missCount));
+    Shrunk result = shrinkFinding(larger, replayer);
+
+    assertThat(result.counterexample().failure().anomaly()).isEqualTo("read-skew");
+    ShrinkerTest.assertMinimalFailure(skewed, result);
+    assertThat(result.minimal().retained().counterexample().failure().anomaly())
+        .isEqualTo("lost-update");
+    assertThat(result.minimal().retained().label()).isEqualTo(Label.CONFIRMED);
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "4, 20, 20, 0.5, 20",
-    "4, 40, 36, 0.5, 20",
-    "4, 20, 10, 0.25, 49",
-    "4, 20, 1, 0.05, 270",
-    "40, 20, 20, 0.9, 6",
-    "100, 20, 20, 0.99, 3",
-    "259, 40, 39, 0.5, 20",
-    "5000, 20, 20, 0.999, 2"
-  })
-  void repeatsFollowFromTheStatedFloor(
-      int operationCount, int runs, int hits, double floor, int repeatCount) {
-    Minimality minimality =
-        RepeatPolicy.chooseMinimality(operationCount, new ReplayCounts(runs, hits));
+  @Test
+  void exceptionInTheClassifierGivesAProvisionalCause() throws Exception {
+    CauseCache causes =
+        new CauseCache(
+            counterexample -> {
+              throw new IndexOutOfBoundsException();
+            });
 
-    assertThat(minimality).isEqualTo(new Minimality(floor, 1e-6));
-    assertThat(RepeatPolicy.countRepeats(minimality)).isEqualTo(repeatCount);
+    assertThat(causes.findCause(Recording.fromCounterexample(finding.counterexample())))
+        .isEqualTo(CauseClassifier.guessCause(finding.counterexample()));
   }
 
   @Test
@@ -98,8 +142,8 @@ class ClaimsTest {
 
     assertThat(result.counterexample().countOperations()).isEqualTo(4);
     assertThat(result.label()).isEqualTo(Label.FLAKY);
-    assertThat(result.smallestConfirmed().counterexample().countOperations()).isEqualTo(5);
-    assertThat(result.smallestConfirmed().replays()).isEqualTo(new ReplayCounts(20, 20));
+    assertThat(result.minimal().confirmed().counterexample().countOperations()).isEqualTo(5);
+    assertThat(result.minimal().confirmed().replays()).isEqualTo(new ReplayCounts(20, 20));
   }
 
   @Test
@@ -124,42 +168,6 @@ class ClaimsTest {
                     : SynchronousReplayer.createDivergedReplay(
                         schedule, counter.incrementAndGet()));
 
-    Shrunk result = shrinkFinding(buggy.recordFinding(WITH_EXTRA_READ), replayer);
-
-    assertThat(result.counterexample().countOperations()).isEqualTo(5);
-    assertThat(result.minimality()).isNull();
-  }
-
-  @Test
-  void replayHasThreeOutcomes() throws Exception {
-    assertThat(replayOnce(buggy).outcome()).isEqualTo(Outcome.REPRODUCED);
-    assertThat(replayOnce(correct).outcome()).isEqualTo(Outcome.ABSENT);
-    assertThat(replayOnce(SynchronousReplayer.createDiverging()).outcome())
-        .isEqualTo(Outcome.DIVERGED);
-    assertThat(replayOnce(SynchronousReplayer.createCrashing()).outcome())
-        .isEqualTo(Outcome.DIVERGED);
-  }
-
-  @Test
-  void replayNamesTheFirstDivergentStep() throws Exception {
-    ReplayReport report = replayOnce(correct);
-
-    assertThat(report.runs()).hasSize(1);
-    ReplayReport.Divergence divergence = report.runs().get(0).firstDivergence();
-    assertThat(divergence.index()).isEqualTo(7);
-    assertThat(divergence.actual().reply()).isNotEqualTo(divergence.expected().reply());
-  }
-
-  @Test
-  void flakyCaseGetsMoreRunsBeforeItIsAbsent() throws Exception {
-    ReplayReport report =
-        new ReplaySeries(finding, missFirstRuns(10)).replayUntilReproduced(new ReplayCounts(20, 9));
-
-    assertThat(report.outcome()).isEqualTo(Outcome.REPRODUCED);
-    assertThat(report.runs()).hasSize(11);
-  }
-
-  private ReplayReport replayOnce(Replayer replayer) throws InterruptedException {
-    return new ReplaySeries(finding, replayer).replayRuns(1, true);
+    assertThat(Shrunk.tryShrink(buggy.recordFinding(WITH_EXTRA_READ), replayer)).isEmpty();
   }
 }

@@ -14,11 +14,14 @@ import isofarm.history.finding.Finding;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.standin.engine.Bug;
 import isofarm.standin.engine.EngineKind;
 import isofarm.standin.server.Database;
 import isofarm.standin.server.Feature;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -85,12 +88,30 @@ final class InMemoryBuild implements Replayer {
       reusedInstance = startInstance();
     }
     try {
-      return CompletableFuture.completedFuture(
-          ScheduleReplay.replaySchedule(reusedInstance, schedule, ReplayObserver.NONE));
+      return CompletableFuture.completedFuture(replayWithoutDelay(schedule));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       return CompletableFuture.failedFuture(e);
     }
+  }
+
+  /** The engine has no timers, so each sleep runs for 0 ms and is restored in the recording. */
+  private Replay replayWithoutDelay(List<Step> schedule) throws InterruptedException {
+    Step noSleep = new Step(0, new Action.Sleep(0), Reply.OK, 0);
+    Replay replay =
+        ScheduleReplay.replaySchedule(
+            reusedInstance,
+            schedule.stream()
+                .map(step -> step.action() instanceof Action.Sleep ? noSleep : step)
+                .toList(),
+            ReplayObserver.NONE);
+    List<Step> steps = new ArrayList<>(replay.steps());
+    for (int index = 0; index < steps.size(); index++) {
+      if (steps.get(index).action() instanceof Action.Sleep) {
+        steps.set(index, schedule.get(replay.sourceIndexes()[index]));
+      }
+    }
+    return replay.withSteps(steps);
   }
 
   @Override

@@ -6,68 +6,71 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
-import isofarm.history.finding.Finding;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.standin.engine.Bug;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** Counts the sequential rounds of a shrink, as if every replay took one unit of time. */
+/** Counts the sequential rounds of fresh replays in a shrink, as if each took one unit of time. */
 class ParallelismTest {
-  private static final int WRITE_COUNT = Integer.getInteger("isofarm.parallelism.writes", 150);
+  private static final int WRITE_COUNT = 2000;
 
-  /** Loses updates only in schedules with at least {@link #WRITE_COUNT} writes. */
+  /** Loses updates only in schedules with at least {@code writeCount} writes. */
   private static final class RoundCounter implements Replayer, ShrinkListener {
     private final InMemoryBuild faulty = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
     private final InMemoryBuild correct = faulty.withoutBugs();
-    private final int slotCount;
+    private final int writeCount;
+    private boolean isRoundOpen;
+    private int roundCount;
 
-    /** The end time of each replay. The shrinker receives the results in this order. */
-    private final List<Integer> endRounds = new ArrayList<>();
-
-    private int currentRound;
-
-    RoundCounter(int slotCount) {
-      this.slotCount = slotCount;
+    RoundCounter(int writeCount) {
+      this.writeCount = writeCount;
     }
 
+    /** Each replay that is queued after a result begins a round, even if others are in flight. */
     @Override
     public CompletableFuture<Replay> replaySchedule(List<Step> schedule, ReplayMode mode) {
-      endRounds.add(currentRound + 1);
-      long writeCount = schedule.stream().filter(step -> step.request().verb() == Verb.PUT).count();
-      return (writeCount >= WRITE_COUNT ? faulty : correct).replaySchedule(schedule, mode);
+      roundCount += mode == ReplayMode.FRESH && !isRoundOpen ? 1 : 0;
+      isRoundOpen = mode == ReplayMode.FRESH;
+      boolean isFaulty =
+          schedule.stream().filter(step -> step.hasVerb(Verb.PUT)).count() >= writeCount;
+      return (isFaulty ? faulty : correct).replaySchedule(schedule, mode);
     }
 
     @Override
     public int getParallelism() {
-      return slotCount;
+      return 32;
     }
 
     @Override
     public void acceptProgress(ShrinkProgress progress) {
-      int completedCount = (int) progress.cost().replayCount();
-      currentRound = completedCount == 0 ? 0 : endRounds.get(completedCount - 1);
+      isRoundOpen = false;
+    }
+
+    Shrunk shrinkScript(String script) throws InterruptedException {
+      return Shrunk.shrinkFinding(faulty.recordFinding(script), null, this, this);
     }
   }
 
-  private static int countRounds(int slotCount) throws InterruptedException {
-    Finding finding =
-        InMemoryBuild.withBugs(Bug.LOST_UPDATE)
-            .recordFinding(createFiller("before", 2 * WRITE_COUNT) + LOST_UPDATE);
-    RoundCounter counter = new RoundCounter(slotCount);
-    ShrinkResult.Shrunk result =
-        (ShrinkResult.Shrunk) Shrinker.shrinkFinding(finding, null, counter, counter);
-    assertThat(result.minimality()).isNotNull();
-    assertThat(result.counterexample().countOperations()).isEqualTo(WRITE_COUNT + 2);
-    return counter.currentRound;
+  @Test
+  void shortCaseTakesOneRoundEachForVerificationLabelAndMinimality() throws Exception {
+    RoundCounter counter = new RoundCounter(0);
+
+    counter.shrinkScript(LOST_UPDATE);
+
+    assertThat(counter.roundCount).isEqualTo(3);
   }
 
   @Test
-  void longCaseNeedsFarFewerRoundsOn32Slots() throws Exception {
-    assertThat(countRounds(32)).isLessThan(countRounds(1) / 5);
+  void thousandsOfCommitsTakeFewerThan100Starts() throws Exception {
+    Shrunk result =
+        new RoundCounter(WRITE_COUNT)
+            .shrinkScript(createFiller("before", 2 * WRITE_COUNT) + LOST_UPDATE);
+
+    assertThat(result.counterexample().countOperations()).isEqualTo(WRITE_COUNT + 2);
+    assertThat(result.cost().freshReplayCount()).isLessThan(100);
   }
 }

@@ -3,14 +3,32 @@ package isofarm.shrinker;
 import static isofarm.shrinker.Scripts.LOST_UPDATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
-import isofarm.shrinker.RetestResult.Verdict;
+import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import isofarm.shrinker.retest.ReplayReport;
+import isofarm.shrinker.retest.ReplayReport.Outcome;
+import isofarm.shrinker.retest.ReplaySeries;
+import isofarm.shrinker.retest.Retest;
+import isofarm.shrinker.retest.RetestResult;
+import isofarm.shrinker.retest.RetestResult.Verdict;
 import isofarm.standin.engine.Bug;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class RetestTest {
   private final InMemoryBuild oldBuild = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
@@ -89,5 +107,120 @@ class RetestTest {
     assertThat(
             Retest.retestCase(storedCase, SynchronousReplayer.createCrashing(), oldBuild).verdict())
         .isEqualTo(Verdict.INCONCLUSIVE);
+  }
+
+  static Stream<Arguments> listUnusableBuilds() {
+    return Stream.of(
+        Arguments.of(
+            "commits are unknown",
+            replaceReplies(step -> step.hasVerb(Verb.COMMIT), new Reply.Failure("UNKNOWN"))),
+        Arguments.of(
+            "conflicts are unknown",
+            replaceReplies(step -> Reply.isAborted(step.reply()), new Reply.Failure("UNKNOWN"))),
+        Arguments.of(
+            "conflicts drop the connection",
+            replaceReplies(step -> Reply.isAborted(step.reply()), Reply.CLOSED)),
+        Arguments.of("every connection drops", replaceReplies(step -> true, Reply.CLOSED)),
+        Arguments.of(
+            "every writer aborts",
+            replaceReplies(step -> step.hasVerb(Verb.COMMIT), new Reply.Failure("ABORTED"))),
+        Arguments.of(
+            "no read sees a commit",
+            (UnaryOperator<Step>)
+                step ->
+                    step.reply() instanceof Reply.Value
+                        ? new Step(step.session(), step.action(), Reply.NIL, 0)
+                        : step),
+        Arguments.of(
+            "every read is garbage",
+            replaceReplies(step -> step.hasVerb(Verb.GET), new Reply.Value("garbage"))));
+  }
+
+  private static UnaryOperator<Step> replaceReplies(Predicate<Step> isSelected, Reply reply) {
+    return step -> isSelected.test(step) ? new Step(step.session(), step.action(), reply, 0) : step;
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("listUnusableBuilds")
+  void brokenBuildIsNeitherFixedNorAbsent(String name, UnaryOperator<Step> fault) throws Exception {
+    InMemoryBuild fixed = oldBuild.withoutBugs();
+    Replayer broken =
+        new SynchronousReplayer(
+            (schedule, mode) -> {
+              Replay replay = fixed.replaySchedule(schedule, mode).join();
+              return replay.withSteps(replay.steps().stream().map(fault).toList());
+            });
+
+    assertThat(Retest.retestCase(storedCase, broken, oldBuild).verdict())
+        .isIn(Verdict.INCONCLUSIVE, Verdict.STILL_FAILING);
+    assertThat(replayOnce(broken).outcome()).as(name).isNotEqualTo(Outcome.ABSENT);
+  }
+
+  @Test
+  void crashInAThirdOfTheConflictsIsAnotherFailure() throws Exception {
+    SplittableRandom random = new SplittableRandom(1);
+    InMemoryBuild fixed = oldBuild.withoutBugs();
+    Replayer crashing =
+        new SynchronousReplayer(
+            (schedule, mode) ->
+                (random.nextInt(3) == 0 ? SynchronousReplayer.createCrashing() : fixed)
+                    .replaySchedule(schedule, mode)
+                    .join());
+
+    for (int trial = 0; trial < 20; trial++) {
+      RetestResult result = Retest.retestCase(storedCase, crashing, oldBuild);
+
+      assertThat(result.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+      assertThat(result.reproduction().failure()).isInstanceOf(TargetFailure.Crash.class);
+    }
+  }
+
+  @Test
+  void correctBuildWithDriftIsFixed() throws Exception {
+    for (int seed = 0; seed < 20; seed++) {
+      Replayer noisy = oldBuild.withoutBugs().setDrift(0.1).setSeed(seed);
+
+      assertThat(Retest.retestCase(storedCase, noisy, oldBuild).verdict()).isEqualTo(Verdict.FIXED);
+    }
+  }
+
+  @Test
+  void replayHasThreeOutcomes() throws Exception {
+    assertThat(replayOnce(oldBuild).outcome()).isEqualTo(Outcome.REPRODUCED);
+    assertThat(replayOnce(oldBuild.withoutBugs()).outcome()).isEqualTo(Outcome.ABSENT);
+    assertThat(replayOnce(SynchronousReplayer.createDiverging()).outcome())
+        .isEqualTo(Outcome.DIVERGED);
+    assertThat(replayOnce(SynchronousReplayer.createCrashing()).outcome())
+        .isEqualTo(Outcome.DIVERGED);
+  }
+
+  @Test
+  void replayNamesTheFirstDivergentStep() throws Exception {
+    ReplayReport report = replayOnce(oldBuild.withoutBugs());
+
+    assertThat(report.runs()).hasSize(1);
+    ReplayReport.Divergence divergence = report.runs().get(0).firstDivergence();
+    assertThat(divergence.index()).isEqualTo(7);
+    assertThat(divergence.actual().reply()).isNotEqualTo(divergence.expected().reply());
+  }
+
+  @Test
+  void flakyCaseGetsMoreRunsBeforeItIsAbsent() throws Exception {
+    AtomicInteger runCount = new AtomicInteger();
+    InMemoryBuild fixed = oldBuild.withoutBugs();
+    Replayer rare =
+        new SynchronousReplayer(
+            (schedule, mode) ->
+                (runCount.incrementAndGet() == 30 ? oldBuild : fixed)
+                    .replaySchedule(schedule, mode)
+                    .join());
+
+    assertThat(
+            new ReplaySeries(finding, new ReplayCounts(20, 9), rare).replayUntilDecided().outcome())
+        .isEqualTo(Outcome.REPRODUCED);
+  }
+
+  private ReplayReport replayOnce(Replayer replayer) throws InterruptedException {
+    return new ReplaySeries(finding, null, replayer).replayRuns(1);
   }
 }

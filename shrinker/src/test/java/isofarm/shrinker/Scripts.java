@@ -45,12 +45,14 @@ public final class Scripts {
     return steps.stream()
         .map(
             step ->
-                step.session()
-                    + " "
-                    + (step.request().verb() == Verb.BEGIN
-                        ? "BEGIN"
-                        : String.join(" ", step.request().listWords())))
+                step.session() + " " + (step.hasVerb(Verb.BEGIN) ? "BEGIN" : formatAction(step)))
         .collect(Collectors.joining("; "));
+  }
+
+  private static String formatAction(Step step) {
+    return step.isRequest()
+        ? String.join(" ", step.request().listWords())
+        : step.action().toString();
   }
 
   /** Returns {@code count} committed transactions on sessions 8 and 9 and keys of their own. */

@@ -3,6 +3,7 @@ package isofarm.shrinker;
 import static isofarm.shrinker.Scripts.LOST_UPDATE;
 import static isofarm.shrinker.Scripts.createFiller;
 import static isofarm.shrinker.Scripts.formatScript;
+import static isofarm.shrinker.Shrunk.shrinkFinding;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,12 +22,12 @@ import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
-import isofarm.shrinker.ShrinkResult.Shrunk;
-import isofarm.shrinker.edit.Recording;
-import isofarm.shrinker.edit.Units;
+import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Unit;
+import isofarm.shrinker.schedule.UnitTree;
 import isofarm.standin.engine.Bug;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -51,32 +52,27 @@ class ShrinkerTest {
 
   private static final String WRAPAROUND = createFiller("before", 511) + LOST_UPDATE;
 
-  static Shrunk shrinkFinding(Finding finding, Replayer replayer) throws InterruptedException {
-    return (Shrunk) Shrinker.shrinkFinding(finding, null, replayer, ShrinkListener.NONE);
-  }
-
   /** Checks the claims of {@code result} on {@code build}, which must be free of noise. */
   static void assertMinimalFailure(InMemoryBuild build, Shrunk result) {
     Counterexample shrunk = result.counterexample();
-    String anomaly = shrunk.anomaly().anomaly();
-    assertThat(result.minimality()).isNotNull();
-    assertThat(ProofVerifier.verifyProof(shrunk.steps(), build.getModel(), shrunk.anomaly()))
+    String anomaly = shrunk.failure().anomaly();
+    assertThat(
+            ProofVerifier.verifyProof(shrunk.steps(), build.getModel(), (Anomaly) shrunk.failure()))
         .isEmpty();
     assertThat(build.givesAnomaly(shrunk.steps(), anomaly))
         .as(formatScript(shrunk.steps()))
         .isTrue();
     Recording recording = Recording.fromCounterexample(shrunk);
-    for (int unit : new Units(recording).listAllUnits()) {
-      assertThat(
-              build.givesAnomaly(
-                  recording.schedule().removeUnits(IntSet.of(unit)).getSteps(), anomaly))
-          .as("%s without step %d", formatScript(shrunk.steps()), unit)
-          .isFalse();
+    for (Unit unit : UnitTree.listUnits(recording)) {
+      List<Step> removal = recording.schedule().removeUnits(List.of(unit)).getSteps();
+      assertThat(build.findAnomalies(build.recordSteps(removal)))
+          .as(() -> formatScript(removal))
+          .isEmpty();
     }
   }
 
   @Test
-  void lostUpdateBecomesTheTextbookCaseWith21Starts() throws Exception {
+  void lostUpdateBecomesTheTextbookCaseWith33Starts() throws Exception {
     InMemoryBuild build = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
 
     Shrunk result = shrinkFinding(build.recordFinding(NOISY_LOST_UPDATE), build);
@@ -85,10 +81,9 @@ class ShrinkerTest {
         .isEqualTo("1 BEGIN; 1 GET x; 2 BEGIN; 2 GET x; 2 PUT x 1; 2 COMMIT; 1 PUT x 2; 1 COMMIT");
     assertThat(result.label()).isEqualTo(Label.CONFIRMED);
     assertThat(result.replays()).isEqualTo(new ReplayCounts(20, 20));
-    assertThat(result.minimality()).isEqualTo(new Minimality(0.5, 1e-6));
-    assertThat(result.groupKey()).isEqualTo("write-overlap+peer-reads-key");
-    assertThat(result.targetLog()).isEqualTo("in-memory log");
-    assertThat(result.cost().freshReplayCount()).isEqualTo(21);
+    assertThat(result.minimal().minimality()).isEqualTo(new Minimality(0.97, 1e-3));
+    assertThat(result.minimal().schedule().targetLog()).isEqualTo("in-memory log");
+    assertThat(result.cost().freshReplayCount()).isEqualTo(33);
   }
 
   @ParameterizedTest
@@ -101,7 +96,6 @@ class ShrinkerTest {
 
     assertMinimalFailure(build, result);
     assertThat(result.counterexample().countOperations()).isEqualTo(5);
-    assertThat(result.groupKey()).isEqualTo("write-overlap+uncommitted-bystander");
   }
 
   @ParameterizedTest
@@ -117,8 +111,7 @@ class ShrinkerTest {
       assertMinimalFailure(quiet, result);
       assertThat(result.label() == Label.CONFIRMED)
           .as("seed %d", seed)
-          .isEqualTo(
-              result.replays().hits() == result.replays().runs() || result.replays().hits() >= 36);
+          .isEqualTo(10 * result.replays().hits() >= 9 * result.replays().runs());
     }
   }
 
@@ -130,8 +123,8 @@ class ShrinkerTest {
 
     assertMinimalFailure(build, result);
     assertThat(result.counterexample().countOperations()).isEqualTo(259);
-    assertThat(result.minimality()).isEqualTo(new Minimality(0.999, 1e-6));
-    assertThat(result.groupKey()).isEqualTo("write-overlap+many-bystanders");
+    assertThat(result.minimal().minimality()).isEqualTo(new Minimality(0.999, 1e-3));
+    assertThat(result.cost().freshReplayCount()).isLessThan(100);
   }
 
   @ParameterizedTest
@@ -144,13 +137,15 @@ class ShrinkerTest {
 
       assertThat(result.label()).as("seed %d", seed).isEqualTo(Label.FLAKY);
       assertThat(result.counterexample().countOperations()).isEqualTo(4);
-      assertThat(result.minimality().reproductionFloor()).isLessThanOrEqualTo(0.5);
-      assertThat(result.smallestConfirmed()).isNull();
+      assertThat(result.minimal().minimality().reproductionFloor())
+          .isLessThanOrEqualTo(
+              Math.max(0.25, (double) result.replays().hits() / result.replays().runs()));
+      assertThat(result.minimal().confirmed()).isNull();
     }
   }
 
   @Test
-  void removalsOfAShortCaseShareTheirProcessStarts() throws Exception {
+  void uncitedRemovalsShareOneSeriesOfStarts() throws Exception {
     InMemoryBuild build = InMemoryBuild.withBugs(Bug.SCAN_PAGE_REFRESH);
     String script =
         "1 PUT a 1; 1 PUT b 2; 1 PUT c 3; 1 PUT d 4; 1 COMMIT; 2 GET y; 3 PUT e 5; 3 PUT y 6;"
@@ -159,8 +154,8 @@ class ShrinkerTest {
     Shrunk result = shrinkFinding(build.recordFinding(script), build);
 
     assertMinimalFailure(build, result);
-    assertThat(result.minimality()).isEqualTo(new Minimality(0.5, 1e-6));
-    assertThat(result.cost().freshReplayCount()).isBetween(41L, 45L);
+    assertThat(result.minimal().minimality()).isEqualTo(new Minimality(0.97, 1e-3));
+    assertThat(result.cost().freshReplayCount()).isLessThan(60);
   }
 
   @Test
@@ -189,9 +184,8 @@ class ShrinkerTest {
     Shrunk first = shrinkFinding(build.recordFinding(lostUpdate), build);
     Shrunk second = shrinkFinding(build.recordFinding(readSkew), build);
 
-    assertThat(second.counterexample().anomaly().anomaly()).isEqualTo("read-skew");
-    assertThat(first.groupKey()).isEqualTo("write-overlap+peer-writes-other-key");
-    assertThat(second.groupKey()).isEqualTo(first.groupKey());
+    assertThat(second.counterexample().failure().anomaly()).isEqualTo("read-skew");
+    assertThat(second.minimal().cause().key()).isEqualTo(first.minimal().cause().key());
   }
 
   @Test
@@ -216,7 +210,7 @@ class ShrinkerTest {
 
     Shrunk result = shrinkFinding(finding, build);
 
-    assertThat(finding.counterexample().anomaly().anomaly()).isEqualTo("changed-reread");
+    assertThat(finding.counterexample().failure().anomaly()).isEqualTo("changed-reread");
     assertMinimalFailure(build, result);
   }
 
@@ -248,7 +242,8 @@ class ShrinkerTest {
   void findingWhoseCycleTheCheckerRenamesGetsThatType() throws Exception {
     InMemoryBuild build = InMemoryBuild.withBugs(Bug.EMPTY_RANGE_UNLOCKED);
     String script = "1 SCAN a c; 2 APPEND c 1,; 2 APPEND b 2,; 2 COMMIT; 1 SCAN # d; 1 COMMIT";
-    Anomaly readSkew = build.recordFinding(script.replace("#", "c")).counterexample().anomaly();
+    Anomaly readSkew =
+        (Anomaly) build.recordFinding(script.replace("#", "c")).counterexample().failure();
     // With the wider scan the same proof holds, and the checker reports a phantom in its place.
     List<Step> steps = build.recordFinding(script.replace("#", "a")).counterexample().steps();
     assertThat(ProofVerifier.verifyProof(steps, build.getModel(), readSkew)).isEmpty();
@@ -257,7 +252,7 @@ class ShrinkerTest {
     Shrunk result = shrinkFinding(build.createFinding(new Counterexample(steps, readSkew)), build);
 
     assertMinimalFailure(build, result);
-    assertThat(result.counterexample().anomaly().anomaly()).isEqualTo("phantom");
+    assertThat(result.counterexample().failure().anomaly()).isEqualTo("phantom");
     assertThat(result.counterexample().countOperations()).isEqualTo(3);
     assertThat(result.label()).isEqualTo(Label.CONFIRMED);
   }
@@ -304,7 +299,6 @@ class ShrinkerTest {
       Shrunk result = shrinkFinding(finding, build);
 
       assertThat(result.label()).as("seed %d", seed).isEqualTo(Label.CONFIRMED);
-      assertThat(result.groupKey()).as("seed %d", seed).isEqualTo("write-overlap+key");
     }
   }
 
@@ -334,20 +328,14 @@ class ShrinkerTest {
         shrinkFinding(build.recordFinding(LOST_UPDATE.replace("account", "k47")), build);
 
     assertMinimalFailure(build, result);
-    assertThat(result.groupKey()).isEqualTo("write-overlap+key");
   }
 
   @Test
   void findingThatNeverReproducesIsReportedAsSuch() throws Exception {
     InMemoryBuild build = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
 
-    assertThat(
-            Shrinker.shrinkFinding(
-                build.recordFinding(NOISY_LOST_UPDATE),
-                null,
-                build.withoutBugs(),
-                ShrinkListener.NONE))
-        .isInstanceOf(ShrinkResult.NotReproducible.class);
+    assertThat(Shrunk.tryShrink(build.recordFinding(NOISY_LOST_UPDATE), build.withoutBugs()))
+        .isEmpty();
   }
 
   @Test
@@ -356,11 +344,10 @@ class ShrinkerTest {
     Counterexample foreign =
         InMemoryBuild.withBugs(Bug.LOST_UPDATE).recordFinding(LOST_UPDATE).counterexample();
 
-    ShrinkResult result =
-        Shrinker.shrinkFinding(
-            build.recordFinding(ABORT_ERASES_STAMP), foreign, build, ShrinkListener.NONE);
+    Shrunk result =
+        shrinkFinding(build.recordFinding(ABORT_ERASES_STAMP), foreign, build, ShrinkListener.NONE);
 
-    assertMinimalFailure(build, (Shrunk) result);
+    assertMinimalFailure(build, result);
   }
 
   @Test
@@ -370,7 +357,7 @@ class ShrinkerTest {
     List<Counterexample> checkpoints = new ArrayList<>(List.of(finding.counterexample()));
     SplittableRandom random = new SplittableRandom(7);
     for (int round = 1; round <= 6; round++) {
-      int replayLimit = random.nextInt(60 * round, 120 * round);
+      int replayLimit = random.nextInt(12 * round, 14 * round);
       ShrinkListener listener =
           new ShrinkListener() {
             @Override
@@ -386,11 +373,12 @@ class ShrinkerTest {
             }
           };
       Counterexample stored = checkpoints.get(checkpoints.size() - 1);
-      assertThatThrownBy(() -> Shrinker.shrinkFinding(finding, stored, build, listener))
+      assertThatThrownBy(() -> shrinkFinding(finding, stored, build, listener))
           .isInstanceOf(InterruptedException.class);
     }
 
-    assertThat(checkpoints).isSortedAccordingTo(CounterexampleOrder.TOTAL.reversed());
+    assertThat(checkpoints)
+        .isSortedAccordingTo(Comparator.comparing(Counterexample::countOperations).reversed());
     assertThat(checkpoints).allMatch(each -> build.givesAnomaly(each.steps(), "lost-update"));
     assertThat(checkpoints.get(checkpoints.size() - 1).countOperations()).isEqualTo(259);
   }
@@ -405,5 +393,34 @@ class ShrinkerTest {
     assertThat(result.counterexample().steps())
         .extracting(step -> step.request().verb())
         .doesNotContain(Verb.YIELDS, Verb.RESUME, Verb.MAINTAIN);
+  }
+
+  @Test
+  void firstReductionStartsNoProcess() throws Exception {
+    InMemoryBuild build = InMemoryBuild.withBugs(Bug.ABORT_ERASES_STAMP);
+    Finding finding = build.recordFinding(ABORT_ERASES_STAMP);
+    Shrinker shrinker = Shrunk.createShrinker(finding, build, ShrinkListener.NONE);
+
+    ReducedFinding reduced = shrinker.reduceFinding(finding.counterexample(), 0).orElseThrow();
+
+    assertThat(reduced.counterexample().countOperations()).isEqualTo(5);
+    assertThat(shrinker.getCost().freshReplayCount()).isZero();
+    assertThat(shrinker.getCost().statementCount()).isLessThan(500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void exactCommitCountIsFoundUnderDrift(int seed) throws Exception {
+    InMemoryBuild quiet = InMemoryBuild.withBugs(Bug.TIMESTAMP_WRAPAROUND);
+    Replayer noisy = InMemoryBuild.withBugs(Bug.TIMESTAMP_WRAPAROUND).setDrift(0.04).setSeed(seed);
+
+    Shrunk result = shrinkFinding(quiet.recordFinding(WRAPAROUND), noisy);
+
+    assertMinimalFailure(quiet, result);
+    assertThat(result.counterexample().countOperations()).isEqualTo(259);
+    assertThat(result.label())
+        .as("a plain client meets a chance abort in most runs")
+        .isEqualTo(Label.FLAKY);
+    assertThat(result.cost().freshReplayCount()).isLessThan(200);
   }
 }

@@ -15,7 +15,6 @@ import isofarm.search.SearchGuide;
 import isofarm.search.SeedRunner;
 import isofarm.search.Sighting;
 import isofarm.shrinker.ShrinkListener;
-import isofarm.shrinker.ShrinkResult;
 import isofarm.shrinker.Shrinker;
 import isofarm.target.Instance;
 import isofarm.target.Target;
@@ -104,17 +103,17 @@ final class Trial implements RunListener {
     Finding finding = new Finding(origin, firstCounterexample);
     ExecutorService thread = Executors.newSingleThreadExecutor();
     try (LocalTarget target = new LocalTarget(subject.openTarget(workDirectory), 1, 0)) {
-      Callable<ShrinkResult> shrink =
-          () -> Shrinker.shrinkFinding(finding, null, target.getReplayer(), ShrinkListener.NONE);
-      Future<ShrinkResult> future =
+      Shrinker shrinker = target.createShrinker(campaign.model(), ShrinkListener.NONE);
+      Callable<Boolean> shrink =
+          () -> shrinker.shrinkFinding(finding.counterexample(), null).isPresent();
+      Future<Boolean> future =
           thread.invokeAll(List.of(shrink), SHRINK_TIMEOUT_SECONDS, TimeUnit.SECONDS).get(0);
       if (future.isCancelled()) {
         return new TrialResult.CaseCost(false, finishedRuns.statementCount(), measureSeconds());
       }
-      ShrinkResult result = future.get();
       return new TrialResult.CaseCost(
-          result instanceof ShrinkResult.Shrunk shrunk && shrunk.minimality() != null,
-          finishedRuns.statementCount() + result.cost().statementCount(),
+          future.get(),
+          finishedRuns.statementCount() + shrinker.getCost().statementCount(),
           measureSeconds());
     } finally {
       thread.shutdownNow();

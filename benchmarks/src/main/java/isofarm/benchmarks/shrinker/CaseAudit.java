@@ -33,7 +33,7 @@ public final class CaseAudit {
   }
 
   public boolean failsOn(List<String> standinCommand) throws IOException {
-    return givesAnomaly(standinCommand, steps);
+    return listAnomalyTypes(standinCommand, steps).contains(anomaly);
   }
 
   /**
@@ -46,17 +46,21 @@ public final class CaseAudit {
         && !Checker.checkSteps(history, model).anomalies().isEmpty();
   }
 
-  /** Returns whether no removal of one operation, transaction or maintenance step still fails. */
+  /**
+   * Returns whether no removal of one operation, transaction or maintenance step leaves an anomaly
+   * of any type.
+   */
   public boolean isMinimalOn(List<String> standinCommand) throws IOException {
     for (int index = 0; index < steps.size(); index++) {
       String command = getCommand(steps.get(index));
       List<JsonNode> remaining = new ArrayList<>(steps);
       if (command.equals("BEGIN")) {
         removeTransaction(remaining, index);
-      } else if (SINGLE_STEP_COMMANDS.contains(command)) {
+      } else if (SINGLE_STEP_COMMANDS.contains(command) || steps.get(index).has("action")) {
         remaining.remove(index);
       }
-      if (remaining.size() < steps.size() && givesAnomaly(standinCommand, remaining)) {
+      if (remaining.size() < steps.size()
+          && !listAnomalyTypes(standinCommand, remaining).isEmpty()) {
         return false;
       }
     }
@@ -77,10 +81,11 @@ public final class CaseAudit {
     }
   }
 
-  private boolean givesAnomaly(List<String> standinCommand, List<JsonNode> schedule)
+  private List<String> listAnomalyTypes(List<String> standinCommand, List<JsonNode> schedule)
       throws IOException {
     return Checker.checkSteps(replaySchedule(standinCommand, schedule), model).anomalies().stream()
-        .anyMatch(found -> found.anomaly().equals(anomaly));
+        .map(Anomaly::anomaly)
+        .toList();
   }
 
   static List<Step> replaySchedule(List<String> standinCommand, List<JsonNode> schedule)

@@ -9,7 +9,7 @@ import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.format.CaseFormat;
 import isofarm.history.format.FindingFormat;
-import isofarm.shrinker.CounterexampleOrder;
+import isofarm.shrinker.schedule.ScheduleOrder;
 import isofarm.standin.engine.Bug;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -45,7 +45,7 @@ public final class KillBenchmark implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Finding finding = Findings.fuzzFinding(build, seed, SEED_COUNT).orElseThrow();
+    Finding finding = Findings.fuzzFinding(build.createCampaign(), seed, SEED_COUNT).orElseThrow();
     Path directory = Files.createTempDirectory("isofarm-benchmark");
     try {
       Path findingFile = directory.resolve("long.finding");
@@ -110,7 +110,7 @@ public final class KillBenchmark implements Callable<Integer> {
           "| %d | %d | %s | %s |%n",
           kill,
           stored.countOperations(),
-          CounterexampleOrder.isSmaller(previous, stored),
+          ScheduleOrder.isSmaller(previous.steps(), stored.steps()),
           new CaseAudit(unlabeled).failsOn(build.buildCommand()));
       previous = stored;
     }

@@ -4,8 +4,8 @@ import isofarm.cli.replay.LocalTarget;
 import isofarm.config.TargetSpec;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
+import isofarm.shrinker.LabeledSchedule;
 import isofarm.shrinker.ShrinkListener;
-import isofarm.shrinker.ShrinkResult;
 import isofarm.shrinker.Shrinker;
 import isofarm.standin.engine.Bug;
 import java.io.IOException;
@@ -14,8 +14,8 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** Shrinks a long history with one local anomaly on one slot, against plain ddmin. */
-@Command(name = "shrink-large", description = "Shrink a 500,000-operation history, and run ddmin.")
+/** Shrinks a long history with one local anomaly on one slot. */
+@Command(name = "shrink-large", description = "Shrink a 500,000-operation history.")
 public final class LargeHistoryBenchmark implements Callable<Integer> {
   @Option(names = "--operations", description = "The history's length (default: 500000).")
   private int operationCount = 500_000;
@@ -25,9 +25,6 @@ public final class LargeHistoryBenchmark implements Callable<Integer> {
 
   @Option(names = "--repeats", description = "Histories to shrink (default: 3).")
   private int repeatCount = 3;
-
-  @Option(names = "--ddmin-cap", description = "ddmin's statement limit (default: 10000000).")
-  private long ddminStatementLimit = 10_000_000;
 
   @Option(names = "--start-delay", description = "The slow target's start time (default: 0s).")
   private String startDelay = "0s";
@@ -47,7 +44,6 @@ public final class LargeHistoryBenchmark implements Callable<Integer> {
             SyntheticHistories.recordFinding(build, target.getReplayer(), seed, operationCount);
       }
       measureShrinker("shrinker", build, finding);
-      measureDdmin(build, finding);
       measureShrinker(
           "shrinker, 100 ms statements",
           build.withNoise("--statement-delay", "100ms", "--start-delay", startDelay),
@@ -61,32 +57,16 @@ public final class LargeHistoryBenchmark implements Callable<Integer> {
     long startNanos = System.nanoTime();
     try (LocalTarget target =
         LocalTarget.openTemporary(TargetSpec.forCommand(build.buildCommand()), 1, spareCount)) {
-      ShrinkResult.Shrunk result =
-          (ShrinkResult.Shrunk)
-              Shrinker.shrinkFinding(finding, null, target.getReplayer(), ShrinkListener.NONE);
+      Shrinker shrinker = target.createShrinker(finding.origin().model(), ShrinkListener.NONE);
+      LabeledSchedule result =
+          shrinker.shrinkFinding(finding.counterexample(), null).orElseThrow().schedule();
       printRow(
           finding,
           name,
           result.counterexample(),
           startNanos,
-          result.cost().statementCount(),
-          result.cost().freshReplayCount());
-    }
-  }
-
-  private void measureDdmin(StandinBuild build, Finding finding) throws IOException {
-    long startNanos = System.nanoTime();
-    try (LocalTarget target = build.openTarget(1)) {
-      Ddmin ddmin = new Ddmin(finding, target.getReplayer(), ddminStatementLimit);
-      Counterexample reduced =
-          new Counterexample(ddmin.reduceFinding(), finding.counterexample().anomaly());
-      printRow(
-          finding,
-          ddmin.isCapped() ? "ddmin, capped" : "ddmin",
-          reduced,
-          startNanos,
-          ddmin.getStatementCount(),
-          1);
+          shrinker.getCost().statementCount(),
+          shrinker.getCost().freshReplayCount());
     }
   }
 

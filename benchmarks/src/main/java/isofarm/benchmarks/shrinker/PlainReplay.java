@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +66,11 @@ final class PlainReplay {
   /** Always releases the first remaining step whose session has no outstanding request. */
   private void releaseSteps(List<JsonNode> remaining) throws IOException {
     for (int index = 0; index < remaining.size(); index++) {
+      if (remaining.get(index).has("action")) {
+        performAction(remaining.remove(index));
+        index = -1;
+        continue;
+      }
       int session = remaining.get(index).path("session").asInt();
       Connection connection = connections.get(session);
       if (connection == null) {
@@ -89,6 +96,25 @@ final class PlainReplay {
     while (finishPausedStatement()) {
       // Finishing one statement can unblock and pause another.
     }
+  }
+
+  private void performAction(JsonNode step) throws IOException {
+    history.add(step.deepCopy());
+    String action = step.path("action").asText();
+    switch (action) {
+      case "sleep" ->
+          LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(step.path("millis").asLong()));
+      case "disconnect" -> {
+        Connection connection = connections.remove(step.path("session").asInt());
+        if (connection != null) {
+          connection.client.close();
+        }
+      }
+      default ->
+          throw new IllegalArgumentException(
+              "the audit cannot perform the action '" + action + "'");
+    }
+    waitForQuiescence();
   }
 
   private boolean finishPausedStatement() throws IOException {

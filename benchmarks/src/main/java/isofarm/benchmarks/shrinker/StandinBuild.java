@@ -10,19 +10,12 @@ import isofarm.config.IsolationLevel;
 import isofarm.config.TargetSpec;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
-import isofarm.history.finding.RunOrigin;
-import isofarm.search.RunListener;
-import isofarm.search.RunResult;
-import isofarm.search.SearchGuide;
-import isofarm.search.SeedRunner;
 import isofarm.standin.StandinCommand;
 import isofarm.standin.engine.Bug;
 import isofarm.standin.engine.EngineKind;
-import isofarm.target.Instance;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -31,7 +24,6 @@ import java.util.Map;
 
 /** One configuration of the stand-in. {@code noise} holds its noise options. */
 record StandinBuild(EngineKind engine, List<Bug> bugs, List<String> noise) {
-  private static final Duration START_TIME = Duration.ofMillis(100);
 
   static StandinBuild forBugs(Bug... bugs) {
     return new StandinBuild(bugs[0].getEngine(), List.of(bugs), List.of());
@@ -84,31 +76,7 @@ record StandinBuild(EngineKind engine, List<Bug> bugs, List<String> noise) {
     return LocalTarget.openTemporary(TargetSpec.forCommand(buildCommand()), slotCount, 0);
   }
 
-  /** Runs {@code seed} with the parameters that {@code guide} chooses, and reports back to it. */
-  RunResult runSeed(LocalTarget target, SearchGuide guide, long seed, RunListener listener)
-      throws InterruptedException {
-    Instance instance = target.getPool().acquireFreshInstance();
-    try {
-      var parameters = guide.chooseParameters(seed);
-      RunResult result =
-          SeedRunner.runSeed(instance, START_TIME, createCampaign(), seed, parameters, listener);
-      guide.acceptFeedback(parameters, result.feedback());
-      return result;
-    } finally {
-      target.getPool().releaseInstance(instance);
-    }
-  }
-
   Finding createFinding(long seed, Counterexample counterexample) {
-    Campaign campaign = createCampaign();
-    return new Finding(
-        new RunOrigin(
-            seed,
-            Json.MAPPER.createObjectNode(),
-            "standin",
-            campaign.target(),
-            campaign.isolation(),
-            campaign.model()),
-        counterexample);
+    return Findings.createFinding(createCampaign(), seed, counterexample);
   }
 }

@@ -10,10 +10,10 @@ import isofarm.cli.replay.Terminal;
 import isofarm.config.CampaignFile;
 import isofarm.config.TargetSpec;
 import isofarm.execution.replay.Replayer;
-import isofarm.history.proof.Anomaly;
-import isofarm.shrinker.ReplayReport;
-import isofarm.shrinker.ReplayReport.Outcome;
-import isofarm.shrinker.ReplaySeries;
+import isofarm.history.proof.Failure;
+import isofarm.shrinker.retest.ReplayReport;
+import isofarm.shrinker.retest.ReplayReport.Outcome;
+import isofarm.shrinker.retest.ReplaySeries;
 import isofarm.target.Targets;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -29,7 +29,7 @@ import picocli.CommandLine.Parameters;
 /** {@code isofarm replay}. */
 @Command(
     description = "Replay a case or finding on fresh instances.",
-    footer = "%nExit codes: 1 reproduced (or another anomaly occurred), 0 absent, 3 diverged.")
+    footer = "%nExit codes: 1 reproduced (or another failure occurred), 0 absent, 3 diverged.")
 @SuppressWarnings("NullAway.Init")
 public final class ReplayCaseCommand implements Callable<Integer> {
   @Parameters(paramLabel = "CASE", description = "A case file or a finding file.")
@@ -86,14 +86,15 @@ public final class ReplayCaseCommand implements Callable<Integer> {
     ReplayReport report;
     try (LocalTarget target = openTarget(stored.finding().origin().target())) {
       Replayer replayer = isStepping ? new SteppingReplayer(target) : target.getReplayer();
-      ReplaySeries series = new ReplaySeries(stored.finding(), replayer);
-      report =
-          runCount == null && isRepeatable()
-              ? series.replayUntilReproduced(stored.replays())
-              : series.replayRuns(runCount == null ? 1 : runCount, isRepeatable());
+      ReplaySeries series = new ReplaySeries(stored.finding(), stored.replays(), replayer);
+      if (!isRepeatable()) {
+        report = series.replayOnce();
+      } else {
+        report = runCount == null ? series.replayUntilDecided() : series.replayRuns(runCount);
+      }
     }
-    printReport(stored.finding().counterexample().anomaly(), report);
-    if (report.outcome() == Outcome.REPRODUCED || !report.otherAnomalies().isEmpty()) {
+    printReport(stored.finding().counterexample().failure(), report);
+    if (report.outcome() == Outcome.REPRODUCED || !report.otherFailures().isEmpty()) {
       return ExitCodes.ANOMALY;
     }
     return report.outcome() == Outcome.ABSENT ? ExitCodes.NO_ANOMALY : ExitCodes.INCONCLUSIVE;
@@ -145,13 +146,13 @@ public final class ReplayCaseCommand implements Callable<Integer> {
         separator <= 0 ? "127.0.0.1" : text.substring(0, separator), Integer.parseInt(port));
   }
 
-  private void printReport(Anomaly anomaly, ReplayReport report) {
+  private void printReport(Failure failure, ReplayReport report) {
     System.out.print(
         isJson
-            ? ReplayOutput.renderJson(anomaly, report)
-            : ReplayOutput.renderText(anomaly, report));
+            ? ReplayOutput.renderJson(failure, report)
+            : ReplayOutput.renderText(failure, report));
     if (!isRepeatable() && report.outcome() == Outcome.DIVERGED) {
-      System.err.println("One run cannot show absence; --reset allows the runs that compare it.");
+      System.err.println("--reset allows the further runs that absence needs.");
     }
   }
 }

@@ -8,8 +8,8 @@ import isofarm.cli.replay.Terminal;
 import isofarm.config.CampaignFile;
 import isofarm.config.TargetSpec;
 import isofarm.history.finding.Case;
-import isofarm.shrinker.Retest;
-import isofarm.shrinker.RetestResult;
+import isofarm.shrinker.retest.Retest;
+import isofarm.shrinker.retest.RetestResult;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,8 +23,10 @@ import picocli.CommandLine.Parameters;
 
 /** {@code isofarm retest}. */
 @Command(
-    description = "Replay a report's cases and their neighbors on another build.",
-    footer = "%nExit codes: 1 a case still fails, 3 a case is inconclusive, otherwise 0.")
+    description =
+        "Replay a report's cases and pending findings, and their neighbors, on another build.",
+    footer =
+        "%nExit codes: 1 a case still fails or shows another failure, 3 a case is inconclusive, otherwise 0.")
 @SuppressWarnings("NullAway.Init")
 public final class RetestCommand implements Callable<Integer> {
   @Parameters(paramLabel = "DIR", description = "A directory with report.json.")

@@ -18,14 +18,15 @@ import isofarm.history.format.FindingFormat;
 import isofarm.history.format.StepCodec;
 import isofarm.report.table.ReplayCommand;
 import isofarm.report.text.CaseText;
+import isofarm.shrinker.MinimalCase;
 import isofarm.shrinker.ShrinkListener;
 import isofarm.shrinker.ShrinkProgress;
-import isofarm.shrinker.ShrinkResult;
 import isofarm.shrinker.Shrinker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -63,6 +64,7 @@ public final class ShrinkCommand implements Callable<Integer> {
 
   private final StatusLine statusLine = new StatusLine();
   private final long startNanos = System.nanoTime();
+  private boolean hasCheckpoint;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -70,59 +72,64 @@ public final class ShrinkCommand implements Callable<Integer> {
     Finding stored = FindingFormat.readFinding(file);
     String caseId = computeId(StepCodec.encodeSteps(stored.counterexample().steps()));
     ShrinkDirectory directory = new ShrinkDirectory(outputDirectory, caseId);
-    RunOrigin origin;
-    ShrinkResult result;
-    try (LocalTarget target =
-        LocalTarget.openTemporary(campaign.target(), slots.count, slots.count)) {
-      origin = stored.origin().withTarget(campaign.target(), target.readBuild());
-      result =
-          Shrinker.shrinkFinding(
-              new Finding(origin, stored.counterexample()),
-              directory.readCheckpoint(),
-              target.getReplayer(),
-              createListener(directory, origin));
-    } finally {
-      statusLine.eraseStatus();
+    try (LocalTarget target = LocalTarget.openTemporary(campaign.target(), slots.count, 0)) {
+      RunOrigin origin = stored.origin().withTarget(campaign.target(), target.readBuild());
+      Shrinker shrinker = target.createShrinker(origin.model(), createListener(directory, origin));
+      Optional<MinimalCase> result;
+      try {
+        result = shrinker.shrinkFinding(stored.counterexample(), directory.readCheckpoint());
+      } finally {
+        statusLine.eraseStatus();
+      }
+      if (result.isPresent()) {
+        writeCase(directory, result.get(), caseId, origin, campaign.name());
+      } else if (hasCheckpoint) {
+        System.out.println(
+            "Not published: replays diverged too often to show 1-minimality. The schedule is "
+                + directory.getCheckpointFile());
+      } else {
+        throw new InconclusiveException(
+            file
+                + " did not reproduce on build "
+                + origin.build()
+                + " in "
+                + shrinker.getCost().replayCount()
+                + " replays");
+      }
     }
-    if (!(result instanceof ShrinkResult.Shrunk shrunk)) {
-      throw new InconclusiveException(
-          file
-              + " did not reproduce on build "
-              + origin.build()
-              + " in "
-              + result.cost().replayCount()
-              + " replays");
-    }
-    String groupId = computeId(shrunk.groupKey().getBytes(UTF_8));
-    Case shrunkCase =
-        shrunk.toCase(caseId, groupId, origin, (System.nanoTime() - startNanos) / 1e9);
-    writeCase(directory, shrunk, shrunkCase, campaign.name());
     return ExitCodes.ANOMALY;
   }
 
   private void writeCase(
-      ShrinkDirectory directory, ShrinkResult.Shrunk shrunk, Case shrunkCase, String campaignName)
+      ShrinkDirectory directory,
+      MinimalCase result,
+      String caseId,
+      RunOrigin origin,
+      String campaignName)
       throws IOException {
-    if (shrunk.minimality() == null) {
-      directory.writeCheckpoint(shrunkCase.origin(), shrunk.counterexample());
-      System.out.print(CaseText.describeCase(shrunkCase));
-      System.out.println(
-          "\nNot published: replays diverged too often to show 1-minimality. The schedule is "
-              + directory.getCheckpointFile());
-    } else {
-      directory.publishCase(shrunkCase, campaignName);
-      List<String> options = List.of("--campaign", campaignFile.toString());
-      System.out.print(
-          CaseText.renderCase(
-              shrunkCase,
-              ReplayCommand.forDirectory(Installation.getProgramName(), outputDirectory, options)
-                  .formatForCase(shrunkCase.id())));
-    }
-    ShrinkResult.ConfirmedSchedule confirmed = shrunk.smallestConfirmed();
-    if (confirmed != null) {
+    String groupId = computeId(result.cause().key().getBytes(UTF_8));
+    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    Case published =
+        result.schedule().toCase(caseId, groupId, origin, result.minimality(), seconds);
+    directory.publishCase(published, campaignName);
+    List<String> options = List.of("--campaign", campaignFile.toString());
+    System.out.print(
+        CaseText.renderCase(
+            published,
+            ReplayCommand.forDirectory(Installation.getProgramName(), outputDirectory, options)
+                .formatForCase(caseId)));
+    System.out.println("  Cause: " + result.cause().title());
+    if (result.confirmed() != null) {
       System.out.println(
           "  Smallest confirmed schedule: "
-              + directory.writeConfirmed(confirmed.toCase(shrunkCase)));
+              + directory.writeConfirmed(
+                  result.confirmed().toCase(caseId, groupId, origin, null, seconds)));
+    }
+    if (result.retained() != null) {
+      System.out.println(
+          "  A larger schedule has another cause; replay it after the fix: "
+              + directory.writeRetained(
+                  result.retained().toCase(caseId, groupId, origin, null, seconds)));
     }
   }
 
@@ -132,6 +139,7 @@ public final class ShrinkCommand implements Callable<Integer> {
       public void acceptCheckpoint(Counterexample checkpoint) {
         try {
           directory.writeCheckpoint(origin, checkpoint);
+          hasCheckpoint = true;
         } catch (IOException e) {
           throw new UncheckedIOException(e);
         }

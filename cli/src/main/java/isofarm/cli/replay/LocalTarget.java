@@ -1,11 +1,16 @@
 package isofarm.cli.replay;
 
+import isofarm.config.ConsistencyModel;
 import isofarm.config.TargetSpec;
 import isofarm.execution.replay.LocalReplayer;
 import isofarm.execution.replay.Replayer;
+import isofarm.shrinker.ShrinkListener;
+import isofarm.shrinker.Shrinker;
+import isofarm.shrinker.cause.CauseClassifier;
 import isofarm.target.Instance;
 import isofarm.target.InstancePool;
 import isofarm.target.Target;
+import isofarm.target.TargetInfo;
 import isofarm.target.Targets;
 
 /** A target on this machine with its instance pool and replayer. */
@@ -34,14 +39,25 @@ public final class LocalTarget implements AutoCloseable {
     return pool;
   }
 
-  /** Returns the target's reply to BUILD. The instance that gave it serves accelerated replays. */
+  /** Returns the target's reply to BUILD. */
   public String readBuild() throws InterruptedException {
+    return readInfo().build();
+  }
+
+  /** The instance that answers goes on to serve accelerated replays. */
+  public TargetInfo readInfo() throws InterruptedException {
     Instance instance = pool.acquireResetInstance();
     try {
-      return instance.getInfo().build();
+      return instance.getInfo();
     } finally {
       pool.releaseInstance(instance);
     }
+  }
+
+  public Shrinker createShrinker(ConsistencyModel model, ShrinkListener listener)
+      throws InterruptedException {
+    TargetInfo info = readInfo();
+    return new Shrinker(model, info, new CauseClassifier(model, info.tasks()), replayer, listener);
   }
 
   @Override

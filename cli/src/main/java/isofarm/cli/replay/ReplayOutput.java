@@ -6,14 +6,14 @@ import static isofarm.report.table.ControlCharacters.escapeLog;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import isofarm.base.Json;
 import isofarm.history.finding.Counterexample;
-import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.Failure;
 import isofarm.history.step.Step;
 import isofarm.report.text.CaseText;
 import isofarm.report.timeline.StepText;
-import isofarm.shrinker.ReplayReport;
-import isofarm.shrinker.ReplayReport.Divergence;
-import isofarm.shrinker.ReplayReport.Outcome;
-import isofarm.shrinker.ReplayReport.Run;
+import isofarm.shrinker.retest.ReplayReport;
+import isofarm.shrinker.retest.ReplayReport.Divergence;
+import isofarm.shrinker.retest.ReplayReport.Outcome;
+import isofarm.shrinker.retest.ReplayReport.Run;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -25,10 +25,10 @@ public final class ReplayOutput {
 
   private ReplayOutput() {}
 
-  public static String renderJson(Anomaly anomaly, ReplayReport report) {
+  public static String renderJson(Failure failure, ReplayReport report) {
     ObjectNode root = Json.MAPPER.createObjectNode();
     root.putPOJO("outcome", report.outcome());
-    root.put("anomaly", anomaly.anomaly()).put("signature", anomaly.signature());
+    root.put("anomaly", failure.anomaly()).put("signature", failure.signature());
     root.put("runs", report.runs().size()).put("hits", report.countRuns(Outcome.REPRODUCED));
     for (Outcome outcome : Outcome.values()) {
       root.put(outcome.toString(), report.countRuns(outcome));
@@ -41,13 +41,14 @@ public final class ReplayOutput {
             .map(Divergence::index)
             .min(Integer::compare)
             .orElse(null));
-    root.putPOJO("other_anomalies", report.otherAnomalies());
+    root.putPOJO("other_anomalies", report.listOtherSignatures());
+    root.put("doubt", report.doubt());
     root.put("failure_log", report.failureLog());
     root.putPOJO("replays", report.runs());
     return Json.MAPPER.valueToTree(root).toPrettyString() + "\n";
   }
 
-  public static String renderText(Anomaly anomaly, ReplayReport report) {
+  public static String renderText(Failure failure, ReplayReport report) {
     StringBuilder text = new StringBuilder();
     Counterexample reproduction = report.reproduction();
     if (reproduction != null && reproduction.steps().size() <= MAXIMUM_SHOWN_STEPS) {
@@ -57,7 +58,7 @@ public final class ReplayOutput {
         escapeLine(
             report.outcome()
                 + ": "
-                + anomaly.anomaly()
+                + failure.anomaly()
                 + " in "
                 + report.countRuns(Outcome.REPRODUCED)
                 + " of "
@@ -66,9 +67,12 @@ public final class ReplayOutput {
     Map<String, Integer> counts = new LinkedHashMap<>();
     report.runs().forEach(run -> counts.merge(describeRun(run), 1, Integer::sum));
     counts.forEach((line, count) -> text.append("\n  ").append(count).append(' ').append(line));
-    if (!report.otherAnomalies().isEmpty()) {
+    if (!report.listOtherSignatures().isEmpty()) {
       text.append("\nOther anomalies occurred: ")
-          .append(String.join("; ", report.otherAnomalies()));
+          .append(escapeLine(String.join("; ", report.listOtherSignatures())));
+    }
+    if (report.doubt() != null) {
+      text.append("\nNot shown absent: ").append(escapeLine(report.doubt()));
     }
     if (report.failureLog() != null) {
       text.append("\nEnd of the target's log:\n").append(escapeLog(report.failureLog()));
@@ -92,7 +96,10 @@ public final class ReplayOutput {
         + " (session "
         + expected.session()
         + ", "
-        + escapeLine(String.join(" ", expected.request().listWords()))
+        + escapeLine(
+            expected.isRequest()
+                ? String.join(" ", expected.request().listWords())
+                : expected.action().toString())
         + "): recorded "
         + describeResult(expected)
         + ", now "

@@ -7,7 +7,11 @@ import isofarm.base.InputFiles;
 import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
 import isofarm.history.finding.Case;
+import isofarm.history.finding.Finding;
+import isofarm.history.finding.Label;
+import isofarm.history.finding.ReplayCounts;
 import isofarm.history.format.CaseFormat;
+import isofarm.history.format.FindingFormat;
 import isofarm.report.table.ReportPaths;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,7 +30,7 @@ public final class ReportCases {
   /**
    * The cases of a report.
    *
-   * @param pendingCount the findings that were still being shrunk
+   * @param pendingCount how many of {@code cases} are findings that were still being shrunk
    */
   public record Content(List<Case> cases, int pendingCount) {}
 
@@ -35,12 +39,37 @@ public final class ReportCases {
     ObjectNode report = readReport(reportFile);
     List<Case> cases = new ArrayList<>();
     for (JsonNode entry : listCaseEntries(report)) {
-      if (!entry.path("file").isTextual()) {
-        throw new InvalidInputException(reportFile + ": a case has no 'file'");
-      }
-      cases.add(CaseFormat.readCase(directory.resolve(entry.path("file").asText())));
+
+      cases.add(CaseFormat.readCase(resolveFile(directory, entry)));
+    }
+    for (JsonNode entry : report.path("pending")) {
+      cases.add(readPending(entry, resolveFile(directory, entry)));
     }
     return new Content(cases, report.path("pending").size());
+  }
+
+  private static Path resolveFile(Path directory, JsonNode entry) {
+    if (!entry.path("file").isTextual()) {
+      throw new InvalidInputException(
+          directory.resolve(ReportPaths.JSON) + ": a case has no 'file'");
+    }
+    return directory.resolve(entry.path("file").asText());
+  }
+
+  /** Returns a pending finding as a case without a series. One without a group forms its own. */
+  private static Case readPending(JsonNode entry, Path file) {
+    Finding finding = FindingFormat.readFinding(file);
+    String id = entry.path("id").asText();
+    return new Case(
+        id,
+        entry.path("group").asText(id),
+        finding.origin(),
+        finding.counterexample(),
+        Label.FLAKY,
+        new ReplayCounts(0, 0),
+        null,
+        0,
+        "");
   }
 
   /** Returns the earlier campaigns' cases that may fail on the report's build, then its own. */

@@ -7,8 +7,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import isofarm.base.Json;
 import isofarm.cli.ExitCodes;
 import isofarm.history.finding.Case;
-import isofarm.shrinker.RetestResult;
-import isofarm.shrinker.RetestResult.Verdict;
+import isofarm.shrinker.retest.RetestResult;
+import isofarm.shrinker.retest.RetestResult.Verdict;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -28,7 +28,7 @@ public record RetestOutput(String build, List<Entry> entries, int pendingCount) 
   public int getExitCode() {
     Set<Verdict> verdicts = EnumSet.noneOf(Verdict.class);
     entries.forEach(entry -> verdicts.add(entry.result().verdict()));
-    if (verdicts.contains(Verdict.STILL_FAILING)) {
+    if (entries.stream().anyMatch(entry -> entry.result().reproduction() != null)) {
       return ExitCodes.ANOMALY;
     }
     return verdicts.contains(Verdict.INCONCLUSIVE) ? ExitCodes.INCONCLUSIVE : ExitCodes.NO_ANOMALY;
@@ -53,7 +53,7 @@ public record RetestOutput(String build, List<Entry> entries, int pendingCount) 
           .addObject()
           .put("id", entry.retestedCase().id())
           .put("group", entry.retestedCase().group())
-          .put("anomaly", entry.retestedCase().counterexample().anomaly().anomaly())
+          .put("anomaly", entry.retestedCase().counterexample().failure().anomaly())
           .setAll(result);
     }
     return root.toPrettyString() + "\n";
@@ -78,7 +78,7 @@ public record RetestOutput(String build, List<Entry> entries, int pendingCount) 
       text.append("The report has no failing case.\n");
     }
     if (pendingCount > 0) {
-      text.append("Pending findings, which were not retested: ").append(pendingCount).append('\n');
+      text.append("Pending findings among these:  ").append(pendingCount).append('\n');
     }
     return text.toString();
   }
@@ -87,7 +87,7 @@ public record RetestOutput(String build, List<Entry> entries, int pendingCount) 
     return escapeLine(
         entry.retestedCase().id()
             + " ("
-            + entry.retestedCase().counterexample().anomaly().anomaly()
+            + entry.retestedCase().counterexample().failure().anomaly()
             + "): "
             + entry.result().verdict()
             + "; "

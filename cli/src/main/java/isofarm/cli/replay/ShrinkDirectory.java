@@ -52,6 +52,13 @@ public final class ShrinkDirectory {
     return file;
   }
 
+  /** Writes the larger schedule whose cause differs from the case's, and returns its file. */
+  public Path writeRetained(Case retained) throws IOException {
+    Path file = directory.resolve("retained").resolve(caseId + ".json");
+    CaseFormat.writeCase(file, retained);
+    return file;
+  }
+
   /** Writes the case file, adds the case to report.json and removes the checkpoint. */
   public void publishCase(Case published, String campaignName) throws IOException {
     CaseFormat.writeCase(directory.resolve(ReportPaths.getCaseFile(caseId)), published);
@@ -67,7 +74,7 @@ public final class ShrinkDirectory {
         .addObject()
         .put("id", caseId)
         .put("group", published.group())
-        .put("anomaly", counterexample.anomaly().anomaly())
+        .put("anomaly", counterexample.failure().anomaly())
         .put("label", published.label().toString())
         .put("minimal", published.minimality() != null)
         .put("transaction_count", counterexample.countTransactions())

@@ -18,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 final class SessionScript {
   static final int NO_STEP = -1;
 
+  /** From this length on, one chance abort in 200 statements disturbs every second replay. */
+  private static final int MINIMUM_STEPS_FOR_RETRIES = 140;
+
+  private static final int MAXIMUM_RETRY_COUNT = 3;
+
   private final List<Step> schedule;
   private final Deque<Integer> remainingIndexes = new ArrayDeque<>();
 
@@ -31,6 +36,9 @@ final class SessionScript {
 
   /** Whether the current transaction failed although its recording went on. */
   private boolean hasUnexpectedFailure;
+
+  private int retriedBeginIndex = NO_STEP;
+  private int retryCount;
 
   SessionScript(List<Step> schedule, int session) {
     this.schedule = schedule;
@@ -154,6 +162,50 @@ final class SessionScript {
       hasUnexpectedFailure |=
           !Traces.areEquivalentReplies(reply, schedule.get(currentIndex).reply());
     }
+    if (Reply.isAborted(reply)
+        && hasUnexpectedFailure
+        && schedule.size() >= MINIMUM_STEPS_FOR_RETRIES) {
+      retryBlindWriter();
+    }
+  }
+
+  /**
+   * Runs the aborted transaction again if it only writes and no other step interrupts it. Such
+   * transactions build up the state of a long case, and their number matters.
+   */
+  private void retryBlindWriter() {
+    int beginIndex = skipOwnWrites(currentIndex - 1, -1);
+    int commitIndex = skipOwnWrites(currentIndex, 1);
+    if (findOwnVerb(beginIndex) != Verb.BEGIN || findOwnVerb(commitIndex) != Verb.COMMIT) {
+      return;
+    }
+    retryCount = beginIndex == retriedBeginIndex ? retryCount + 1 : 1;
+    retriedBeginIndex = beginIndex;
+    for (int index = currentIndex;
+        index >= beginIndex && retryCount <= MAXIMUM_RETRY_COUNT;
+        index--) {
+      remainingIndexes.addFirst(index);
+    }
+  }
+
+  private int skipOwnWrites(int startIndex, int direction) {
+    int index = startIndex;
+    for (Verb verb = findOwnVerb(index);
+        verb != null && verb.isWrite();
+        verb = findOwnVerb(index)) {
+      index += direction;
+    }
+    return index;
+  }
+
+  /** Returns the verb of step {@code index} if it is this session's and was answered with OK. */
+  private @Nullable Verb findOwnVerb(int index) {
+    boolean isOwn =
+        0 <= index
+            && index < schedule.size()
+            && schedule.get(index).session() == schedule.get(currentIndex).session()
+            && schedule.get(index).reply().equals(Reply.OK);
+    return isOwn ? findVerb(index) : null;
   }
 
   /** Continues on a new connection after the old one was lost. */

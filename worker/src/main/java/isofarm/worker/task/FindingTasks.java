@@ -9,12 +9,12 @@ import isofarm.history.finding.Finding;
 import isofarm.history.finding.Minimality;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.format.FindingFormat;
-import isofarm.shrinker.Confirmation;
 import isofarm.shrinker.LabeledSchedule;
 import isofarm.shrinker.MinimalCase;
 import isofarm.shrinker.ReducedFinding;
 import isofarm.shrinker.ShrinkListener;
 import isofarm.shrinker.Shrinker;
+import isofarm.shrinker.publication.LabelSeries;
 import isofarm.target.TargetInfo;
 import isofarm.worker.build.SlotInstances;
 import isofarm.worker.outbox.CoordinatorLink;
@@ -45,7 +45,7 @@ record FindingTasks(CoordinatorLink link, SlotInstances instances, Replayer repl
     Counterexample finding = downloadFinding(task).counterexample();
     ReducedFinding reduced =
         new ReducedFinding(
-            link.awaitCall(api -> api.getReducedSchedule(task.findingId())), task.cause(), false);
+            link.awaitCall(api -> api.getReducedSchedule(task.findingId())), task.cause());
     Counterexample checkpoint = task.hasCheckpoint() ? downloadCheckpoint(task) : null;
     try (CheckpointSender sender = new CheckpointSender(link, task)) {
       Shrinker shrinker = createShrinker(sender);
@@ -59,7 +59,7 @@ record FindingTasks(CoordinatorLink link, SlotInstances instances, Replayer repl
   }
 
   TaskResult confirmFinding(Task.Confirm task) throws InterruptedException {
-    Confirmation confirmation = Confirmation.confirmFinding(downloadFinding(task), replayer);
+    LabeledSchedule confirmation = LabelSeries.labelFinding(downloadFinding(task), replayer);
     return new TaskResult.Replayed(confirmation.label(), confirmation.replays());
   }
 

@@ -11,8 +11,8 @@ import isofarm.history.finding.Finding;
 import isofarm.history.finding.Fingerprint;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.format.FindingFormat;
-import isofarm.shrinker.Retest;
-import isofarm.shrinker.RetestResult;
+import isofarm.shrinker.retest.Retest;
+import isofarm.shrinker.retest.RetestResult;
 import isofarm.worker.build.SlotInstances;
 import isofarm.worker.replay.SpreadReplayer;
 import java.io.IOException;
@@ -56,7 +56,12 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
     return switch (result.verdict()) {
       case STILL_FAILING -> Verdict.REPRODUCED;
       case FIXED, ABSENT -> Verdict.ABSENT;
-      case INCONCLUSIVE -> result.control() == null ? Verdict.UNUSABLE : Verdict.ABSENT;
+      case INCONCLUSIVE -> {
+        if (result.reproduction() != null) {
+          yield Verdict.OTHER_FAILURE;
+        }
+        yield result.control() == null ? Verdict.UNUSABLE : Verdict.ABSENT;
+      }
     };
   }
 

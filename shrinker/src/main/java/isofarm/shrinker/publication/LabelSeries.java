@@ -1,0 +1,142 @@
+package isofarm.shrinker.publication;
+
+import isofarm.config.ConsistencyModel;
+import isofarm.execution.replay.Replay;
+import isofarm.execution.replay.Replayer;
+import isofarm.execution.replay.Traces;
+import isofarm.history.finding.Finding;
+import isofarm.history.finding.Label;
+import isofarm.history.finding.ReplayCounts;
+import isofarm.shrinker.LabeledSchedule;
+import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.statistics.SequentialTest;
+import isofarm.shrinker.statistics.SequentialTest.Decision;
+import isofarm.shrinker.trial.FailureMatcher;
+import isofarm.shrinker.trial.FailureMatcher.Criterion;
+import isofarm.shrinker.trial.Trial;
+import isofarm.shrinker.trial.TrialRunner;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** The one series of fresh replays that labels a schedule. Every run counts, disturbed or not. */
+public final class LabelSeries {
+  /**
+   * Separates rates on either side of the promised 9 in 10. It passes at 20 hits of 20, 28 of 29,
+   * 36 of 38 and so on.
+   */
+  static final SequentialTest LABEL_TEST = new SequentialTest(0.8, 0.95, 0.035, 0.005);
+
+  /** Passes at 5 hits of 5. A hang is never labeled confirmed, and each hit costs a timeout. */
+  private static final SequentialTest HANG_TEST = new SequentialTest(0.5, 0.95, 0.05, 0.05);
+
+  /** At this length an undecided series is judged by its share of hits. */
+  private static final int MAXIMUM_RUN_COUNT = 100;
+
+  private static final double PROMISED_RATE = 0.9;
+  private static final int FINDING_RUN_COUNT = 10;
+
+  private final SequentialTest test;
+  private final Trial trial;
+  private final Map<Long, Integer> hitCountsByTrace = new HashMap<>();
+  private Recording typicalRecording;
+  private int typicalCount;
+  private String targetLog = "";
+  private int runCount;
+  private int hitCount;
+
+  private LabelSeries(ConsistencyModel model, Recording recording) {
+    test = recording.isHang() ? HANG_TEST : LABEL_TEST;
+    trial =
+        new Trial(
+            recording.schedule(),
+            new FailureMatcher(model, recording, Criterion.SIGNATURE),
+            test,
+            MAXIMUM_RUN_COUNT);
+    typicalRecording = recording;
+  }
+
+  static LabelSeries runSeries(TrialRunner runner, ConsistencyModel model, Recording recording)
+      throws InterruptedException {
+    LabelSeries series = new LabelSeries(model, recording);
+    for (int count = series.countNextRuns(); count > 0; count = series.countNextRuns()) {
+      runner.collectFreshReplays(recording.schedule(), count).forEach(series::addReplay);
+    }
+    return series;
+  }
+
+  /** Labels the whole history of {@code finding}, by the promise's own 9 of 10 replays. */
+  public static LabeledSchedule labelFinding(Finding finding, Replayer replayer)
+      throws InterruptedException {
+    Recording recording = Recording.fromCounterexample(finding.counterexample());
+    LabelSeries series = new LabelSeries(finding.origin().model(), recording);
+    TrialRunner runner = new TrialRunner(replayer);
+    // One replay of a long history at a time bounds the memory.
+    while (series.runCount < FINDING_RUN_COUNT) {
+      runner.collectFreshReplays(recording.schedule(), 1).forEach(series::addReplay);
+    }
+    return series.toLabeledSchedule();
+  }
+
+  /**
+   * A series without a hit continues, because a published case must have failed as it is written.
+   */
+  private int countNextRuns() {
+    int missCount = runCount - hitCount;
+    if (hitCount > 0 && test.decide(hitCount, missCount) != Decision.UNDECIDED) {
+      return 0;
+    }
+    int count = Math.min(test.countHitsToHigh(hitCount, missCount), test.countHitsToHigh(0, 0));
+    return Math.min(count, MAXIMUM_RUN_COUNT - runCount);
+  }
+
+  private void addReplay(Replay replay) {
+    runCount++;
+    // A plain client retries no transaction, so a run that needed a retry is a miss.
+    Optional<Recording> hit =
+        trial
+            .addReplay(replay)
+            .filter(each -> each.schedule().countSteps() == replay.steps().size());
+    if (hit.isEmpty()) {
+      return;
+    }
+    hitCount++;
+    int traceCount = hitCountsByTrace.merge(Traces.hashTrace(replay.steps()), 1, Integer::sum);
+    if (traceCount > typicalCount) {
+      typicalCount = traceCount;
+      typicalRecording = hit.get();
+      targetLog = replay.targetLog();
+    }
+  }
+
+  boolean hasHit() {
+    return hitCount > 0;
+  }
+
+  boolean isPassed() {
+    return hitCount >= PROMISED_RATE * runCount;
+  }
+
+  /** Returns the reproduction rate without the misses that chance explains; 1 if it is reliable. */
+  double getUndisturbedRate() {
+    double rate =
+        (double) trial.getCounts().hits()
+            / Math.max(1, trial.getCounts().hits() + trial.getMissCount());
+    return rate >= PROMISED_RATE ? 1 : rate;
+  }
+
+  /** Returns the schedule with the replies that it most often had when it reproduced. */
+  Recording getTypicalRecording() {
+    return typicalRecording;
+  }
+
+  LabeledSchedule toLabeledSchedule() {
+    Label passedLabel =
+        typicalRecording.failure().isConfirmable() ? Label.CONFIRMED : Label.WITNESSED;
+    return new LabeledSchedule(
+        typicalRecording.toCounterexample(),
+        isPassed() ? passedLabel : Label.FLAKY,
+        new ReplayCounts(runCount, hitCount),
+        targetLog);
+  }
+}

@@ -1,0 +1,136 @@
+package isofarm.shrinker.publication;
+
+import isofarm.history.finding.Minimality;
+import isofarm.history.run.ReplayMode;
+import isofarm.shrinker.reduction.SearchContext;
+import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Unit;
+import isofarm.shrinker.schedule.UnitTree;
+import isofarm.shrinker.statistics.SequentialTest;
+import isofarm.shrinker.trial.FailureMatcher;
+import isofarm.shrinker.trial.FailureMatcher.Criterion;
+import isofarm.shrinker.trial.Trial;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * Looks for a single removal after which a schedule still shows a failure of any type. The stated
+ * bound rests only on replays of the exact removal on fresh instances, so it assumes nothing about
+ * keys, resets or processes.
+ */
+final class RemovalCheck {
+  private static final double ERROR_PROBABILITY = 1e-3;
+
+  /** The floor that two replays reach. */
+  private static final double SHORT_FLOOR = 0.97;
+
+  /** The floor that one replay reaches. */
+  private static final double LONG_FLOOR = 0.999;
+
+  /** The floor of an intermittent schedule follows its rate down to this one: 25 replays. */
+  private static final double LOWEST_FLOOR = 0.25;
+
+  /** The rate of a removal that exposes a race. Screening looks for it in every removal. */
+  private static final double RACE_RATE = 0.5;
+
+  private static final double SCREENING_ERROR_PROBABILITY = 0.01;
+
+  /**
+   * The removals that leave the proof's operations intact are those that an intermittent bug can
+   * still fail. They share this many fresh replays, as many as a label takes.
+   */
+  private static final double UNCITED_RUN_COUNT = 20;
+
+  /** A removal that 70% of the replays leave undisturbed exceeds this less than once in 10^5. */
+  private static final int UNCOUNTED_RUN_LIMIT = 24;
+
+  private final SearchContext context;
+  private final Recording recording;
+  private final double rate;
+  private final List<Unit> units;
+  private final long uncitedCount;
+
+  /** {@code rate} is the reproduction rate of {@code recording} when nothing disturbs it. */
+  RemovalCheck(SearchContext context, Recording recording, double rate) {
+    this.context = context;
+    this.recording = recording;
+    this.rate = rate;
+    // The first and the last transaction of a block stand for the identical ones between them.
+    units =
+        UnitTree.listUnits(recording).stream()
+            .filter(unit -> !unit.isRepeated())
+            .sorted(Comparator.comparing(Unit::isCited))
+            .toList();
+    uncitedCount = units.stream().filter(unit -> !unit.isCited()).count();
+  }
+
+  /** Returns the bound that holds once {@link #findUnrejectedRemoval} has found nothing. */
+  Minimality getMinimality() {
+    double floor = recording.schedule().isShort() ? SHORT_FLOOR : LONG_FLOOR;
+    double intermittentFloor = Math.max(LOWEST_FLOOR, Math.floor(100 * floor * rate) / 100);
+    return new Minimality(rate == 1 ? floor : intermittentFloor, ERROR_PROBABILITY);
+  }
+
+  /** Returns a removal that fails on a reused process. This saves starts, and supports no claim. */
+  Optional<Recording> screenRemovals() throws InterruptedException {
+    SequentialTest test =
+        SequentialTest.forAbsence(Math.min(RACE_RATE, rate), SCREENING_ERROR_PROBABILITY);
+    return context
+        .runner()
+        .searchTrials(createTrials(unit -> test), ReplayMode.ACCELERATED)
+        .flatMap(Trial::findAcceptedHit);
+  }
+
+  /** Returns the trial of a removal that fails on a fresh instance, or that stayed undecided. */
+  Optional<Trial> findUnrejectedRemoval() throws InterruptedException {
+    double floor = getMinimality().reproductionFloor();
+    double sharedFloor = 1 - Math.pow(ERROR_PROBABILITY, uncitedCount / UNCITED_RUN_COUNT);
+    double uncitedFloor = Math.min(floor, Math.max(RACE_RATE, sharedFloor));
+    return context
+        .runner()
+        .rejectTrials(
+            createTrials(
+                unit ->
+                    SequentialTest.forAbsence(
+                        unit.isCited() ? floor : uncitedFloor, ERROR_PROBABILITY)));
+  }
+
+  private Iterator<Trial> createTrials(Function<Unit, SequentialTest> chooseTest) {
+    FailureMatcher matcher = new FailureMatcher(context.model(), recording, Criterion.ANY);
+    LongSet hashes = new LongOpenHashSet();
+    return units.stream()
+        .map(
+            unit ->
+                new Trial(
+                    recording.schedule().removeUnits(List.of(unit)),
+                    matcher,
+                    isStabilizing(unit) ? createStabilityTest() : chooseTest.apply(unit),
+                    UNCOUNTED_RUN_LIMIT * context.getEffortFactor()))
+        .filter(
+            trial ->
+                trial.getSchedule().countSteps() > 0
+                    && hashes.add(trial.getSchedule().hashActions()))
+        .iterator();
+  }
+
+  /**
+   * A timer can always take the place of a background step by chance. Such a step therefore stays
+   * in a reliable schedule unless the schedule is reliable without it.
+   */
+  private boolean isStabilizing(Unit unit) {
+    return unit.kind() == Unit.Kind.BACKGROUND && rate == 1 && !recording.isHang();
+  }
+
+  private static SequentialTest createStabilityTest() {
+    return new SequentialTest(
+        LabelSeries.LABEL_TEST.lowRate(),
+        SHORT_FLOOR,
+        LabelSeries.LABEL_TEST.falseHighProbability(),
+        ERROR_PROBABILITY);
+  }
+}

@@ -1,0 +1,120 @@
+package isofarm.shrinker.reduction;
+
+import isofarm.history.finding.Counterexample;
+import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Action;
+import isofarm.shrinker.schedule.Cuts;
+import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.statistics.SequentialTest;
+import isofarm.shrinker.trial.FailureMatcher;
+import isofarm.shrinker.trial.FailureMatcher.Criterion;
+import isofarm.shrinker.trial.Trial;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/**
+ * Finds the narrowest cut of a finding that reproduces, and removes what its proof does not need.
+ */
+public final class Reducer {
+  /** At effort 0, a cut has at most this many steps. Each further effort allows 16 times more. */
+  private static final long FIRST_CUT_STEP_LIMIT = 5000;
+
+  /** Three hits in a row expose a coin toss seven times in eight. */
+  private static final int FINAL_HIT_COUNT = 3;
+
+  private final SearchContext context;
+  private final Recording finding;
+  private final Cuts cuts;
+  private final Consumer<Recording> freshListener;
+
+  /** {@code freshListener} receives each gain that was recorded on a fresh instance. */
+  public Reducer(SearchContext context, Counterexample finding, Consumer<Recording> freshListener) {
+    this.context = context;
+    this.finding = Recording.fromCounterexample(finding);
+    this.freshListener = freshListener;
+    cuts = new Cuts(this.finding);
+  }
+
+  /** Returns a reduced recording, or nothing if no cut reproduces repeatably in {@code mode}. */
+  public Optional<Recording> reduceFinding(ReplayMode mode) throws InterruptedException {
+    LongSet triedHashes = new LongOpenHashSet();
+    double stepLimit = FIRST_CUT_STEP_LIMIT * Math.pow(16, context.effort());
+    for (Supplier<Schedule> supplier : listCuts(mode)) {
+      Schedule cut = supplier.get();
+      if (cut.countSteps() > stepLimit || !triedHashes.add(cut.hashActions())) {
+        continue;
+      }
+      Optional<Recording> hit = context.runner().runTrial(createTrial(cut, mode), mode);
+      Optional<Recording> reduced = hit.isEmpty() ? hit : reduceCut(hit.get(), mode);
+      if (reduced.isPresent()) {
+        return reduced.map(recording -> FailureMatcher.renameFailure(context.model(), recording));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Steps that the history lacks can trigger another bug, so they follow the cuts of similar cost.
+   */
+  private List<Supplier<Schedule>> listCuts(ReplayMode mode) {
+    int sleepCount =
+        context.effort() < (mode == ReplayMode.FRESH ? 2 : 1) ? 0 : context.countSleepDurations();
+    List<Supplier<Schedule>> suppliers = new ArrayList<>(cuts.listSparseCuts());
+    suppliers.addAll(cuts.listFillerCuts());
+    for (UnaryOperator<Schedule> edit : Stabilizer.listTimedEdits(context.target(), sleepCount)) {
+      suppliers.add(
+          () -> {
+            Schedule cut = cuts.cutToWriters();
+            return cut.isShort() ? edit.apply(cut) : cut;
+          });
+    }
+    suppliers.addAll(cuts.listDenseCuts());
+    return suppliers;
+  }
+
+  /**
+   * A cut that costs a process start, a sleep or many statements gets a quarter of the attempts.
+   */
+  private Trial createTrial(Schedule cut, ReplayMode mode) {
+    boolean isCheap =
+        cut.isShort()
+            && mode == ReplayMode.ACCELERATED
+            && cut.getSteps().stream().noneMatch(step -> step.action() instanceof Action.Sleep);
+    double attemptCount = context.getEffortFactor() * (isCheap ? 2 : 0.5);
+    double rate = 1 - Math.pow(Reduction.MISS_PROBABILITY, 1 / attemptCount);
+    return new Trial(
+        cut,
+        new FailureMatcher(context.model(), finding, Criterion.OWN_PROOF),
+        SequentialTest.forAbsence(rate, Reduction.MISS_PROBABILITY),
+        cut.isShort() ? Reduction.UNCOUNTED_RUN_LIMIT : context.effort());
+  }
+
+  private Optional<Recording> reduceCut(Recording cut, ReplayMode mode)
+      throws InterruptedException {
+    Reduction reduction = new Reduction(context, cut, mode);
+    if (mode == ReplayMode.FRESH) {
+      reduction.setGainListener(freshListener);
+    }
+    if (!reduction.isRepeatable(1)) {
+      return Optional.empty();
+    }
+    DeltaDebugger.removeUncitedUnits(reduction);
+    boolean isRepeatable = reduction.isRepeatable(FINAL_HIT_COUNT);
+    if ((isRepeatable && reduction.getRate() == 1)
+        || Stabilizer.stabilizeReduction(reduction, context.target(), 0, List.of(cut.schedule()))) {
+      return Optional.of(reduction.getCurrent());
+    }
+    if (!isRepeatable) {
+      return Optional.empty();
+    }
+    DeltaDebugger.removeUncitedUnits(reduction);
+    return Optional.of(reduction.getCurrent());
+  }
+}

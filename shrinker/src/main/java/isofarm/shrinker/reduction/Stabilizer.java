@@ -1,0 +1,79 @@
+package isofarm.shrinker.reduction;
+
+import isofarm.shrinker.schedule.Insertions;
+import isofarm.shrinker.schedule.Rewrites;
+import isofarm.shrinker.schedule.Schedule;
+import isofarm.target.Feature;
+import isofarm.target.TargetInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * Makes an intermittent schedule certain, by a step that supplies what a timer or a race supplied.
+ */
+public final class Stabilizer {
+  /** Spans the periods of flushes, cache expiry and lease renewal in steps of ten. */
+  private static final List<Integer> SLEEP_MILLIS = List.of(50, 500, 5000);
+
+  /** The number of a statement's pause points that are tried. */
+  private static final int PAUSE_POINT_COUNT = 3;
+
+  private Stabilizer() {}
+
+  /**
+   * Replaces the current recording of {@code reduction} by a reduced one that fails nearly always,
+   * and returns whether it found one.
+   *
+   * @param sleepCount how many sleep durations are tried
+   * @param ancestors larger schedules that may be reliable, which are tried first
+   */
+  public static boolean stabilizeReduction(
+      Reduction reduction, TargetInfo target, int sleepCount, List<Schedule> ancestors)
+      throws InterruptedException {
+    Schedule schedule = reduction.getSchedule();
+    if (!schedule.isShort() || reduction.getCurrent().isHang()) {
+      return false;
+    }
+    List<Schedule> candidates = new ArrayList<>();
+    candidates.add(Rewrites.makeAbortsExplicit(schedule));
+    ancestors.stream().filter(Schedule::isShort).forEach(candidates::add);
+    if (target.features().contains(Feature.YIELD)) {
+      candidates.addAll(listPausedVariants(schedule));
+    }
+    listTimedEdits(target, sleepCount).forEach(edit -> candidates.add(edit.apply(schedule)));
+    if (!reduction.adoptReliableCandidate(candidates)) {
+      return false;
+    }
+    DeltaDebugger.removeUncitedUnits(reduction);
+    return true;
+  }
+
+  /** Returns edits that let background work run at every context switch, cheapest first. */
+  static List<UnaryOperator<Schedule>> listTimedEdits(TargetInfo target, int sleepCount) {
+    List<UnaryOperator<Schedule>> edits = new ArrayList<>();
+    // One task can undo what another exposes, so each is also tried alone.
+    for (String task : target.tasks()) {
+      edits.add(schedule -> Insertions.insertMaintenance(schedule, List.of(task)));
+    }
+    if (target.tasks().size() > 1) {
+      edits.add(schedule -> Insertions.insertMaintenance(schedule, target.tasks()));
+    }
+    SLEEP_MILLIS.stream()
+        .limit(sleepCount)
+        .forEach(millis -> edits.add(schedule -> Insertions.insertSleeps(schedule, millis)));
+    return edits;
+  }
+
+  private static List<Schedule> listPausedVariants(Schedule schedule) {
+    List<Schedule> variants = new ArrayList<>();
+    for (int passedCount = 0; passedCount < PAUSE_POINT_COUNT; passedCount++) {
+      for (int index = 0; index < schedule.countSteps(); index++) {
+        if (schedule.getStep(index).raced()) {
+          variants.add(Insertions.insertPause(schedule, index, passedCount));
+        }
+      }
+    }
+    return variants;
+  }
+}

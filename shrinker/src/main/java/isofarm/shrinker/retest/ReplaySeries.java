@@ -1,0 +1,234 @@
+package isofarm.shrinker.retest;
+
+import isofarm.config.ConsistencyModel;
+import isofarm.execution.replay.Replay;
+import isofarm.execution.replay.Replayer;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Finding;
+import isofarm.history.finding.ReplayCounts;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.Failure;
+import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
+import isofarm.shrinker.retest.ReplayReport.Divergence;
+import isofarm.shrinker.retest.ReplayReport.Outcome;
+import isofarm.shrinker.retest.ReplayReport.Run;
+import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.schedule.Unit;
+import isofarm.shrinker.schedule.UnitTree;
+import isofarm.shrinker.statistics.SequentialTest;
+import isofarm.shrinker.statistics.SequentialTest.Decision;
+import isofarm.shrinker.trial.FailureMatcher;
+import isofarm.shrinker.trial.FailureMatcher.Criterion;
+import isofarm.shrinker.trial.Failures;
+import isofarm.shrinker.trial.TrialRunner;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replays a stored schedule on fresh instances. Its failure is absent only on positive evidence:
+ * enough runs in which the target settled every statement and showed no failure of any type, and a
+ * {@link SerialRun} that passes.
+ */
+public final class ReplaySeries {
+  private static final double ERROR_PROBABILITY = 1e-6;
+
+  /** Detects a reliable bug that has become a coin toss, in 20 replays. */
+  private static final double HIGHEST_FLOOR = 0.5;
+
+  /** Takes 270 replays. */
+  private static final double LOWEST_FLOOR = 0.05;
+
+  /** The floor is at most this share of the stored rate, which is only an estimate. */
+  private static final double RATE_MARGIN = 0.75;
+
+  /** A serial run that chance disturbs half of the time fails all attempts once in 1,000 series. */
+  private static final SequentialTest SERIAL_TEST = SequentialTest.forAbsence(0.5, 1e-3);
+
+  private final ConsistencyModel model;
+  private final Recording stored;
+  private final SequentialTest absenceTest;
+  private final TrialRunner runner;
+  private final BitSet decisiveIndexes;
+  private final List<Run> runs = new ArrayList<>();
+  private final SortedMap<String, Counterexample> otherFailures = new TreeMap<>();
+  private @Nullable Counterexample reproduction;
+  private @Nullable String failureLog;
+  private @Nullable String unsettledStatement;
+
+  /** {@code storedSeries} holds the schedule's earlier reproduction rate, if one is known. */
+  public ReplaySeries(Finding finding, @Nullable ReplayCounts storedSeries, Replayer replayer) {
+    model = finding.origin().model();
+    stored = Recording.fromCounterexample(finding.counterexample());
+    runner = new TrialRunner(replayer);
+    decisiveIndexes = findDecisiveSteps(stored);
+    double rate =
+        storedSeries == null || storedSeries.runs() == 0
+            ? 1
+            : (double) storedSeries.hits() / storedSeries.runs();
+    absenceTest =
+        SequentialTest.forAbsence(
+            Math.max(LOWEST_FLOOR, Math.min(HIGHEST_FLOOR, RATE_MARGIN * rate)), ERROR_PROBABILITY);
+  }
+
+  /**
+   * Returns the steps that the target must settle. In a long history, only the proof's transactions
+   * count, since chance leaves some other statement unsettled in every run.
+   */
+  private static BitSet findDecisiveSteps(Recording stored) {
+    List<Unit> roots = UnitTree.listRoots(stored);
+    boolean hasProof = stored.failure() instanceof Anomaly;
+    boolean isRecordingValid =
+        hasProof || roots.stream().anyMatch(root -> root.kind() == Unit.Kind.FAULT);
+    BitSet indexes = new BitSet();
+    roots.stream()
+        .filter(root -> root.isCited() || !hasProof || stored.schedule().isShort())
+        .flatMapToInt(root -> root.stepIndexes().intStream())
+        .filter(index -> !isRecordingValid || isSettled(stored.schedule().getStep(index).reply()))
+        .forEach(indexes::set);
+    return indexes;
+  }
+
+  private static boolean isSettled(Reply reply) {
+    return !(reply instanceof Reply.Failure) || Reply.isAborted(reply);
+  }
+
+  /** Replays once, which can show a failure but not its absence. */
+  public ReplayReport replayOnce() throws InterruptedException {
+    addRuns(1);
+    return createReport(1, "one run cannot show absence");
+  }
+
+  /** Replays until a run fails or the failure is shown absent. */
+  public ReplayReport replayUntilDecided() throws InterruptedException {
+    String doubt = findDoubt(1);
+    return createReport(runs.size(), doubt);
+  }
+
+  /**
+   * Reports {@code runCount} runs. The further runs that absence needs are reported if one fails.
+   */
+  public ReplayReport replayRuns(int runCount) throws InterruptedException {
+    String doubt = findDoubt(runCount);
+    return createReport(hasFailed() ? runs.size() : runCount, doubt);
+  }
+
+  SequentialTest getAbsenceTest() {
+    return absenceTest;
+  }
+
+  /** Returns why the runs are no evidence of absence although none failed, or else null. */
+  private @Nullable String findDoubt(int firstRunCount) throws InterruptedException {
+    addRuns(firstRunCount);
+    while (!hasFailed() && absenceTest.decide(0, countAbsentRuns()) != Decision.LOW) {
+      if (runs.size() - countAbsentRuns() >= absenceTest.countMissesToLow(0, 0)) {
+        return "most runs diverged: " + unsettledStatement;
+      }
+      addRuns(
+          Math.min(
+              absenceTest.countMissesToLow(0, countAbsentRuns()),
+              Math.max(runs.size(), runner.getParallelism())));
+    }
+    return hasFailed() ? null : findSerialDoubt();
+  }
+
+  private @Nullable String findSerialDoubt() throws InterruptedException {
+    Schedule serial = SerialRun.createSchedule(stored.schedule());
+    String doubt = null;
+    for (int missCount = 0; SERIAL_TEST.decide(0, missCount) != Decision.LOW; missCount++) {
+      Replay replay = runner.collectFreshReplays(serial, 1).get(0);
+      recordFailures(serial, replay);
+      doubt = SerialRun.findDefect(serial.mapReplay(replay));
+      if (doubt == null || hasFailed()) {
+        return null;
+      }
+    }
+    return doubt;
+  }
+
+  private boolean hasFailed() {
+    return reproduction != null || !otherFailures.isEmpty();
+  }
+
+  private int countAbsentRuns() {
+    return (int) runs.stream().filter(run -> run.outcome() == Outcome.ABSENT).count();
+  }
+
+  private void addRuns(int count) throws InterruptedException {
+    for (Replay replay : runner.collectFreshReplays(stored.schedule(), count)) {
+      Outcome outcome = recordFailures(stored.schedule(), replay);
+      TargetFailure failure = replay.failure();
+      runs.add(
+          new Run(
+              outcome == Outcome.ABSENT && !recordSettlement(replay) ? Outcome.DIVERGED : outcome,
+              findDivergence(replay),
+              failure == null ? null : failure.cause()));
+    }
+  }
+
+  /**
+   * Returns {@code ABSENT} if {@code replay} shows no failure, and {@code DIVERGED} for another.
+   */
+  private Outcome recordFailures(Schedule schedule, Replay replay) {
+    if (replay.failure() != null && failureLog == null) {
+      failureLog = replay.targetLog();
+    }
+    Optional<Recording> match =
+        new FailureMatcher(model, stored, Criterion.SIGNATURE).matchReplay(schedule, replay);
+    if (match.isPresent()) {
+      reproduction = reproduction == null ? match.get().toCounterexample() : reproduction;
+      return Outcome.REPRODUCED;
+    }
+    List<Step> steps = schedule.mapReplay(replay).getSteps();
+    List<Failure> failures = Failures.listFailures(replay.withSteps(steps), model);
+    failures.forEach(
+        each -> otherFailures.putIfAbsent(each.signature(), new Counterexample(steps, each)));
+    return failures.isEmpty() ? Outcome.ABSENT : Outcome.DIVERGED;
+  }
+
+  /** Returns whether each decisive step succeeded or was aborted. */
+  private boolean recordSettlement(Replay replay) {
+    for (int index = 0; index < replay.steps().size(); index++) {
+      int sourceIndex = replay.sourceIndexes()[index];
+      Step step = replay.steps().get(index);
+      if (sourceIndex >= 0 && decisiveIndexes.get(sourceIndex) && !isSettled(step.reply())) {
+        unsettledStatement = SerialRun.describeFailedStep(step);
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private @Nullable Divergence findDivergence(Replay replay) {
+    int index = replay.firstDivergentStep();
+    if (index < 0) {
+      return null;
+    }
+    Step actual =
+        IntStream.range(0, replay.steps().size())
+            .filter(position -> replay.sourceIndexes()[position] == index)
+            .mapToObj(replay.steps()::get)
+            .findFirst()
+            .orElse(null);
+    return new Divergence(index, stored.schedule().getStep(index), actual);
+  }
+
+  private ReplayReport createReport(int runCount, @Nullable String doubt) {
+    Outcome outcome = hasFailed() || doubt != null ? Outcome.DIVERGED : Outcome.ABSENT;
+    return new ReplayReport(
+        reproduction == null ? outcome : Outcome.REPRODUCED,
+        List.copyOf(runs.subList(0, runCount)),
+        reproduction,
+        List.copyOf(otherFailures.values()),
+        hasFailed() ? null : doubt,
+        failureLog);
+  }
+}

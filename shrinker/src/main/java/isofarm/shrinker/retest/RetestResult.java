@@ -1,0 +1,42 @@
+package isofarm.shrinker.retest;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import isofarm.base.EnumNames;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.ReplayCounts;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of replaying a case on another build.
+ *
+ * @param reason one sentence that justifies {@code verdict}
+ * @param stored the replays of the stored schedule on the new build
+ * @param neighbors the replays of its neighbors on the new build
+ * @param control the replays of the stored schedule on the old build; null if there were none
+ * @param reproduction the new build's recording, if it still fails or shows another failure
+ */
+public record RetestResult(
+    Verdict verdict,
+    String reason,
+    ReplayCounts stored,
+    ReplayCounts neighbors,
+    @Nullable ReplayCounts control,
+    @Nullable Counterexample reproduction) {
+  /** What a retest shows about the new build. */
+  public enum Verdict {
+    /** The stored schedule or a neighbor gives the anomaly. */
+    STILL_FAILING,
+    /** The anomaly is absent on the new build and reproduced on the control. */
+    FIXED,
+    /** The anomaly is absent on the new build, and no control was given. */
+    ABSENT,
+    /** The build fails otherwise or is unusable, or the control did not reproduce the anomaly. */
+    INCONCLUSIVE;
+
+    @JsonValue
+    @Override
+    public String toString() {
+      return EnumNames.formatName(this);
+    }
+  }
+}

@@ -1,0 +1,252 @@
+package isofarm.shrinker.schedule;
+
+import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.Observation;
+import isofarm.history.proof.Proof;
+import isofarm.history.step.Action;
+import isofarm.history.step.Outcome;
+import isofarm.history.step.Request;
+import isofarm.history.step.Statement;
+import isofarm.history.step.Transaction;
+import isofarm.history.step.Transactions;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The parts of a history that are tried as the start of a reduction. A cut consists of whole units
+ * around the <em>anchors</em>: the proof's transactions, or the one in which the target failed.
+ */
+public final class Cuts {
+  /** The factor between the lengths of successive windows. */
+  private static final int WINDOW_GROWTH = 4;
+
+  private static final int FIRST_WINDOW_EXTENSION = 64;
+
+  private final Schedule history;
+  private final Transactions transactions;
+  private final List<Unit> otherUnits;
+  private final List<Transaction> anchors;
+  private final NavigableSet<String> citedKeys = new TreeSet<>();
+
+  /** The span of the cycle's transactions; a witness can be much later or earlier. */
+  private final int windowStart;
+
+  private final int windowEnd;
+
+  public Cuts(Recording finding) {
+    history = finding.schedule();
+    UnitTree tree = new UnitTree(finding);
+    transactions = tree.getTransactions();
+    otherUnits = tree.listOtherUnits();
+    Proof proof = finding.failure().proof();
+    if (finding.failure() instanceof Anomaly) {
+      anchors = proof.listTransactions().stream().map(transactions::getTransaction).toList();
+      List<Transaction> core =
+          proof.listCoreTransactions().stream().map(transactions::getTransaction).toList();
+      proof.listEvidence().stream().map(Observation::key).forEach(citedKeys::add);
+      windowStart = core.stream().mapToInt(Transaction::id).min().orElseThrow();
+      windowEnd = core.stream().mapToInt(Transaction::endIndex).max().orElseThrow();
+    } else {
+      windowEnd = history.countSteps() - 1;
+      anchors =
+          Stream.ofNullable(windowEnd < 0 ? null : transactions.findTransactionOfStep(windowEnd))
+              .toList();
+      anchors.stream().flatMap(Cuts::streamRequests).map(Request::first).forEach(citedKeys::add);
+      windowStart = anchors.isEmpty() ? windowEnd : anchors.get(0).id();
+    }
+  }
+
+  /** Returns the anchors and the writers of their keys, without the history's background steps. */
+  public Schedule cutToWriters() {
+    return history.selectWithSetUp(collectSteps(writesInWindow()));
+  }
+
+  /** Returns the cuts whose size does not grow with the unrelated traffic, narrowest first. */
+  public List<Supplier<Schedule>> listSparseCuts() {
+    Predicate<Transaction> sharesKey = overlapsWindow(0).and(this::accessesCitedKey);
+    return List.of(
+        () -> history.selectWithSetUp(collectAnchorSteps()),
+        () -> cutSparsely(transaction -> false),
+        () -> cutSparsely(writesInWindow()),
+        () -> cutSparsely(writesInWindow().or(isNeighbor())),
+        () -> cutSparsely(sharesKey),
+        () -> cutSparsely(sharesKey.or(isNeighbor())),
+        () -> Rewrites.makeAbortsExplicit(cutSparsely(sharesKey)));
+  }
+
+  /** Returns sparse cuts that keep the number of commits: in the window, and since the start. */
+  public List<Supplier<Schedule>> listFillerCuts() {
+    return List.of(() -> cutWithFiller(windowStart), () -> cutWithFiller(0));
+  }
+
+  /** Returns ever longer windows with all their traffic. The last is the whole history. */
+  public List<Supplier<Schedule>> listDenseCuts() {
+    List<Supplier<Schedule>> cuts = new ArrayList<>();
+    cuts.add(() -> cutDensely(overlapsWindow(0), windowStart));
+    cuts.add(() -> cutDensely(overlapsWindow(0).or(this::accessesCitedKey), windowStart));
+    IntStream.iterate(
+            FIRST_WINDOW_EXTENSION,
+            extension -> extension < windowStart / 2,
+            extension -> extension * WINDOW_GROWTH)
+        .forEach(
+            extension ->
+                cuts.add(() -> cutDensely(overlapsWindow(extension), windowStart - extension)));
+    cuts.add(() -> history);
+    return cuts;
+  }
+
+  private Predicate<Transaction> overlapsWindow(int extension) {
+    return transaction ->
+        transaction.endIndex() >= windowStart - extension && transaction.id() <= windowEnd;
+  }
+
+  private Predicate<Transaction> writesInWindow() {
+    return overlapsWindow(0).and(each -> streamCommittedKeys(each).anyMatch(citedKeys::contains));
+  }
+
+  /** Selects the last writing transaction to commit before each step of the anchors. */
+  private Predicate<Transaction> isNeighbor() {
+    BitSet anchorIndexes = collectAnchorSteps();
+    Map<Integer, Transaction> lastByGap = new HashMap<>();
+    transactions.listTransactions().stream()
+        .filter(overlapsWindow(0))
+        .filter(each -> each.endIndex() < windowEnd && commitsWrite(each))
+        .forEach(
+            each ->
+                lastByGap.merge(
+                    anchorIndexes.nextSetBit(each.endIndex() + 1), each, Cuts::chooseLater));
+    IntSet ids = IntOpenHashSet.toSet(lastByGap.values().stream().mapToInt(Transaction::id));
+    return transaction -> ids.contains(transaction.id());
+  }
+
+  private static Transaction chooseLater(Transaction first, Transaction second) {
+    return first.endIndex() > second.endIndex() ? first : second;
+  }
+
+  private boolean accessesCitedKey(Transaction transaction) {
+    return streamRequests(transaction)
+        .anyMatch(
+            request -> {
+              String ceiling = citedKeys.ceiling(request.first());
+              return ceiling != null && request.coversKey(ceiling);
+            });
+  }
+
+  private static Stream<Request> streamRequests(Transaction transaction) {
+    return transaction.operations().stream().map(Statement::request);
+  }
+
+  /** Returns the keys that {@code transaction} wrote, unless it aborted. */
+  private static Stream<String> streamCommittedKeys(Transaction transaction) {
+    return transaction.outcome() == Outcome.ABORTED
+        ? Stream.empty()
+        : streamRequests(transaction).filter(each -> each.verb().isWrite()).map(Request::first);
+  }
+
+  private static boolean commitsWrite(Transaction transaction) {
+    return streamCommittedKeys(transaction).findAny().isPresent();
+  }
+
+  private BitSet collectAnchorSteps() {
+    BitSet indexes = new BitSet();
+    anchors.forEach(anchor -> setIndexes(indexes, anchor.stepIndexes()));
+    return indexes;
+  }
+
+  /**
+   * Returns the steps of the anchors, of the {@code isKept} transactions, and of the last writer
+   * before the window of each key that an anchor accesses.
+   */
+  private BitSet collectSteps(Predicate<Transaction> isKept) {
+    Set<String> keys = new HashSet<>(citedKeys);
+    anchors.stream().flatMap(Cuts::streamRequests).map(Request::first).forEach(keys::add);
+    BitSet indexes = collectAnchorSteps();
+    Map<String, Transaction> lastWriters = new HashMap<>();
+    for (Transaction transaction : transactions.listTransactions()) {
+      if (isKept.test(transaction)) {
+        setIndexes(indexes, transaction.stepIndexes());
+      }
+      if (transaction.endIndex() < windowStart && transaction.isCommitted()) {
+        for (Statement operation : transaction.operations()) {
+          Request request = operation.request();
+          if (request.verb().isWrite() && keys.contains(request.first())) {
+            lastWriters.merge(request.first(), transaction, Cuts::chooseLater);
+          }
+        }
+      }
+    }
+    lastWriters.values().forEach(writer -> setIndexes(indexes, writer.stepIndexes()));
+    return indexes;
+  }
+
+  private static void setIndexes(BitSet indexes, IntList added) {
+    added.intStream().forEach(indexes::set);
+  }
+
+  private Stream<Unit> streamOtherUnits(int startIndex) {
+    return otherUnits.stream()
+        .filter(unit -> unit.stepIndexes().getInt(0) <= windowEnd)
+        .filter(unit -> unit.stepIndexes().getInt(unit.stepIndexes().size() - 1) >= startIndex);
+  }
+
+  /** Keeps all background steps and faults from {@code startIndex} to the end of the window. */
+  private Schedule cutDensely(Predicate<Transaction> isKept, int startIndex) {
+    BitSet indexes = collectSteps(isKept);
+    streamOtherUnits(startIndex).forEach(unit -> setIndexes(indexes, unit.stepIndexes()));
+    return history.selectWithSetUp(indexes);
+  }
+
+  private Schedule cutSparsely(Predicate<Transaction> isKept) {
+    return history.selectWithSetUp(collectSparseSteps(isKept));
+  }
+
+  /** Keeps only the last of the equal background steps or faults between two kept steps. */
+  private BitSet collectSparseSteps(Predicate<Transaction> isKept) {
+    BitSet indexes = collectSteps(isKept);
+    Map<Map.Entry<Integer, Action>, Unit> lastByGap = new HashMap<>();
+    streamOtherUnits(indexes.nextSetBit(0))
+        .forEach(
+            unit -> {
+              int index = unit.stepIndexes().getInt(0);
+              lastByGap.put(
+                  Map.entry(indexes.nextSetBit(index), history.getStep(index).action()), unit);
+            });
+    lastByGap.values().forEach(unit -> setIndexes(indexes, unit.stepIndexes()));
+    return indexes;
+  }
+
+  /**
+   * Returns a sparse cut in which each other commit from {@code startIndex} on is replaced by one
+   * and the same filler transaction. The target's commit count is as in the history at each kept
+   * step.
+   */
+  private Schedule cutWithFiller(int startIndex) {
+    BitSet indexes = collectSparseSteps(writesInWindow());
+    int[] keptIndexes = history.addSetUpIndexes(indexes);
+    int[] fillerCounts = new int[keptIndexes.length + 1];
+    for (Transaction transaction : transactions.listTransactions()) {
+      if (transaction.endIndex() >= startIndex
+          && !indexes.get(transaction.id())
+          && commitsWrite(transaction)) {
+        int position = Arrays.binarySearch(keptIndexes, transaction.endIndex());
+        fillerCounts[position < 0 ? ~position : position + 1]++;
+      }
+    }
+    return Insertions.insertFiller(history.selectSteps(keptIndexes), index -> fillerCounts[index]);
+  }
+}

@@ -1,0 +1,105 @@
+package isofarm.shrinker.schedule;
+
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Edits that add steps, to supply what timers, races or other traffic supplied in the history. */
+public final class Insertions {
+  private Insertions() {}
+
+  /** Runs each of {@code tasks} at each context switch. */
+  public static Schedule insertMaintenance(Schedule schedule, List<String> tasks) {
+    int session = schedule.findUnusedSession();
+    return insertAtSwitches(
+        schedule,
+        tasks.stream()
+            .map(task -> createStep(session, new Request(Verb.MAINTAIN, task, "")))
+            .toList());
+  }
+
+  /** Sleeps at each context switch. */
+  public static Schedule insertSleeps(Schedule schedule, int millis) {
+    return insertAtSwitches(schedule, List.of(createStep(0, new Action.Sleep(millis))));
+  }
+
+  /**
+   * Replaces all races by one certain order: the statement at {@code index} passes {@code
+   * passedCount} pause points, and stays at the next until the race has ended.
+   */
+  public static Schedule insertPause(Schedule schedule, int index, int passedCount) {
+    Schedule ordered = Rewrites.removeRaces(schedule);
+    Step paused = ordered.getStep(index);
+    Reply yieldReply = new Reply.Status("YIELD");
+    Schedule.Builder builder = ordered.createBuilder();
+    builder.addStep(createStep(paused.session(), Request.YIELDS_ON));
+    IntStream.range(0, index).forEach(builder::copyStep);
+    builder.replaceStep(index, new Step(paused.session(), paused.action(), yieldReply, 0));
+    for (int count = 0; count < passedCount; count++) {
+      builder.addStep(new Step(paused.session(), Request.RESUME, yieldReply, 0));
+    }
+    int raceEnd = index + 1;
+    while (raceEnd < schedule.countSteps() && schedule.getStep(raceEnd - 1).raced()) {
+      builder.copyStep(raceEnd++);
+    }
+    builder.addStep(new Step(paused.session(), Request.RESUME, paused.reply(), 0));
+    IntStream.range(raceEnd, schedule.countSteps()).forEach(builder::copyStep);
+    return builder.build();
+  }
+
+  /**
+   * Inserts {@code countAtIndex} identical transactions before each step. They write a key that no
+   * step of {@code schedule} accesses.
+   */
+  static Schedule insertFiller(Schedule schedule, IntUnaryOperator countAtIndex) {
+    Optional<Step> begin =
+        schedule.getSteps().stream().filter(step -> step.hasVerb(Verb.BEGIN)).findFirst();
+    List<String> keys = Renaming.listKeys(schedule);
+    if (begin.isEmpty() || keys.isEmpty()) {
+      return schedule;
+    }
+    int session = schedule.findUnusedSession();
+    String lastKey = keys.get(keys.size() - 1);
+    String key = lastKey.compareTo("~") < 0 ? "~" : lastKey + "~";
+    List<Step> filler =
+        Stream.of(begin.get().action(), new Request(Verb.PUT, key, "0"), Request.COMMIT)
+            .map(action -> createStep(session, action))
+            .toList();
+    return insertSteps(schedule, filler, countAtIndex);
+  }
+
+  private static Schedule insertAtSwitches(Schedule schedule, List<Step> inserted) {
+    return insertSteps(schedule, inserted, index -> isSwitch(schedule, index) ? 1 : 0);
+  }
+
+  /** Returns whether the step at {@code index} follows a step of another transaction. */
+  private static boolean isSwitch(Schedule schedule, int index) {
+    Step step = schedule.getStep(index);
+    return index > 0
+        && !schedule.getStep(index - 1).raced()
+        && (step.session() != schedule.getStep(index - 1).session() || step.hasVerb(Verb.BEGIN));
+  }
+
+  private static Schedule insertSteps(
+      Schedule schedule, List<Step> inserted, IntUnaryOperator countAtIndex) {
+    Schedule.Builder builder = schedule.createBuilder();
+    for (int index = 0; index < schedule.countSteps(); index++) {
+      for (int count = countAtIndex.applyAsInt(index); count > 0; count--) {
+        inserted.forEach(builder::addStep);
+      }
+      builder.copyStep(index);
+    }
+    return builder.build();
+  }
+
+  private static Step createStep(int session, Action action) {
+    return new Step(session, action, Reply.OK, 0);
+  }
+}

@@ -1,0 +1,21 @@
+package isofarm.shrinker.schedule;
+
+import isofarm.history.finding.Counterexample;
+import isofarm.history.proof.Failure;
+import isofarm.history.proof.TargetFailure;
+
+/** A schedule with the replies of a real run, and a failure that the run showed. */
+public record Recording(Schedule schedule, Failure failure) {
+  public static Recording fromCounterexample(Counterexample counterexample) {
+    return new Recording(Schedule.fromSteps(counterexample.steps()), counterexample.failure());
+  }
+
+  public Counterexample toCounterexample() {
+    return new Counterexample(schedule.getSteps(), failure);
+  }
+
+  /** Returns whether each reproduction costs a whole {@code statement_timeout}. */
+  public boolean isHang() {
+    return failure instanceof TargetFailure.Hang;
+  }
+}

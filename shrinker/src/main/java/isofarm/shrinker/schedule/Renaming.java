@@ -1,0 +1,94 @@
+package isofarm.shrinker.schedule;
+
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/** Edits that give keys and values short names. */
+public final class Renaming {
+  private static final int ALPHABET_SIZE = 26;
+
+  private Renaming() {}
+
+  /** Returns the keys and scan bounds in bytewise order. */
+  public static List<String> listKeys(Schedule schedule) {
+    SortedSet<String> keys = new TreeSet<>();
+    for (Step step : schedule.getSteps()) {
+      if (step.isOperation()) {
+        keys.add(step.request().first());
+      }
+      if (step.hasVerb(Verb.SCAN)) {
+        keys.add(step.request().second());
+      }
+    }
+    return List.copyOf(keys);
+  }
+
+  /**
+   * Renames the {@code isSelected} keys to short names. Renaming all keys preserves their order,
+   * and therefore the contents of each scan.
+   */
+  public static Schedule renameKeys(Schedule schedule, Predicate<String> isSelected) {
+    List<String> keys = listKeys(schedule);
+    List<String> keptKeys = keys.stream().filter(isSelected.negate()).toList();
+    Map<String, String> names = new HashMap<>();
+    for (int index = 0; index < keys.size(); index++) {
+      String name = formatKeyName(index, keys.size());
+      if (isSelected.test(keys.get(index)) && !keptKeys.contains(name)) {
+        names.put(keys.get(index), name);
+      }
+    }
+    return schedule.mapRequests(
+        request ->
+            !request.verb().isOperation()
+                ? request
+                : new Request(
+                    request.verb(),
+                    names.getOrDefault(request.first(), request.first()),
+                    request.verb() == Verb.SCAN
+                        ? names.getOrDefault(request.second(), request.second())
+                        : request.second(),
+                    request.form()));
+  }
+
+  private static String formatKeyName(int index, int keyCount) {
+    if (keyCount <= ALPHABET_SIZE) {
+      return String.valueOf((char) ((keyCount <= "xyz".length() ? 'x' : 'a') + index));
+    }
+    String digits = Integer.toString(index);
+    return "k" + "0".repeat(Integer.toString(keyCount - 1).length() - digits.length()) + digits;
+  }
+
+  /** Returns the distinct PUT and APPEND requests in release order. */
+  public static List<Request> listValueWrites(Schedule schedule) {
+    return schedule.getSteps().stream()
+        .filter(step -> step.hasVerb(Verb.PUT) || step.hasVerb(Verb.APPEND))
+        .map(Step::request)
+        .distinct()
+        .toList();
+  }
+
+  /** Numbers the values of the {@code isSelected} writes in release order. */
+  public static Schedule renameValues(Schedule schedule, Predicate<Request> isSelected) {
+    List<Request> writes = listValueWrites(schedule);
+    List<String> keptValues =
+        writes.stream().filter(isSelected.negate()).map(Request::second).toList();
+    Map<Request, Request> replacements = new LinkedHashMap<>();
+    for (int index = 0; index < writes.size(); index++) {
+      Request write = writes.get(index);
+      String value =
+          (index + 1) + (write.verb() == Verb.APPEND ? "" + Request.ELEMENT_TERMINATOR : "");
+      if (isSelected.test(write) && !keptValues.contains(value)) {
+        replacements.put(write, new Request(write.verb(), write.first(), value, write.form()));
+      }
+    }
+    return schedule.mapRequests(request -> replacements.getOrDefault(request, request));
+  }
+}

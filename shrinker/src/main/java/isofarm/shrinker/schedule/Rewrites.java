@@ -1,0 +1,74 @@
+package isofarm.shrinker.schedule;
+
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** Edits that replace statements with simpler ones. */
+public final class Rewrites {
+  private Rewrites() {}
+
+  /** Makes the replay wait for quiescence after every step. */
+  public static Schedule removeRaces(Schedule schedule) {
+    return schedule.mapSteps(
+        step ->
+            new Step(step.session(), step.action(), step.reply(), step.raced() ? 0 : step.delay()));
+  }
+
+  /** Uses the first statement form of a SQL target everywhere. */
+  public static Schedule resetForms(Schedule schedule) {
+    return schedule.mapRequests(
+        request -> new Request(request.verb(), request.first(), request.second()));
+  }
+
+  /** Turns pause points off on the {@code isSelected} sessions. */
+  public static Schedule removeYields(Schedule schedule, IntPredicate isSelected) {
+    Predicate<Step> isRemoved =
+        step ->
+            isSelected.test(step.session())
+                && (step.hasVerb(Verb.YIELDS) || step.hasVerb(Verb.RESUME));
+    return schedule.selectSteps(
+        IntStream.range(0, schedule.countSteps())
+            .filter(index -> !isRemoved.test(schedule.getStep(index)))
+            .toArray());
+  }
+
+  /**
+   * Like {@link #removeYields} on all sessions, but a paused statement is released where its last
+   * RESUME was.
+   */
+  public static Schedule removeYieldsLate(Schedule schedule) {
+    IntList order = new IntArrayList();
+    Int2IntMap statementIndexes = new Int2IntOpenHashMap();
+    for (int index = 0; index < schedule.countSteps(); index++) {
+      Step step = schedule.getStep(index);
+      if (!step.hasVerb(Verb.RESUME)) {
+        statementIndexes.put(step.session(), index);
+      }
+      if (!step.hasVerb(Verb.YIELDS) && !Reply.isYield(step.reply())) {
+        order.add(statementIndexes.get(step.session()));
+      }
+    }
+    return schedule.selectSteps(order.toIntArray());
+  }
+
+  /**
+   * Replaces each statement that the target aborted with ROLLBACK, so that the transaction also
+   * aborts when the cause, such as a timer or a removed transaction, is absent.
+   */
+  public static Schedule makeAbortsExplicit(Schedule schedule) {
+    return schedule.mapSteps(
+        step ->
+            (step.isOperation() || step.hasVerb(Verb.COMMIT)) && Reply.isAborted(step.reply())
+                ? new Step(step.session(), Request.ROLLBACK, Reply.OK, 0)
+                : step);
+  }
+}

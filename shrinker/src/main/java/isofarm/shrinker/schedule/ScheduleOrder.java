@@ -1,0 +1,62 @@
+package isofarm.shrinker.schedule;
+
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** Defines "smaller": by operations, transactions and other units, and then by readability. */
+public final class ScheduleOrder {
+  private static final Comparator<List<Step>> ORDER =
+      Comparator.comparing(ScheduleOrder::measureSize, Arrays::compare)
+          .thenComparing(ScheduleOrder::measureReadability, Arrays::compare)
+          .thenComparing(ScheduleOrder::formatActions);
+
+  private ScheduleOrder() {}
+
+  public static boolean isSmaller(List<Step> candidate, List<Step> current) {
+    return ORDER.compare(candidate, current) < 0;
+  }
+
+  private static long[] measureSize(List<Step> steps) {
+    return new long[] {
+      countSteps(steps, Step::isOperation),
+      countSteps(steps, step -> step.hasVerb(Verb.BEGIN)),
+      countSteps(steps, step -> step.hasVerb(Verb.MAINTAIN) || !step.isRequest())
+    };
+  }
+
+  private static long[] measureReadability(List<Step> steps) {
+    return new long[] {
+      countSteps(steps, Step::raced),
+      countSteps(steps, step -> Reply.isAborted(step.reply())),
+      countSteps(steps, step -> step.hasVerb(Verb.YIELDS)),
+      countSteps(steps, Step::isBlocked),
+      countSteps(steps, step -> step.isRequest() && step.request().form() != 0),
+      steps.stream().mapToInt(Step::session).distinct().count(),
+      IntStream.range(1, steps.size())
+          .filter(index -> steps.get(index).session() != steps.get(index - 1).session())
+          .count(),
+      steps.stream()
+          .filter(Step::isOperation)
+          .mapToLong(step -> step.request().first().length() + step.request().second().length())
+          .sum(),
+      steps.size()
+    };
+  }
+
+  private static long countSteps(List<Step> steps, Predicate<Step> predicate) {
+    return steps.stream().filter(predicate).count();
+  }
+
+  /** The session is one character, so that session numbers compare numerically. */
+  private static String formatActions(List<Step> steps) {
+    StringBuilder text = new StringBuilder();
+    steps.forEach(step -> text.append((char) step.session()).append(step.action()));
+    return text.toString();
+  }
+}

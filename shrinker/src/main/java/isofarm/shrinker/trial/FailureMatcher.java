@@ -1,0 +1,109 @@
+package isofarm.shrinker.trial;
+
+import isofarm.checker.Checker;
+import isofarm.checker.verifier.ProofVerifier;
+import isofarm.config.ConsistencyModel;
+import isofarm.execution.replay.Replay;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.Failure;
+import isofarm.history.proof.TargetFailure;
+import isofarm.shrinker.schedule.ProofMapping;
+import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Schedule;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** Decides whether a replay reproduces the failure of {@code reference}. */
+public record FailureMatcher(ConsistencyModel model, Recording reference, Criterion criterion) {
+  /** What a replay must have in common with the reference. */
+  public enum Criterion {
+    /** The signature, on any transactions. This is the definition of "reproduced". */
+    SIGNATURE,
+    /**
+     * The anomaly type on the transactions of the reference's proof, or else the signature. A
+     * search by this criterion cannot slip to another failure elsewhere in the schedule.
+     */
+    OWN_PROOF,
+    /** Any failure. This is the criterion of 1-minimality. */
+    ANY
+  }
+
+  /**
+   * Returns {@code recording} with the anomaly that the checker reports for its steps. A proof
+   * stays valid during a reduction, but a simpler one can come to explain it.
+   */
+  public static Recording renameFailure(ConsistencyModel model, Recording recording) {
+    if (!(recording.failure() instanceof Anomaly)) {
+      return recording;
+    }
+    Schedule schedule = recording.schedule();
+    return new FailureMatcher(model, recording, Criterion.ANY)
+        .chooseMatch(schedule, Checker.checkSteps(schedule.getSteps(), model).anomalies())
+        .orElse(recording);
+  }
+
+  /** Returns the recording of {@code replay}, a replay of {@code schedule}, if it matches. */
+  public Optional<Recording> matchReplay(Schedule schedule, Replay replay) {
+    Schedule recorded = schedule.mapReplay(replay);
+    List<Failure> failures = Failures.listFailures(replay.withSteps(recorded.getSteps()), model);
+    Optional<Recording> match = chooseMatch(recorded, failures);
+    if (match.isEmpty() && !failures.isEmpty() && reference.failure() instanceof Anomaly anomaly) {
+      // The checker reports a sample of the anomalies, so others can displace the reference's.
+      return chooseMatch(
+          recorded,
+          ProofMapping.mapProof(reference.schedule(), anomaly, recorded).stream().toList());
+    }
+    return match;
+  }
+
+  /** Returns whether {@code failure} is a crash, hang or error reply other than the reference's. */
+  public boolean isIncidental(Failure failure) {
+    return failure instanceof TargetFailure && !hasReferenceSignature(failure);
+  }
+
+  private Optional<Recording> chooseMatch(Schedule recorded, List<? extends Failure> failures) {
+    boolean isAnomalyExpected = reference.failure() instanceof Anomaly;
+    return failures.stream()
+        .filter(failure -> isMatch(recorded, failure))
+        .sorted(
+            Comparator.comparing(
+                    (Failure failure) -> (failure instanceof Anomaly) != isAnomalyExpected)
+                .thenComparing(failure -> !failure.isConfirmable())
+                .thenComparing(failure -> !hasReferenceSignature(failure))
+                .thenComparing(failure -> failure.proof().listTransactions().size()))
+        .filter(
+            failure ->
+                !(failure instanceof Anomaly anomaly)
+                    || ProofVerifier.verifyProof(recorded.getSteps(), model, anomaly).isEmpty())
+        .findFirst()
+        .map(failure -> new Recording(recorded, failure));
+  }
+
+  private boolean isMatch(Schedule recorded, Failure failure) {
+    return switch (criterion) {
+      case SIGNATURE -> hasReferenceSignature(failure);
+      case OWN_PROOF ->
+          failure instanceof Anomaly
+              ? hasOwnProof(recorded, failure)
+              : hasReferenceSignature(failure);
+      case ANY -> true;
+    };
+  }
+
+  private boolean hasReferenceSignature(Failure failure) {
+    return failure.signature().equals(reference.failure().signature());
+  }
+
+  private boolean hasOwnProof(Schedule recorded, Failure failure) {
+    Failure own = reference.failure();
+    return failure.anomaly().equals(own.anomaly())
+        && (failure.isConfirmable() || !own.isConfirmable())
+        && listIds(reference.schedule(), own.proof().listTransactions())
+            .containsAll(listIds(recorded, failure.proof().listCoreTransactions()));
+  }
+
+  private static List<Integer> listIds(Schedule schedule, List<Long> indexes) {
+    return indexes.stream().map(index -> schedule.getId(index.intValue())).toList();
+  }
+}

@@ -1,0 +1,129 @@
+package isofarm.shrinker.trial;
+
+import isofarm.execution.replay.Replay;
+import isofarm.history.finding.ReplayCounts;
+import isofarm.history.step.Reply;
+import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.statistics.SequentialTest;
+import isofarm.shrinker.statistics.SequentialTest.Decision;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replays of one schedule, as observations of a {@link SequentialTest}.
+ *
+ * <p>A miss is <em>disturbed</em> if a statement failed that had succeeded in the schedule's
+ * recording. That can be a consequence of an edit, or chance, so disturbed misses count only once
+ * the same statements have failed twice.
+ */
+public final class Trial {
+  /**
+   * A target that crashes at random does so on every schedule. An incidental failure is therefore a
+   * hit only when it occurs this many times in a row.
+   */
+  private static final int INCIDENTAL_STREAK_LENGTH = 3;
+
+  private final Schedule schedule;
+  private final FailureMatcher matcher;
+  private final SequentialTest test;
+  private final int uncountedRunLimit;
+  private final Map<Map<Integer, String>, Integer> disturbanceCounts = new HashMap<>();
+  private @Nullable Recording firstHit;
+  private int runCount;
+  private int hitCount;
+  private int missCount;
+  private int incidentalStreakLength;
+
+  /** The trial ends undecided once more than {@code uncountedRunLimit} replays gave no evidence. */
+  public Trial(
+      Schedule schedule, FailureMatcher matcher, SequentialTest test, int uncountedRunLimit) {
+    this.schedule = schedule;
+    this.matcher = matcher;
+    this.test = test;
+    this.uncountedRunLimit = uncountedRunLimit;
+  }
+
+  /** Counts {@code replay}, and returns its recording if it is a hit. */
+  public Optional<Recording> addReplay(Replay replay) {
+    runCount++;
+    Optional<Recording> match = matcher.matchReplay(schedule, replay);
+    boolean isIncidental = match.filter(each -> matcher.isIncidental(each.failure())).isPresent();
+    incidentalStreakLength = isIncidental ? incidentalStreakLength + 1 : 0;
+    if (isIncidental && incidentalStreakLength < INCIDENTAL_STREAK_LENGTH) {
+      return Optional.empty();
+    }
+    if (match.isPresent()) {
+      hitCount++;
+      firstHit = firstHit == null ? match.get() : firstHit;
+    } else {
+      countMiss(replay);
+    }
+    return match;
+  }
+
+  private void countMiss(Replay replay) {
+    Map<Integer, String> errors = collectNewErrors(replay);
+    if (errors.isEmpty() && replay.isComplete()) {
+      missCount++;
+      return;
+    }
+    int repeatCount = disturbanceCounts.merge(errors, 1, Integer::sum);
+    if (repeatCount > 1) {
+      missCount += repeatCount == 2 ? 2 : 1;
+    }
+  }
+
+  /**
+   * Returns the error class of each newly failed step, by index. A retried step is judged by its
+   * last release.
+   */
+  private Map<Integer, String> collectNewErrors(Replay replay) {
+    Map<Integer, String> errors = new HashMap<>();
+    for (int index = 0; index < replay.steps().size(); index++) {
+      int sourceIndex = replay.sourceIndexes()[index];
+      if (sourceIndex >= 0 && !(schedule.getStep(sourceIndex).reply() instanceof Reply.Failure)) {
+        if (replay.steps().get(index).reply() instanceof Reply.Failure error) {
+          errors.put(sourceIndex, error.text().split(" ", 2)[0]);
+        } else {
+          errors.remove(sourceIndex);
+        }
+      }
+    }
+    return errors;
+  }
+
+  public Schedule getSchedule() {
+    return schedule;
+  }
+
+  public Decision getDecision() {
+    return test.decide(hitCount, missCount);
+  }
+
+  /** Returns the first hit, if the decision is {@code HIGH}. */
+  public Optional<Recording> findAcceptedHit() {
+    return getDecision() == Decision.HIGH ? Optional.ofNullable(firstHit) : Optional.empty();
+  }
+
+  /** Returns the counts of all replays, disturbed ones too. */
+  public ReplayCounts getCounts() {
+    return new ReplayCounts(runCount, hitCount);
+  }
+
+  /** Returns the number of misses that chance does not explain. */
+  public int getMissCount() {
+    return missCount;
+  }
+
+  /** Returns the replays that a rejection still takes, or 0 if the trial has ended. */
+  int countMissingRuns() {
+    boolean isOpen =
+        getDecision() == Decision.UNDECIDED && runCount - hitCount - missCount <= uncountedRunLimit;
+    // A disturbed miss usually repeats, and then counts too.
+    int likelyMissCount = disturbanceCounts.containsValue(1) ? 1 : 0;
+    return isOpen ? Math.max(1, test.countMissesToLow(hitCount, missCount + likelyMissCount)) : 0;
+  }
+}

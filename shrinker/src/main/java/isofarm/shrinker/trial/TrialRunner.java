@@ -1,0 +1,201 @@
+package isofarm.shrinker.trial;
+
+import static java.util.Objects.requireNonNull;
+
+import isofarm.execution.replay.Replay;
+import isofarm.execution.replay.Replayer;
+import isofarm.history.run.ReplayMode;
+import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.statistics.SequentialTest.Decision;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs trials on a {@link Replayer} and counts their cost. Callbacks run on the caller's thread.
+ */
+public final class TrialRunner {
+  /** A batch is queued at once even on one core, so that its instances can start together. */
+  private static final int MINIMUM_BATCH_WIDTH = 32;
+
+  private final Replayer replayer;
+  private final Consumer<ReplayCost> costListener;
+  private ReplayCost cost = ReplayCost.ZERO;
+  private long costLimit = Long.MAX_VALUE;
+
+  /** {@code costListener} is called after each replay. */
+  public TrialRunner(Replayer replayer, Consumer<ReplayCost> costListener) {
+    this.replayer = replayer;
+    this.costListener = costListener;
+  }
+
+  public TrialRunner(Replayer replayer) {
+    this(replayer, unusedCost -> {});
+  }
+
+  public ReplayCost getCost() {
+    return cost;
+  }
+
+  public int getParallelism() {
+    return Math.max(1, replayer.getParallelism());
+  }
+
+  /**
+   * Makes trials throw {@link BudgetExceededException} after {@code statementCount} further
+   * statements, or their equivalent in process starts.
+   */
+  public void setBudget(long statementCount) {
+    costLimit = cost.countStatementEquivalents() + statementCount;
+  }
+
+  public void clearBudget() {
+    costLimit = Long.MAX_VALUE;
+  }
+
+  /**
+   * Returns the first of {@code trials} to be accepted. An acceptance wastes the other replays in
+   * flight, so their number starts at one and grows with each completed replay. Accelerated replays
+   * run one at a time, because each further one would need a process.
+   */
+  public Optional<Trial> searchTrials(Iterator<Trial> trials, ReplayMode mode)
+      throws InterruptedException {
+    long firstCount = cost.replayCount();
+    return runTrials(
+        trials,
+        mode,
+        () ->
+            mode == ReplayMode.FRESH
+                ? Math.min(getParallelism(), 1 + cost.replayCount() - firstCount)
+                : 1,
+        decision -> decision == Decision.HIGH);
+  }
+
+  /** Runs {@code trial} to its end, and returns its first hit if it is accepted. */
+  public Optional<Recording> runTrial(Trial trial, ReplayMode mode) throws InterruptedException {
+    return searchTrials(List.of(trial).iterator(), mode).flatMap(Trial::findAcceptedHit);
+  }
+
+  /**
+   * Runs {@code trials}, which are all expected to be rejected, side by side on fresh instances.
+   * Returns the first that ends otherwise.
+   */
+  public Optional<Trial> rejectTrials(Iterator<Trial> trials) throws InterruptedException {
+    return runTrials(
+        trials,
+        ReplayMode.FRESH,
+        () -> Math.max(MINIMUM_BATCH_WIDTH, 2L * getParallelism()),
+        decision -> decision != Decision.LOW);
+  }
+
+  /** Returns {@code count} replays of {@code schedule} on fresh instances, queued together. */
+  public List<Replay> collectFreshReplays(Schedule schedule, int count)
+      throws InterruptedException {
+    try (ReplayQueue<Schedule> queue = new ReplayQueue<>(ReplayMode.FRESH)) {
+      for (int index = 0; index < count; index++) {
+        queue.submitReplay(schedule, schedule);
+      }
+      List<Replay> replays = new ArrayList<>();
+      while (replays.size() < count) {
+        replays.add(queue.awaitReplay().getValue());
+      }
+      return replays;
+    }
+  }
+
+  private Optional<Trial> runTrials(
+      Iterator<Trial> trials, ReplayMode mode, LongSupplier width, Predicate<Decision> isResult)
+      throws InterruptedException {
+    Map<Trial, Integer> pendingCounts = new LinkedHashMap<>();
+    try (ReplayQueue<Trial> queue = new ReplayQueue<>(mode)) {
+      while (true) {
+        Trial next =
+            queue.owners.size() < width.getAsLong() ? chooseTrial(pendingCounts, trials) : null;
+        if (next != null) {
+          pendingCounts.merge(next, 1, Integer::sum);
+          queue.submitReplay(next.getSchedule(), next);
+        } else if (pendingCounts.isEmpty() && !trials.hasNext()) {
+          return Optional.empty();
+        } else {
+          Map.Entry<Trial, Replay> result = queue.awaitReplay();
+          Trial trial = result.getKey();
+          if (completeReplay(pendingCounts, trial, result.getValue())
+              && isResult.test(trial.getDecision())) {
+            return Optional.of(trial);
+          }
+        }
+      }
+    }
+  }
+
+  /** Returns the oldest open trial that needs more replays than it has in flight, or a new one. */
+  private static @Nullable Trial chooseTrial(
+      Map<Trial, Integer> pendingCounts, Iterator<Trial> trials) {
+    for (Map.Entry<Trial, Integer> entry : pendingCounts.entrySet()) {
+      if (entry.getValue() < entry.getKey().countMissingRuns()) {
+        return entry.getKey();
+      }
+    }
+    return trials.hasNext() ? trials.next() : null;
+  }
+
+  /** Returns whether {@code replay} ended {@code trial}. A trial that had ended ignores it. */
+  private static boolean completeReplay(
+      Map<Trial, Integer> pendingCounts, Trial trial, Replay replay) {
+    if (pendingCounts.computeIfPresent(trial, (key, count) -> count - 1) == null) {
+      return false;
+    }
+    var unused = trial.addReplay(replay);
+    return trial.countMissingRuns() == 0 && pendingCounts.remove(trial) != null;
+  }
+
+  /** Replays in flight, each with its owner. Closing cancels them. */
+  private final class ReplayQueue<T> implements AutoCloseable {
+    final Map<CompletableFuture<Replay>, T> owners = new LinkedHashMap<>();
+    private final BlockingQueue<CompletableFuture<Replay>> completed = new LinkedBlockingQueue<>();
+    private final ReplayMode mode;
+
+    ReplayQueue(ReplayMode mode) {
+      this.mode = mode;
+    }
+
+    void submitReplay(Schedule schedule, T owner) {
+      if (cost.countStatementEquivalents() >= costLimit) {
+        throw new BudgetExceededException();
+      }
+      CompletableFuture<Replay> future = replayer.replaySchedule(schedule.getSteps(), mode);
+      owners.put(future, owner);
+      var unused = future.whenComplete((replay, exception) -> completed.add(future));
+    }
+
+    Map.Entry<T, Replay> awaitReplay() throws InterruptedException {
+      CompletableFuture<Replay> future = completed.take();
+      Replay replay;
+      try {
+        replay = future.join();
+      } catch (CompletionException e) {
+        throw e.getCause() instanceof RuntimeException cause ? cause : e;
+      }
+      cost = cost.addReplay(replay, mode);
+      costListener.accept(cost);
+      return Map.entry(requireNonNull(owners.remove(future)), replay);
+    }
+
+    @Override
+    public void close() {
+      owners.keySet().forEach(future -> future.cancel(false));
+    }
+  }
+}

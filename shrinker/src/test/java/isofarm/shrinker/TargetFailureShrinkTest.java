@@ -1,0 +1,102 @@
+package isofarm.shrinker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.execution.replay.Replay;
+import isofarm.execution.replay.Replayer;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Label;
+import isofarm.history.proof.TargetFailure;
+import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import isofarm.standin.engine.Bug;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Crashes, hangs and error replies take the same path as anomalies. */
+class TargetFailureShrinkTest {
+  private final InMemoryBuild correct = InMemoryBuild.withBugs(Bug.LOST_UPDATE).withoutBugs();
+  private boolean hasLastReplayFailed;
+  private int failureCount;
+
+  /**
+   * Returns a replayer that ends with {@code failure} when a key is deleted for the second time.
+   */
+  private Replayer failAtSecondDelete(TargetFailure failure) {
+    return new SynchronousReplayer(
+        (schedule, mode) -> {
+          hasLastReplayFailed = false;
+          Set<String> deletedKeys = new HashSet<>();
+          for (int index = 0; index < schedule.size(); index++) {
+            Step step = schedule.get(index);
+            if (step.hasVerb(Verb.DELETE) && !deletedKeys.add(step.request().first())) {
+              hasLastReplayFailed = true;
+              Replay prefix = correct.replaySchedule(schedule.subList(0, index), mode).join();
+              List<Step> steps = new ArrayList<>(prefix.steps());
+              steps.add(new Step(step.session(), step.action(), Reply.CLOSED, 0));
+              return new Replay(
+                  steps,
+                  IntStream.concat(IntStream.of(prefix.sourceIndexes()), IntStream.of(index))
+                      .toArray(),
+                  -1,
+                  List.of(failure),
+                  false,
+                  "log");
+            }
+          }
+          return correct.replaySchedule(schedule, mode).join();
+        });
+  }
+
+  static Stream<Arguments> listFailures() {
+    return Stream.of(
+        Arguments.of(new TargetFailure.Crash("exit code 134"), 60),
+        Arguments.of(new TargetFailure.ErrorReply("malformed reply"), 60),
+        Arguments.of(new TargetFailure.Hang("no reply to DELETE"), 12));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFailures")
+  void failureShrinksToItsTwoStatements(TargetFailure failure, int maximumFailureCount)
+      throws Exception {
+    Replayer replayer = failAtSecondDelete(failure);
+    String script =
+        Scripts.createFiller("before", 30)
+            + "1 GET a; 1 DELETE k; 1 COMMIT;"
+            + Scripts.createFiller("between", 30)
+            + "2 PUT b 1; 2 DELETE k";
+    List<Step> history =
+        replayer
+            .replaySchedule(Scripts.parseScript(script, correct.getIsolation()), ReplayMode.FRESH)
+            .join()
+            .steps();
+
+    // The listener is told of the shrinker's own replays, and not of the classifier's.
+    ShrinkListener counter =
+        new ShrinkListener() {
+          @Override
+          public void acceptProgress(ShrinkProgress progress) {
+            failureCount += hasLastReplayFailed ? 1 : 0;
+          }
+        };
+
+    Shrunk result =
+        Shrunk.shrinkFinding(
+            correct.createFinding(new Counterexample(history, failure)), null, replayer, counter);
+
+    assertThat(result.counterexample().failure()).isEqualTo(failure);
+    assertThat(result.counterexample().countOperations()).isEqualTo(2);
+    assertThat(result.counterexample().countTransactions()).isEqualTo(2);
+    assertThat(result.label()).isEqualTo(Label.WITNESSED);
+    assertThat(failureCount).isLessThanOrEqualTo(maximumFailureCount);
+  }
+}
