@@ -95,19 +95,20 @@ public final class InstancePool implements AutoCloseable {
    * ones and waits for their starts. Returns how many it started.
    */
   public int prepareFreshInstances(int count) throws InterruptedException {
-    List<CompletableFuture<Instance>> started;
+    List<CompletableFuture<Instance>> fresh;
+    boolean needsStart;
     synchronized (this) {
-      if (!spares.isEmpty()) {
-        return 0;
+      needsStart = spares.isEmpty();
+      if (needsStart) {
+        evictIdleInstances();
+        startSpares(count);
       }
-      evictIdleInstances();
-      startSpares(count);
-      started = List.copyOf(spares);
+      fresh = List.copyOf(spares);
     }
-    for (CompletableFuture<Instance> spare : started) {
+    for (CompletableFuture<Instance> spare : fresh) {
       awaitStart(spare);
     }
-    return started.size();
+    return needsStart ? fresh.size() : 0;
   }
 
   /** Waits until no discarded instance is still stopping. */
