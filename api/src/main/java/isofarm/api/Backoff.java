@@ -26,10 +26,12 @@ final class Backoff {
 
   /** Sleeps until the next attempt, or returns false if the retry timeout has passed. */
   boolean awaitRetry(boolean isOverloaded) throws InterruptedException {
-    if (!isOverloaded && immediateRetryCount-- > 0) {
+    Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
+    // Each silent replica would add a whole request timeout.
+    boolean isOverdue = elapsed.minus(retryTimeout).toMillis() > MAX_LIMIT_MILLIS;
+    if (!isOverloaded && !isOverdue && immediateRetryCount-- > 0) {
       return true;
     }
-    Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
     if (elapsed.compareTo(retryTimeout) >= 0) {
       return false;
     }

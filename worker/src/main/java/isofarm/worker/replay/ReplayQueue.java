@@ -80,9 +80,10 @@ final class ReplayQueue {
   }
 
   synchronized Entry takeLocalEntry() throws InterruptedException {
-    Optional<Entry> next;
-    while ((next = pollLocalEntry()).isEmpty()) {
+    Optional<Entry> next = pollLocalEntry();
+    while (next.isEmpty()) {
       wait(entries.isEmpty() ? 0 : OVERDUE_POLL_MILLIS);
+      next = pollLocalEntry();
     }
     return next.get();
   }
@@ -123,9 +124,10 @@ final class ReplayQueue {
   }
 
   synchronized Changes takeChanges() throws InterruptedException {
-    Optional<Changes> changes;
-    while ((changes = pollChanges()).isEmpty()) {
+    Optional<Changes> changes = pollChanges();
+    while (changes.isEmpty()) {
       wait();
+      changes = pollChanges();
     }
     return changes.get();
   }
