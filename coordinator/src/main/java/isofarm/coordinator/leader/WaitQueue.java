@@ -1,9 +1,9 @@
 package isofarm.coordinator.leader;
 
 import java.time.Duration;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -12,9 +12,9 @@ final class WaitQueue<T> {
   private static final Duration MAX_WAIT = Duration.ofSeconds(30);
 
   private final LeaderClock clock;
-  private final Map<CompletableFuture<Boolean>, Waiter<T>> waiters = new LinkedHashMap<>();
+  private final Set<Waiter<T>> waiters = new LinkedHashSet<>();
 
-  private record Waiter<T>(T request, long endNanos) {}
+  private record Waiter<T>(T request, long endNanos, CompletableFuture<Boolean> wakeUp) {}
 
   WaitQueue(LeaderClock clock) {
     this.clock = clock;
@@ -27,34 +27,32 @@ final class WaitQueue<T> {
     }
     CompletableFuture<Boolean> wakeUp = new CompletableFuture<>();
     Duration timeout = maxWait.compareTo(MAX_WAIT) < 0 ? maxWait : MAX_WAIT;
-    waiters.put(wakeUp, new Waiter<>(request, clock.getNanos() + timeout.toNanos()));
+    waiters.add(new Waiter<>(request, clock.getNanos() + timeout.toNanos(), wakeUp));
     return wakeUp;
   }
 
   synchronized List<T> listRequests() {
-    return waiters.values().stream().map(Waiter::request).toList();
+    return waiters.stream().map(Waiter::request).toList();
   }
 
   /** Ends the waits whose request satisfies {@code condition}, and those that have timed out. */
   void wakeWaiters(Predicate<T> condition) {
     long nowNanos = clock.getNanos();
-    copyWaiters()
-        .forEach(
-            (wakeUp, waiter) -> {
-              boolean isWoken = condition.test(waiter.request());
-              if (isWoken || nowNanos - waiter.endNanos() >= 0) {
-                removeWaiter(wakeUp);
-                wakeUp.complete(isWoken);
-              }
-            });
+    for (Waiter<T> waiter : copyWaiters()) {
+      boolean isWoken = condition.test(waiter.request());
+      if (isWoken || nowNanos - waiter.endNanos() >= 0) {
+        removeWaiter(waiter);
+        waiter.wakeUp().complete(isWoken);
+      }
+    }
   }
 
   /** Conditions and continuations take other locks, so they run on a copy, without this one. */
-  private synchronized Map<CompletableFuture<Boolean>, Waiter<T>> copyWaiters() {
-    return new LinkedHashMap<>(waiters);
+  private synchronized List<Waiter<T>> copyWaiters() {
+    return List.copyOf(waiters);
   }
 
-  private synchronized void removeWaiter(CompletableFuture<Boolean> wakeUp) {
-    waiters.remove(wakeUp);
+  private synchronized void removeWaiter(Waiter<T> waiter) {
+    waiters.remove(waiter);
   }
 }

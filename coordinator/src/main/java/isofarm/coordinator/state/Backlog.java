@@ -2,6 +2,7 @@ package isofarm.coordinator.state;
 
 import isofarm.api.report.FindingState;
 import isofarm.api.work.Task;
+import isofarm.api.work.Verdict;
 import isofarm.coordinator.command.ScheduleRef;
 import isofarm.coordinator.queue.Priority;
 import isofarm.history.finding.Cause;
@@ -39,6 +40,7 @@ final class Backlog {
   private final CampaignRecord campaign;
   private final List<Entry> entries = new ArrayList<>();
   private final Map<Long, Priority> leasePriorities = new HashMap<>();
+  private final Set<String> suspectedCauseKeys = new HashSet<>();
   private final Set<String> duplicateIds = new HashSet<>();
   private final Map<String, Integer> findingCounts = new HashMap<>();
 
@@ -104,6 +106,7 @@ final class Backlog {
         finding -> findingCounts.merge(finding.upload.fingerprint().key(), 1, Integer::sum));
     groupByCause(findings).forEach(this::addPublications);
     addReductions(findings);
+    campaign.retests.values().forEach(retest -> addSuspectedCause(state, retest));
     for (Task.Retest retest : RetestRules.listOpenRetests(campaign)) {
       entries.add(new Entry(retest, Priority.RETEST, campaign.getJob(retest.getJobId())));
     }
@@ -141,6 +144,11 @@ final class Backlog {
     return leasePriorities.getOrDefault(taskId, Priority.VARIANT);
   }
 
+  /** Returns whether this campaign has seen a cause, or has a retest that may still show it. */
+  boolean isSuspected(String causeKey) {
+    return suspectedCauseKeys.contains(causeKey);
+  }
+
   int countFindings(String fingerprintKey) {
     return findingCounts.getOrDefault(fingerprintKey, 0);
   }
@@ -174,6 +182,14 @@ final class Backlog {
     return finding.cause != null || finding.publishedCase != null;
   }
 
+  private void addSuspectedCause(FarmState state, RetestRecord retest) {
+    Cause cause = state.getFinding(retest.task().findingId()).cause;
+    if (cause != null
+        && (retest.result() == null || retest.result().verdict() == Verdict.REPRODUCED)) {
+      suspectedCauseKeys.add(cause.key());
+    }
+  }
+
   private JobRecord getJob(FindingRecord finding) {
     return campaign.getJob(
         finding.cause == null
@@ -202,6 +218,7 @@ final class Backlog {
         getGroup.apply(cause).missCount += job.missCount + (hasFailed(job) ? 1 : 0);
       }
     }
+    suspectedCauseKeys.addAll(groups.keySet());
     return groups.values();
   }
 

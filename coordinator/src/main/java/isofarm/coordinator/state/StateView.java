@@ -73,11 +73,20 @@ public final class StateView {
     return campaign.header.submission().baseSeed() + campaign.seeds.issuedCount;
   }
 
-  /** Returns what this campaign and earlier ones of its name have learned about their groups. */
+  /**
+   * Returns what this campaign and earlier ones of its name have learned about the groups that its
+   * build may have. The search must not avoid the trigger of a bug that is fixed.
+   */
   public List<KnownGroup> listKnownGroups(String campaignId) {
-    String name = state.getCampaign(campaignId).getCampaign().name();
-    return List.copyOf(
-        state.knownGroups.getOrDefault(name, Collections.emptyNavigableMap()).values());
+    CampaignRecord campaign = state.getCampaign(campaignId);
+    Backlog backlog = state.getBacklog(campaign);
+    return state
+        .knownGroups
+        .getOrDefault(campaign.getCampaign().name(), Collections.emptyNavigableMap())
+        .values()
+        .stream()
+        .filter(group -> backlog.isSuspected(group.causeKey()))
+        .toList();
   }
 
   public Set<String> listActiveCampaignIds() {

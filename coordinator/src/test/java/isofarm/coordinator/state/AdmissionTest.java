@@ -8,9 +8,12 @@ import isofarm.api.finding.FindingUpload;
 import isofarm.api.finding.Offer;
 import isofarm.api.finding.OfferReply;
 import isofarm.api.work.Task;
+import isofarm.api.work.TaskResult;
+import isofarm.api.work.Verdict;
 import isofarm.coordinator.Samples;
 import isofarm.coordinator.command.Outcome;
 import isofarm.history.finding.Fingerprint;
+import isofarm.history.finding.ReplayCounts;
 import isofarm.history.run.KnownGroup;
 import java.time.Duration;
 import java.util.Collections;
@@ -113,6 +116,21 @@ class AdmissionTest {
 
     assertThat(first.knownGroups()).containsExactly(new KnownGroup("g", 1, Map.of()));
     assertThat(second.knownGroups()).isNull();
+  }
+
+  @Test
+  void groupThatIsAbsentFromTheBuildIsNoLongerAvoided() {
+    farm.publishCase(campaignId, "v", "g");
+    farm.cancelCampaign(campaignId);
+    String nextId = farm.submitCampaign(Duration.ofHours(8));
+
+    farm.reportResult(
+        "a",
+        farm.leaseTask("a"),
+        new TaskResult.Retested(Verdict.ABSENT, "", new ReplayCounts(20, 0), null, null));
+
+    assertThat(farm.coordinator.offerFingerprints(nextId, new Offer(List.of(), -1)).knownGroups())
+        .isEmpty();
   }
 
   /** Offers 50 sightings a second, reduces the admitted ones at once, and returns their number. */

@@ -14,12 +14,16 @@ import isofarm.api.work.Task;
 import isofarm.api.work.TaskReport;
 import isofarm.api.work.TaskResult;
 import isofarm.coordinator.Samples;
+import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
 import isofarm.coordinator.leader.LeaderLoop;
+import isofarm.coordinator.queue.Priority;
+import isofarm.coordinator.queue.Slot;
 import isofarm.history.finding.Fingerprint;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -215,6 +219,19 @@ class SchedulingTest {
                         Duration.ZERO))
                 .lostIds())
         .isEmpty();
+  }
+
+  @Test
+  void jobOccupiesAsManySlotsAsItHasCores() {
+    String findingId = farm.addReducedFinding(campaignId, "v", "g");
+    Task task = new Task.Publish(0, campaignId, findingId, Samples.CAUSE, false, 0);
+
+    farm.apply(
+        new Command.GrantLease(
+            new Slot(farm.createIdentity("a"), 7), "wide", task, false, Priority.FIRST_CASE, 6),
+        LeaseReply.class);
+
+    assertThat(farm.leaseTasks("a", 4)).filteredOn(Objects::nonNull).hasSize(2);
   }
 
   private Task leasePublishTask() {
