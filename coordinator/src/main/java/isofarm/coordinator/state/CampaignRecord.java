@@ -16,6 +16,7 @@ import isofarm.base.Json;
 import isofarm.config.Campaign;
 import isofarm.coordinator.queue.CoreUsage;
 import isofarm.coordinator.queue.Priority;
+import isofarm.history.run.KnownGroup;
 import isofarm.replication.BlobHash;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -64,6 +65,10 @@ final class CampaignRecord {
       new TreeMap<>();
 
   final SightingLedger sightings = new SightingLedger();
+
+  /** The fingerprints of the reductions that missed. They would otherwise stay novel for ever. */
+  KnownGroup missedSamples = new KnownGroup("not-reproduced");
+
   final SeedLedger seeds = new SeedLedger();
   final CampaignCounters counters = new CampaignCounters();
 

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Queries of the state. Every result is immutable; an unknown id throws {@link ApiException}. */
@@ -140,7 +141,11 @@ public final class StateView {
             backlog.countRequiredReductions(),
             SchedulingPolicy.countUsableSlots(state, campaign),
             campaign.getElapsedSeconds(state.getNow()));
-    return new AdmissionState(campaign.getId(), findingCounts, load, listKnownGroups(campaignId));
+    List<KnownGroup> groups =
+        Stream.concat(listKnownGroups(campaignId).stream(), Stream.of(campaign.missedSamples))
+            .filter(group -> group.sampleCount() > 0)
+            .toList();
+    return new AdmissionState(campaign.getId(), findingCounts, load, groups);
   }
 
   public StoredFinding getFinding(String findingId) {

@@ -15,6 +15,7 @@ import isofarm.coordinator.command.Outcome;
 import isofarm.history.finding.Fingerprint;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.run.KnownGroup;
+import isofarm.search.Novelty;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -131,6 +132,18 @@ class AdmissionTest {
 
     assertThat(farm.coordinator.offerFingerprints(nextId, new Offer(List.of(), -1)).knownGroups())
         .isEmpty();
+  }
+
+  @Test
+  void sightingsThatDoNotReproduceLoseTheirNovelty() {
+    farm.addFinding(campaignId, COMMON, 1);
+    farm.reportResult("a", farm.leaseTask("a"), FarmDriver.NOT_REPRODUCED);
+
+    List<KnownGroup> groups =
+        farm.coordinator.offerFingerprints(campaignId, new Offer(List.of(), 0)).knownGroups();
+
+    assertThat(Novelty.scoreFingerprint(COMMON, groups))
+        .isLessThan(Novelty.scoreFingerprint(UNUSUAL, groups));
   }
 
   /** Offers 50 sightings a second, reduces the admitted ones at once, and returns their number. */

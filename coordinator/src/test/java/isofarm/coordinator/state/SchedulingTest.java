@@ -34,7 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The leader's priorities, preemption, backup leases and replay jobs. */
 class SchedulingTest {
   private final FarmDriver farm = new FarmDriver();
-  private final String campaignId = farm.submitCampaign(Duration.ofSeconds(600));
+  private final String campaignId = farm.submitCampaign(Duration.ofMinutes(10));
 
   @Test
   void firstFindingPreemptsTheOldestRunWithoutWaitingForAHeartbeat() {
