@@ -110,6 +110,7 @@ class AdmissionTest {
     farm.coordinator.changeLeader();
     String nextId = farm.submitCampaign(Duration.ofHours(8));
 
+    farm.leaseTask("a");
     OfferReply first = farm.coordinator.offerFingerprints(nextId, new Offer(List.of(), 0));
     OfferReply second =
         farm.coordinator.offerFingerprints(
