@@ -87,9 +87,7 @@ final class SaturationRound {
     return hasBackwardEdge;
   }
 
-  /**
-   * Returns whether such an edge is too long for the windows, so that a new order may show more.
-   */
+  /** Returns whether such an edge is longer than a window, so that a new order may show more. */
   boolean hasDistantBackwardEdge() {
     return hasDistantBackwardEdge;
   }
@@ -277,7 +275,7 @@ final class SaturationRound {
     }
     hasCycle = reachability.isAncestor(to, from);
     hasBackwardEdge |= from > to;
-    hasDistantBackwardEdge |= from > to && !reachability.isInWindow(from, to);
+    hasDistantBackwardEdge |= from - to > reachability.getWindowSize();
     edges.addEdge(access, later, pathStart, pathEnd);
     reachability.addArc(from, to);
   }

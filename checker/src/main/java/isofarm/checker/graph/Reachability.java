@@ -59,9 +59,12 @@ public final class Reachability {
     firstArcs[from] = arcs.size() - 2;
   }
 
-  /** Three quarters of a window precede its position, because few arcs lead backward. */
+  public int getWindowSize() {
+    return windowWords << WORD_SHIFT;
+  }
+
   private int getWindowStart(int position) {
-    return Math.max(0, Math.min(lastWindowStart, (position >> WORD_SHIFT) - windowWords * 3 / 4));
+    return Math.max(0, Math.min(lastWindowStart, (position >> WORD_SHIFT) - windowWords / 2));
   }
 
   /** Returns whether {@code from} is in the window of {@code to}. */

@@ -110,6 +110,13 @@ final class KeyContext {
         && (!isOverwritten(index) || history.isPartial(history.getTransaction(write)));
   }
 
+  /** Returns the same transaction's access to the key before {@code access}, or {@code NONE}. */
+  int findPreviousAccess(int access) {
+    int index = Arrays.binarySearch(accesses.elements(), 0, accesses.size(), access);
+    int previous = index == 0 ? NONE : accesses.getInt(index - 1);
+    return isSameTransaction(previous, access) ? previous : NONE;
+  }
+
   /** Returns the version that the transaction of {@code access} has read last, or {@code NONE}. */
   int findReadVersion(int access) {
     return !externalReads.isEmpty() && isSameTransaction(externalReads.topInt(), access)

@@ -80,7 +80,7 @@ final class RegisterInference {
       } else if (!values.producesResult(lastWrite, access)) {
         reportInternalRead(lastWrite, access, context.isSameTransaction(lastValueWrite, access));
       } else {
-        checkDelete(values, lastWrite, access);
+        checkAppendBase(values, lastWrite, access);
       }
     }
   }
@@ -108,7 +108,7 @@ final class RegisterInference {
       return;
     }
     if (version >= 0) {
-      checkDelete(values, version, read);
+      checkAppendBase(values, version, read);
     }
     int update = NONE;
     if (nextWriteIndex < context.writes.size()
@@ -136,10 +136,16 @@ final class RegisterInference {
         hasWrittenValue ? Violation.INTERNAL : Violation.READ_AFTER_DELETE, lastWrite, read);
   }
 
-  private void checkDelete(ValueIndex values, int write, int read) {
-    int delete = values.findIgnoredDelete(write, read);
-    if (delete != NONE) {
-      context.reportViolation(Violation.APPEND_AFTER_DELETE, delete, write, read);
+  private void checkAppendBase(ValueIndex values, int write, int read) {
+    int base = values.findContradictedBase(write, read);
+    if (base != NONE) {
+      context.reportViolation(
+          history.getVerb(base).isRead()
+              ? Violation.APPEND_AFTER_READ
+              : Violation.APPEND_AFTER_DELETE,
+          base,
+          write,
+          read);
     }
   }
 

@@ -35,10 +35,10 @@ final class TextValueIndex implements ValueIndex {
   private final Map<String, Integer> resultNumbers = new HashMap<>();
 
   /**
-   * Per write, the delete that opens its transaction's writes, if only deletes and then appends
-   * follow. Such a delete may find no row and lock none, so it does not determine the value.
+   * Per write, the delete or read that directly precedes its transaction's first written value, if
+   * only appends follow. It may lock no row, so at weak models it does not determine the value.
    */
-  private final Map<Integer, Integer> leadingDeletes = new HashMap<>();
+  private final Map<Integer, Integer> bases = new HashMap<>();
 
   TextValueIndex(KeyContext context) {
     this.context = context;
@@ -69,12 +69,13 @@ final class TextValueIndex implements ValueIndex {
     Effect previous = effectOfWrite.get(previousWrite);
     boolean isFirst = !context.isSameTransaction(previousWrite, write);
     boolean isPartial = history.isPartial(history.getTransaction(write));
-    Integer leadingDelete = isFirst ? null : leadingDeletes.get(previousWrite);
-    boolean followsOnlyDeletes = leadingDelete != null && history.getValue(previousWrite) == NONE;
-    if (isFirst && text == null && !isPartial) {
-      leadingDeletes.put(write, write);
-    } else if (leadingDelete != null && (isAppend || (text == null && followsOnlyDeletes))) {
-      leadingDeletes.put(write, leadingDelete);
+    int base =
+        isFirst ? context.findPreviousAccess(write) : bases.getOrDefault(previousWrite, NONE);
+    boolean followsOnlyDeletes = !isFirst && base == previousWrite;
+    if (text == null && !isPartial && (isFirst || followsOnlyDeletes)) {
+      bases.put(write, write);
+    } else if (isAppend) {
+      bases.put(write, base);
     }
     if (!isAppend || previous == null || isFirst || isPartial || followsOnlyDeletes) {
       return new Effect(text, isAppend);
@@ -123,10 +124,14 @@ final class TextValueIndex implements ValueIndex {
   }
 
   @Override
-  public int findIgnoredDelete(int write, int read) {
-    String appended = Objects.requireNonNull(effectOfWrite.get(write)).text;
-    return Objects.equals(appended, history.formatValue(read))
-        ? NONE
-        : leadingDeletes.getOrDefault(write, NONE);
+  public int findContradictedBase(int write, int read) {
+    int base = bases.getOrDefault(write, NONE);
+    if (base == NONE || base == write) {
+      return NONE;
+    }
+    String expected =
+        Objects.requireNonNullElse(history.formatValue(base), "")
+            + Objects.requireNonNull(effectOfWrite.get(write)).text;
+    return expected.equals(history.formatValue(read)) ? NONE : base;
   }
 }

@@ -21,11 +21,10 @@ interface ValueIndex {
   boolean producesResult(int write, int read);
 
   /**
-   * Returns the delete after which the transaction of {@code write} only appended, if the result of
-   * {@code read}, which {@code write} produces, has more than those appends. Otherwise {@code
-   * NONE}.
+   * Returns the delete or read after which the transaction of {@code write} only appended, if
+   * {@code read} shows that those appends extended another value. Otherwise returns {@code NONE}.
    */
-  default int findIgnoredDelete(int write, int read) {
+  default int findContradictedBase(int write, int read) {
     return NONE;
   }
 }

@@ -25,6 +25,11 @@ public enum Violation {
    * extended a value.
    */
   APPEND_AFTER_DELETE("internal"),
+  /**
+   * A read, its transaction's later append, and a read that shows that the append extended another
+   * value.
+   */
+  APPEND_AFTER_READ("internal"),
   /** Two reads of one transaction that return different versions of other transactions. */
   CHANGED_REREAD("internal"),
   /** A {@link #CHANGED_REREAD} in which one read is a scan that lacks the key. */
@@ -58,7 +63,7 @@ public enum Violation {
   public boolean isForbiddenBy(ModelRules rules) {
     return switch (this) {
       case CHANGED_REREAD -> rules.includesAntiDependency(EdgeType.RW);
-      case CHANGED_RESCAN, READ_AFTER_DELETE, APPEND_AFTER_DELETE ->
+      case CHANGED_RESCAN, READ_AFTER_DELETE, APPEND_AFTER_DELETE, APPEND_AFTER_READ ->
           rules.includesAntiDependency(EdgeType.PREDICATE_RW);
       default -> true;
     };

@@ -165,6 +165,8 @@ public final class ProofText {
           case "read-after-delete" -> first + " read a value after it deleted the key";
           case "append-after-delete" ->
               "The append extended a value that " + first + " had deleted";
+          case "append-after-read" ->
+              "The append did not extend the value that " + first + " had read";
           case "changed-reread" -> "The two reads of " + first + " returned different versions";
           case "future-read" -> first + " read a value before it wrote that value";
           case "duplicate-elements" -> "The list repeats an element";

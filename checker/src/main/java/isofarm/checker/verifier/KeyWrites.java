@@ -30,11 +30,11 @@ final class KeyWrites {
   private final Map<Optional<String>, List<State>> statesOfValue = new HashMap<>();
   private final List<State> suffixStates = new ArrayList<>();
   private final Set<String> values = new HashSet<>();
-  private boolean isList;
+  private boolean isList = true;
 
   KeyWrites(RecordedHistory history, String key) {
     List<Observation> writes = history.listWrites(key);
-    isList = !writes.isEmpty();
+
     State state = null;
     Set<Long> valueWriters = new HashSet<>();
     for (int index = 0; index < writes.size(); index++) {

@@ -36,9 +36,9 @@ final class WitnessVerifier {
                   && !hasWrittenValue()
                   && forbidsPhantoms(model)
                   && forbidsPhantoms(anomaly.weakestViolatedModel());
-          case "append-after-delete" ->
-              hasForm("internal", "wwr")
-                  && showsAppendAfterDelete()
+          case "append-after-delete", "append-after-read" ->
+              hasForm("internal", anomaly.anomaly().equals("append-after-read") ? "rwr" : "wwr")
+                  && showsAppendToOtherValue()
                   && forbidsPhantoms(model)
                   && forbidsPhantoms(anomaly.weakestViolatedModel());
           case "changed-reread" ->
@@ -166,10 +166,10 @@ final class WitnessVerifier {
         && !evidence.returnsWrite(getCited(2), getCited(0));
   }
 
-  private boolean showsAppendAfterDelete() {
+  private boolean showsAppendToOtherValue() {
     Observation append = getCited(1);
     Observation read = getCited(2);
-    String expected = "";
+    String expected = Objects.requireNonNullElse(getCited(0).value(), "");
     for (Observation write : evidence.listOwnWrites(append)) {
       expected =
           (write.verb() == Verb.APPEND ? expected : "")
@@ -180,7 +180,10 @@ final class WitnessVerifier {
         ownWrites.isEmpty()
             ? evidence.returnsWrite(read, append)
             : ownWrites.get(ownWrites.size() - 1).equals(append);
-    return getCited(0).verb() == Verb.DELETE
+    return (getCited(0).verb().isRead()
+            ? evidence.listOwnWrites(getCited(0)).isEmpty()
+            : getCited(0).verb() == Verb.DELETE)
+        && !evidence.isList()
         && append.verb() == Verb.APPEND
         && areCertainWritesInOrder()
         && readsAppend
