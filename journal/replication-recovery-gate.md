@@ -49,3 +49,21 @@ safety, leader completeness, state machine safety, catch-up before opening, and 
   minimum.
 - **A nonce needs compare-and-set.** A delayed registration from an earlier start could otherwise replace the current nonce
   and make stale blob receipts valid again. I found this by reasoning, not by test.
+
+## Restarts while a member is lost
+
+In a run on 400 machines, one replica was lost and a clean restart of another stopped the cluster until an operator forced
+a cold start.
+
+| Option | Result |
+|---|---|
+| A marker on disk at a clean stop | Rejected: an old copy of the disk has the marker too, and SIGKILL writes none. |
+| Open at once if the disk covers a record in shared memory | Rejected: it skips the check of the blobs, and the record would need the vote's candidate. |
+| Use that record as the bounds of the restricted state | Chosen. It adds no state to the gate, and the nonce and the blobs are handled as before. |
+
+The record is named by the member's address. Naming it by the data directory would let an old copy match its own old
+record. The same happens across two machines, so open peers must also confirm the record's nonce.
+
+With restarts that keep the record and reboots that lose it, 20,000 seeds for each size gave no violation (32,910 and 23,586
+recovered rollbacks). Omitting the record of votes, of acknowledgements or of a leader's entries each loses a committed
+entry in the simulation, which is a random search and not an exhaustive one.

@@ -4,7 +4,7 @@ package isofarm.replication.gate;
 public enum GateState {
   /** Receives entries but counts toward no quorum. */
   CLOSED,
-  /** In a cold start: votes and acknowledges only above the bounds learned from all members. */
+  /** Votes and acknowledges only above bounds on what it can have forgotten. */
   RESTRICTED,
   /** An ordinary Raft member. */
   OPEN

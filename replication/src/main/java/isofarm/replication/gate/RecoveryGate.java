@@ -21,6 +21,7 @@ public final class RecoveryGate {
   private final Map<String, ReplicaReport> reports = new TreeMap<>();
   private final Set<String> unreachableIds = new HashSet<>();
   private @Nullable Bounds bounds;
+  private @Nullable Promises promises;
   private boolean forced;
   private boolean open;
 
@@ -45,6 +46,18 @@ public final class RecoveryGate {
     reports.put(report.id(), report);
     unreachableIds.remove(report.id());
     updateBounds();
+  }
+
+  /**
+   * Compares the promises of earlier starts with this replica's first report, and returns those
+   * that remain valid.
+   */
+  public synchronized Promises recordPromises(Promises earlier, ReplicaReport firstReport) {
+    if (!earlier.areCoveredBy(firstReport)) {
+      return Promises.UNKNOWN;
+    }
+    promises = earlier;
+    return earlier;
   }
 
   /** Records that a request for the report of {@code id} failed. */
@@ -106,7 +119,10 @@ public final class RecoveryGate {
 
   /** Returns what the latest reports lack for a recovery, as a sentence for operators. */
   public synchronized Optional<String> describeObstacle() {
-    if (open || hasOpenMajority() || hasColdStartReports()) {
+    if (open
+        || hasOpenMajority()
+        || hasColdStartReports()
+        || (promises != null && isConfirmed(promises))) {
       return Optional.empty();
     }
     if (!reports.containsKey(selfId)) {
@@ -127,7 +143,13 @@ public final class RecoveryGate {
   }
 
   private void updateBounds() {
-    if (open || hasOpenMajority() || !hasColdStartReports()) {
+    if (open || hasOpenMajority()) {
+      return;
+    }
+    if (promises != null && isConfirmed(promises)) {
+      lowerBounds(new Bounds(promises.term(), promises.lastEntry()));
+    }
+    if (!hasColdStartReports()) {
       return;
     }
     List<ReplicaReport> members = listMemberReports();
@@ -135,7 +157,21 @@ public final class RecoveryGate {
         new Bounds(
             members.stream().mapToLong(ReplicaReport::term).max().orElseThrow(),
             Collections.max(members.stream().map(ReplicaReport::lastEntry).toList()));
-    bounds = bounds == null ? reported : bounds.takeMinimum(reported);
+    lowerBounds(reported);
+  }
+
+  private void lowerBounds(Bounds valid) {
+    bounds = bounds == null ? valid : bounds.takeMinimum(valid);
+  }
+
+  /** Peers that know a later nonce show that this replica has since run on another machine. */
+  private boolean isConfirmed(Promises earlier) {
+    List<String> confirmingIds =
+        selectMembers(
+            report ->
+                report.state() == GateState.OPEN
+                    && report.noncesById().getOrDefault(selfId, 0L) == earlier.nonce());
+    return getMemberIds().contains(selfId) && isMajority(confirmingIds.size() + 1);
   }
 
   private boolean hasColdStartReports() {

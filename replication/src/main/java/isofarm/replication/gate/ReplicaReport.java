@@ -1,5 +1,6 @@
 package isofarm.replication.gate;
 
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -7,6 +8,7 @@ import java.util.Set;
  *
  * @param memberIds the membership in its log; during a change, both the old and the new members
  * @param damaged whether it discarded corrupt data and has not been open since
+ * @param noncesById the start nonces that it has applied
  */
 public record ReplicaReport(
     String id,
@@ -14,4 +16,5 @@ public record ReplicaReport(
     long term,
     LogPosition lastEntry,
     Set<String> memberIds,
-    boolean damaged) {}
+    boolean damaged,
+    Map<String, Long> noncesById) {}

@@ -1,8 +1,8 @@
 /**
  * The recovery gate: the rules that keep Raft safe when a replica starts on an old or empty disk.
  *
- * <p>Raft assumes that a replica remembers its votes and acknowledged entries. A replica cannot
- * tell whether it does, so every start is treated as a possible rollback. The replica starts
+ * <p>Raft assumes that a replica remembers its votes and acknowledged entries. Its disk cannot show
+ * whether it does, so every start is treated as a possible rollback. The replica starts
  * <em>closed</em>: it receives entries, but it does not vote or campaign, and its acknowledgements
  * count toward no quorum. It commits a fresh nonce through the leader and opens once it has applied
  * that nonce.
@@ -16,6 +16,11 @@
  * replica needs a report from every member, and is then <em>restricted</em> to terms and logs at
  * least as new as any that it can have forgotten. That is safe if at most a minority is rolled back
  * at the same time.
+ *
+ * <p>A process that restarts without a reboot has a second source of those bounds: the {@link
+ * isofarm.replication.gate.Promises} that its predecessor wrote to memory before each vote and
+ * acknowledgement. If its disk covers them, it is restricted as soon as it forms a majority with
+ * its open peers.
  *
  * <p>The package does no I/O, so the server and the simulation in the tests share it.
  */

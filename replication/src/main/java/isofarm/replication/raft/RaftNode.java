@@ -12,6 +12,7 @@ import isofarm.replication.state.Outcome;
 import isofarm.replication.state.ReplicatedState;
 import isofarm.replication.storage.DataDirectory;
 import isofarm.replication.storage.LogRepair;
+import isofarm.replication.storage.PromiseFile;
 import isofarm.replication.transport.Connection;
 import isofarm.replication.transport.PeerClient;
 import isofarm.replication.transport.PeerMethod;
@@ -48,12 +49,13 @@ public final class RaftNode implements AutoCloseable {
       DataDirectory directory,
       ReplicatedState state,
       RecoveryGate gate,
+      PromiseFile promises,
       PeerClient client)
       throws IOException {
     this.config = config;
     LogRepair.repairDirectory(directory);
     LogDirectorySync directorySync = new LogDirectorySync(directory.getLogDirectory());
-    RaftSender sender = new RaftSender(config, client, gate, directorySync);
+    RaftSender sender = new RaftSender(config, client, gate, promises, directorySync);
     RaftGroup group =
         RaftGroup.valueOf(GROUP_ID, config.peers().stream().map(RatisTypes::toRaftPeer).toList());
     sender.addRaftPeers(group.getPeers());
@@ -75,7 +77,7 @@ public final class RaftNode implements AutoCloseable {
       server.close();
       throw e;
     }
-    receiver = new RaftReceiver(division, stateMachine, gate, directorySync);
+    receiver = new RaftReceiver(division, stateMachine, gate, promises, directorySync);
     requests = new RaftRequests(server);
     batcher = new CommandBatcher(requests::commitBatch);
   }

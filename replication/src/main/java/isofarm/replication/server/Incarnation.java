@@ -6,6 +6,7 @@ import isofarm.replication.ReplicaStatus;
 import isofarm.replication.ReplicationException;
 import isofarm.replication.gate.GateState;
 import isofarm.replication.gate.RecoveryGate;
+import isofarm.replication.gate.ReplicaReport;
 import isofarm.replication.raft.RaftNode;
 import isofarm.replication.state.Receipts;
 import isofarm.replication.transport.Connection;
@@ -49,11 +50,14 @@ final class Incarnation implements AutoCloseable {
               resources.directory(),
               resources.state(),
               gate,
+              resources.promises(),
               resources.client());
     } catch (IOException | RuntimeException e) {
       poller.close();
       throw e;
     }
+    ReplicaReport firstReport = createReport().toGateReport();
+    resources.promises().updatePromises(earlier -> gate.recordPromises(earlier, firstReport));
     registration =
         new NonceRegistration(selfId, nonce, node, resources.state(), resources.client());
     blobs = BlobStore.createStore(resources, node, nonce);
@@ -73,6 +77,8 @@ final class Incarnation implements AutoCloseable {
     }
     if (blobMaintenance.isCaughtUp(forced)) {
       resources.directory().clearDamage();
+      ReplicaReport report = createReport().toGateReport();
+      resources.promises().updatePromises(earlier -> earlier.recordOpening(nonce, report));
       gate.openGate();
       LOG.info("replica {} is open in term {}", selfId, node.getTerm());
       poller.close();
@@ -95,6 +101,7 @@ final class Incarnation implements AutoCloseable {
         node.getLastEntry(),
         node.listMembers(),
         resources.directory().isDamaged(),
+        resources.state().listNonces(),
         resources.blobFiles().hasSpace(2 * LogMaintenance.BLOB_HEADROOM_BYTES));
   }
 

@@ -4,6 +4,7 @@ import isofarm.replication.Peer;
 import isofarm.replication.gate.GateState;
 import isofarm.replication.gate.LogPosition;
 import isofarm.replication.gate.ReplicaReport;
+import isofarm.replication.state.LogCodec;
 import isofarm.replication.transport.PeerClient;
 import isofarm.replication.transport.PeerMethod;
 import java.io.DataInput;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -28,6 +30,7 @@ record PeerReport(
     LogPosition lastEntry,
     List<Peer> members,
     boolean damaged,
+    Map<String, Long> noncesById,
     boolean hasSpace) {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
@@ -52,7 +55,7 @@ record PeerReport(
 
   ReplicaReport toGateReport() {
     Set<String> memberIds = new TreeSet<>(members.stream().map(Peer::id).toList());
-    return new ReplicaReport(id, state, term, lastEntry, memberIds, damaged);
+    return new ReplicaReport(id, state, term, lastEntry, memberIds, damaged, noncesById);
   }
 
   private void writeFields(DataOutput output) throws IOException {
@@ -68,6 +71,7 @@ record PeerReport(
       output.writeInt(member.port());
     }
     output.writeBoolean(damaged);
+    LogCodec.writeNonces(noncesById, output);
     output.writeBoolean(hasSpace);
   }
 
@@ -79,6 +83,7 @@ record PeerReport(
         new LogPosition(input.readLong(), input.readLong()),
         readMembers(input),
         input.readBoolean(),
+        LogCodec.readNonces(input),
         input.readBoolean());
   }
 

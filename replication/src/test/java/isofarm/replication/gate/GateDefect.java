@@ -11,5 +11,11 @@ enum GateDefect {
    */
   COUNTS_CLOSED_ACKNOWLEDGEMENTS,
   /** Every cold start is forced. */
-  COLD_START_WITH_MAJORITY
+  COLD_START_WITH_MAJORITY,
+  /** Acknowledgements are not recorded as promises. */
+  OMITS_ACKNOWLEDGEMENT_PROMISES,
+  /** The entries that a leader sends are not recorded as promises. */
+  OMITS_LEADER_PROMISES,
+  /** Votes are not recorded as promises. */
+  OMITS_VOTE_PROMISES
 }

@@ -2,12 +2,16 @@ package isofarm.replication.gate;
 
 import isofarm.replication.gate.SimulatedReplica.Disk;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,6 +36,8 @@ final class GateSimulation {
   private final SafetyChecker checker = new SafetyChecker();
   private final BitSet rolledBack = new BitSet();
   private final int[] committedCountsAtStart;
+  private final Promises[] promises;
+  private final Map<Long, String> idsByNonce = new HashMap<>();
   private int startCount;
   private long valueCount;
   private int recoveredRollbackCount;
@@ -80,6 +86,8 @@ final class GateSimulation {
     network = new SimulatedNetwork(size, random);
     replicas = new SimulatedReplica[size];
     committedCountsAtStart = new int[size];
+    promises = new Promises[size];
+    Arrays.fill(promises, Promises.UNKNOWN);
     for (int index = 0; index < size; index++) {
       diskHistories.add(new ArrayList<>());
       startReplica(index, Disk.EMPTY);
@@ -114,7 +122,7 @@ final class GateSimulation {
       case START_ELECTION_IF_CUT_OFF -> startElectionIfCutOff(index);
       case ROLL_BACK -> rollBackReplica(index, random.nextInt(diskHistories.get(index).size()));
       case ROLL_BACK_VOTE -> rollBackVote(index);
-      case RESTART -> startReplica(index, replica.getDisk());
+      case RESTART -> restartReplica(index);
       case MOVE_ACROSS_PARTITION -> network.moveReplica(index);
       case CHANGE_ONE_WAY_BLOCKS -> network.changeOneWayBlocks();
       case TIME_OUT_REPORT -> replica.timeOutReport(random.nextInt(size));
@@ -153,6 +161,14 @@ final class GateSimulation {
       rolledBack.set(index);
       startReplica(index, history.get(history.size() - 1 - age));
     }
+  }
+
+  /** Half of the restarts are reboots, which lose the promises. */
+  private void restartReplica(int index) {
+    if (random.nextBoolean()) {
+      promises[index] = Promises.UNKNOWN;
+    }
+    startReplica(index, replicas[index].getDisk());
   }
 
   private void startReplica(int index, Disk disk) {
@@ -208,7 +224,21 @@ final class GateSimulation {
   }
 
   long createValue() {
-    return valueCount++;
+    return ++valueCount;
+  }
+
+  long createNonce(int index) {
+    long nonce = createValue();
+    idsByNonce.put(nonce, Integer.toString(index));
+    return nonce;
+  }
+
+  Optional<String> findNonceOwner(long value) {
+    return Optional.ofNullable(idsByNonce.get(value));
+  }
+
+  void updatePromises(int index, UnaryOperator<Promises> update) {
+    promises[index] = update.apply(promises[index]);
   }
 
   int getSize() {

@@ -34,7 +34,10 @@ class GateSimulationTest {
     "5, NO_GATE",
     "5, COUNTS_CLOSED_ACKNOWLEDGEMENTS",
     "3, COLD_START_WITH_MAJORITY",
-    "5, COLD_START_WITH_MAJORITY"
+    "5, COLD_START_WITH_MAJORITY",
+    "3, OMITS_ACKNOWLEDGEMENT_PROMISES",
+    "3, OMITS_LEADER_PROMISES",
+    "3, OMITS_VOTE_PROMISES"
   })
   void simulationDetectsADefect(int size, GateDefect defect) {
     Optional<String> lostEntry =

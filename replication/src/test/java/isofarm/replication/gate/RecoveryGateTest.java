@@ -2,6 +2,7 @@ package isofarm.replication.gate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -13,7 +14,7 @@ class RecoveryGateTest {
   private final RecoveryGate gate = new RecoveryGate("a");
 
   private void recordReport(String id, GateState state, long term, LogPosition lastEntry) {
-    gate.recordReport(new ReplicaReport(id, state, term, lastEntry, MEMBERS, false));
+    gate.recordReport(new ReplicaReport(id, state, term, lastEntry, MEMBERS, false, Map.of()));
   }
 
   @Test
@@ -45,7 +46,7 @@ class RecoveryGateTest {
   void coldStartWaitsForTheMembersOfTheNewestLog() {
     recordReport("a", GateState.CLOSED, 2, OLD);
     gate.recordReport(
-        new ReplicaReport("b", GateState.CLOSED, 3, NEW, Set.of("a", "b", "d"), false));
+        new ReplicaReport("b", GateState.CLOSED, 3, NEW, Set.of("a", "b", "d"), false, Map.of()));
     recordReport("c", GateState.CLOSED, 2, OLD);
 
     assertThat(gate.describeObstacle()).get().asString().endsWith("no reply from d");

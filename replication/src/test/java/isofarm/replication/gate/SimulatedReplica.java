@@ -13,7 +13,9 @@ import isofarm.replication.gate.SimulatedMessage.VoteRequest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** One start of a textbook Raft replica (Raft paper, figure 2) behind the real gate. */
 final class SimulatedReplica {
@@ -27,6 +29,7 @@ final class SimulatedReplica {
   private final GateDefect defect;
   private final BitSet votes = new BitSet();
   private final int[] matchLengths;
+  private final Map<String, Long> appliedNonces = new HashMap<>();
   private Disk disk;
   private boolean leader;
   private int commitLength;
@@ -42,9 +45,10 @@ final class SimulatedReplica {
     this.start = start;
     this.disk = disk;
     this.defect = defect;
-    nonce = simulation.createValue();
+    nonce = simulation.createNonce(index);
     matchLengths = new int[simulation.getSize()];
     gate = new RecoveryGate(Integer.toString(index));
+    simulation.updatePromises(index, earlier -> gate.recordPromises(earlier, createReport()));
     if (defect == GateDefect.NO_GATE) {
       gate.openGate();
     } else if (defect == GateDefect.COLD_START_WITH_MAJORITY) {
@@ -78,6 +82,7 @@ final class SimulatedReplica {
       writeDisk(new Disk(disk.term, index, disk.log));
       if (gate.allowsVote(disk.term, getLastEntry())) {
         votes.set(index);
+        recordPromise(List.of(), GateDefect.OMITS_VOTE_PROMISES);
         broadcast(new VoteRequest(disk.term, getLastEntry()));
       } else {
         // Stands for the pre-vote of Ratis: nobody grants it, but the replies reveal their terms.
@@ -96,6 +101,7 @@ final class SimulatedReplica {
   void sendEntries(int omittedCount) {
     if (leader) {
       int length = Math.max(0, disk.log.size() - omittedCount);
+      recordPromise(disk.log.subList(0, length), GateDefect.OMITS_LEADER_PROMISES);
       broadcast(new AppendRequest(disk.term, disk.log.subList(0, length), commitLength));
     }
   }
@@ -161,6 +167,7 @@ final class SimulatedReplica {
             && request.lastEntry().compareTo(getLastEntry()) >= 0;
     if (granted) {
       writeDisk(new Disk(disk.term, candidate, disk.log));
+      recordPromise(List.of(), GateDefect.OMITS_VOTE_PROMISES);
     }
     return new VoteReply(disk.term, granted);
   }
@@ -192,6 +199,7 @@ final class SimulatedReplica {
       writeDisk(new Disk(disk.term, disk.votedFor, prefix));
     }
     commitEntries(Math.min(request.commitLength(), prefix.size()));
+    recordPromise(prefix, GateDefect.OMITS_ACKNOWLEDGEMENT_PROMISES);
     boolean countedByDefect =
         defect == GateDefect.COUNTS_CLOSED_ACKNOWLEDGEMENTS
             && gate.allowsRegistration()
@@ -215,11 +223,17 @@ final class SimulatedReplica {
 
   private void commitEntries(int length) {
     if (length > commitLength) {
+      for (Entry entry : disk.log.subList(commitLength, length)) {
+        simulation
+            .findNonceOwner(entry.value())
+            .ifPresent(id -> appliedNonces.put(id, entry.value()));
+      }
       commitLength = length;
       List<Entry> committed = disk.log.subList(0, length);
       simulation.getChecker().checkCommit(disk.term, committed);
       if (!isOpen() && containsValue(committed, nonce)) {
         gate.openGate();
+        simulation.updatePromises(index, earlier -> earlier.recordOpening(nonce, createReport()));
         simulation.recordOpening(index);
       }
     }
@@ -256,8 +270,19 @@ final class SimulatedReplica {
   }
 
   private LogPosition getLastEntry() {
-    int last = disk.log.size() - 1;
-    return last < 0 ? LogPosition.EMPTY : new LogPosition(disk.log.get(last).term(), last);
+    return getLastEntry(disk.log);
+  }
+
+  private static LogPosition getLastEntry(List<Entry> log) {
+    int last = log.size() - 1;
+    return last < 0 ? LogPosition.EMPTY : new LogPosition(log.get(last).term(), last);
+  }
+
+  private void recordPromise(List<Entry> prefix, GateDefect omittingDefect) {
+    if (defect != omittingDefect) {
+      simulation.updatePromises(
+          index, earlier -> earlier.raiseBounds(disk.term, getLastEntry(prefix)));
+    }
   }
 
   private ReplicaReport createReport() {
@@ -267,7 +292,8 @@ final class SimulatedReplica {
         disk.term,
         getLastEntry(),
         simulation.getMemberIds(),
-        false);
+        false,
+        Map.copyOf(appliedNonces));
   }
 
   @Override

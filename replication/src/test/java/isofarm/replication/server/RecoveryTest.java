@@ -13,6 +13,7 @@ import isofarm.replication.Replica;
 import isofarm.replication.ReplicationException;
 import isofarm.replication.fixture.GroupFiles;
 import isofarm.replication.fixture.LocalGroup;
+import isofarm.replication.storage.PromiseFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -156,6 +157,74 @@ class RecoveryTest {
 
       assertThat(group.readLedger()).containsSubsequence(entries);
       assertThat(group.getFiles().getBlobFile("a", hash)).hasContent("history");
+    }
+  }
+
+  @Test
+  void restartedReplicaRejoinsWhileAnotherIsLost() throws IOException {
+    try (LocalGroup group = LocalGroup.startGroup(root, 3, TUNING)) {
+      group.stopReplica("c");
+
+      for (String id : List.of("a", "b", "a")) {
+        group.commitEntry("before the restart of " + id);
+        group.stopReplica(id);
+        group.startReplica(id);
+        group.awaitOpen(id);
+
+        assertThat(group.readLedger()).contains("before the restart of " + id);
+      }
+    }
+  }
+
+  enum LostProof {
+    OLD_DISK,
+    REBOOT,
+    /** The replica ran elsewhere, so its old machine has an old disk with matching promises. */
+    OLD_MACHINE
+  }
+
+  @ParameterizedTest
+  @EnumSource(LostProof.class)
+  void replicaThatCannotProveItsDiskCurrentStaysClosed(LostProof fault) throws IOException {
+    try (LocalGroup group = LocalGroup.startGroup(root, 3, TUNING)) {
+      Path promiseFile = PromiseFile.getPath(group.getPeers().get(1));
+      group.stopReplica("b");
+      group.getFiles().backUpDisk("b");
+      byte[] oldPromises = Files.readAllBytes(promiseFile);
+      group.startAll();
+      group.stopReplica("c");
+      group.commitEntries("only on a and b", 3);
+      group.stopReplica("b");
+
+      switch (fault) {
+        case OLD_DISK -> group.getFiles().restoreDisk("b");
+        case REBOOT -> Files.delete(promiseFile);
+        case OLD_MACHINE -> {
+          group.getFiles().restoreDisk("b");
+          Files.write(promiseFile, oldPromises);
+        }
+      }
+      Replica replica = group.startReplica("b");
+
+      group.awaitClosed("b", "no reply from c");
+      awaitCondition()
+          .during(TUNING.electionTimeout().multipliedBy(5))
+          .until(() -> !replica.getStatus().isOpen());
+    }
+  }
+
+  @Test
+  void stoppedReplicaLeavesSnapshotOfItsState() throws IOException {
+    try (LocalGroup group = LocalGroup.startGroup(root, 1, TUNING)) {
+      group.commitEntry("entry");
+      long appliedIndex = group.getReplica("a").getStatus().appliedIndex();
+
+      group.stopAll();
+
+      assertThat(group.getFiles().findFiles("a", "snapshot"))
+          .singleElement()
+          .asString()
+          .endsWith("_" + appliedIndex);
     }
   }
 
