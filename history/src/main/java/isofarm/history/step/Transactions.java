@@ -2,12 +2,8 @@ package isofarm.history.step;
 
 import isofarm.history.proof.Observation;
 import isofarm.history.proof.Proof;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +12,7 @@ public final class Transactions {
   private final List<Transaction> transactions;
   private final int[] transactionIndexOfStep;
   private final int[] statementStartOfStep;
+  private volatile @Nullable WriteIndex writeIndex;
 
   Transactions(
       List<Transaction> transactions, int[] transactionIndexOfStep, int[] statementStartOfStep) {
@@ -81,54 +78,11 @@ public final class Transactions {
     }
     Set<String> citedKeys =
         proof.listEvidence().stream().map(Observation::key).collect(Collectors.toSet());
-    // What a read of such a key implies depends on all its writes and their outcomes.
-    Set<String> irregularKeys = findIrregularKeys(citedKeys);
-    for (Transaction transaction : transactions) {
-      if (!irregularKeys.isEmpty()
-          && hasWrite(transaction, write -> irregularKeys.contains(write.first()))) {
-        lastIndex = Math.max(lastIndex, transaction.endIndex());
-      }
+    WriteIndex index = writeIndex;
+    if (index == null) {
+      index = new WriteIndex(transactions);
+      writeIndex = index;
     }
-    // A prefix that cut off the reply to a COMMIT would let its delete explain a cited nil read.
-    for (Transaction transaction : transactions) {
-      if (transaction.id() > lastIndex) {
-        break;
-      } else if (transaction.endIndex() > lastIndex
-          && hasWrite(
-              transaction,
-              write -> write.verb() == Verb.DELETE && citedKeys.contains(write.first()))) {
-        lastIndex = transaction.endIndex();
-      }
-    }
-    return lastIndex;
-  }
-
-  /** Returns the members of {@code keys} that repeat a value, or have appends and are no lists. */
-  private Set<String> findIrregularKeys(Set<String> keys) {
-    Map<String, List<Request>> writesOfKey = new HashMap<>();
-    for (Transaction transaction : transactions) {
-      for (Statement operation : transaction.operations()) {
-        Request request = operation.request();
-        if (request.verb().isWrite() && keys.contains(request.first())) {
-          writesOfKey.computeIfAbsent(request.first(), unused -> new ArrayList<>()).add(request);
-        }
-      }
-    }
-    writesOfKey.values().removeIf(Transactions::areRegular);
-    return writesOfKey.keySet();
-  }
-
-  private static boolean areRegular(List<Request> writes) {
-    List<String> values =
-        writes.stream().filter(write -> write.verb() != Verb.DELETE).map(Request::second).toList();
-    return Set.copyOf(values).size() == values.size()
-        && (writes.stream().allMatch(Request::appendsElement)
-            || writes.stream().noneMatch(write -> write.verb() == Verb.APPEND));
-  }
-
-  private static boolean hasWrite(Transaction transaction, Predicate<Request> condition) {
-    return transaction.operations().stream()
-        .map(Statement::request)
-        .anyMatch(request -> request.verb().isWrite() && condition.test(request));
+    return index.extendPrefix(lastIndex, citedKeys);
   }
 }
