@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * The replays of one task that are waiting or posted to the coordinator, oldest first. A replay's
@@ -31,6 +32,9 @@ final class ReplayQueue {
 
   /** The number of local durations that are kept; it spans two batches of instance starts. */
   private static final int DURATION_COUNT = 8;
+
+  /** The second replay spares a helper the round trip through the owner. */
+  private static final int POSTED_PER_HELPER = 2;
 
   private static final int MAX_HELPER_COUNT = 63;
   private static final long OVERDUE_POLL_MILLIS = 10;
@@ -71,9 +75,19 @@ final class ReplayQueue {
     return isSpread(latestMode) ? 1 + helperCount : 1;
   }
 
-  /** Removes and returns the oldest replay that is not posted, or that is overdue. */
+  /**
+   * Removes and returns the oldest replay that is not posted, or else the newest overdue one, which
+   * a helper is least likely to have started.
+   */
   synchronized Optional<Entry> pollLocalEntry() {
-    Optional<Entry> next = entries.values().stream().filter(this::mayRunLocally).findFirst();
+    Optional<Entry> next =
+        streamWaitingEntries()
+            .findFirst()
+            .or(
+                () ->
+                    entries.values().stream()
+                        .filter(this::isOverdue)
+                        .reduce((older, newer) -> newer));
     next.ifPresent(entry -> removeEntry(entry.id()));
     isLocalSlotIdle = next.isEmpty();
     return next;
@@ -101,14 +115,13 @@ final class ReplayQueue {
     }
   }
 
-  /** Posts a replay for each free helper. Returns nothing if no exchange is necessary. */
+  /** Posts replays for the helpers. Returns nothing if no exchange is necessary. */
   synchronized Optional<Changes> pollChanges() {
     List<Entry> added =
-        entries.values().stream()
-            .filter(entry -> !postNanosById.containsKey(entry.id()))
+        streamWaitingEntries()
             .skip(isLocalSlotIdle ? 1 : 0)
             .filter(entry -> !localOnlyIds.contains(entry.id()) && isSpread(entry.mode()))
-            .limit(Math.max(0, helperCount - postNanosById.size()))
+            .limit(Math.max(0, POSTED_PER_HELPER * helperCount - postNanosById.size()))
             .toList();
     added.forEach(entry -> postNanosById.put(entry.id(), clock.getNanos()));
     if (postNanosById.isEmpty()
@@ -156,10 +169,14 @@ final class ReplayQueue {
     }
   }
 
-  private boolean mayRunLocally(Entry entry) {
+  private Stream<Entry> streamWaitingEntries() {
+    return entries.values().stream().filter(entry -> !postNanosById.containsKey(entry.id()));
+  }
+
+  private boolean isOverdue(Entry entry) {
     Long postNanos = postNanosById.get(entry.id());
-    return postNanos == null
-        || getDurations(entry.mode()).stream()
+    return postNanos != null
+        && getDurations(entry.mode()).stream()
             .allMatch(
                 duration -> clock.hasElapsed(postNanos, duration.multipliedBy(OVERDUE_FACTOR)));
   }

@@ -38,11 +38,11 @@ class ReplayQueueTest implements WorkerClock {
   }
 
   @Test
-  void postsOneReplayPerHelperAndLeavesFirstToIdleLocalSlot() {
+  void postsTwoReplaysPerHelperAndLeavesFirstToIdleLocalSlot() {
     addReplays(5, ReplayMode.FRESH);
 
-    assertThat(postReplays(2)).containsExactly(2L, 3L);
-    assertThat(queue.getParallelism()).isEqualTo(3);
+    assertThat(postReplays(1)).containsExactly(2L, 3L);
+    assertThat(queue.getParallelism()).isEqualTo(2);
     assertThat(queue.pollLocalEntry().orElseThrow().id()).isOne();
   }
 
