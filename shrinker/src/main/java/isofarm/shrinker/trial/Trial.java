@@ -10,14 +10,16 @@ import isofarm.shrinker.statistics.SequentialTest.Decision;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The replays of one schedule, as observations of a {@link SequentialTest}.
  *
  * <p>A miss is <em>disturbed</em> if a statement failed that had succeeded in the schedule's
- * recording. That can be a consequence of an edit, or chance, so disturbed misses count only once
- * the same statements have failed twice.
+ * recording. That can be a consequence of an edit, or chance. Chance spreads over all statements,
+ * so disturbed misses count only if the same statements failed at least twice, and in more than a
+ * third of them.
  */
 public final class Trial {
   /**
@@ -34,6 +36,7 @@ public final class Trial {
   private @Nullable Recording firstHit;
   private int runCount;
   private int hitCount;
+  private int undisturbedMissCount;
   private int missCount;
   private int incidentalStreakLength;
 
@@ -67,13 +70,14 @@ public final class Trial {
   private void countMiss(Replay replay) {
     Map<Integer, String> errors = collectNewErrors(replay);
     if (errors.isEmpty() && replay.isComplete()) {
-      missCount++;
-      return;
+      undisturbedMissCount++;
+    } else {
+      disturbanceCounts.merge(errors, 1, Integer::sum);
     }
-    int repeatCount = disturbanceCounts.merge(errors, 1, Integer::sum);
-    if (repeatCount > 1) {
-      missCount += repeatCount == 2 ? 2 : 1;
-    }
+    int[] counts = disturbanceCounts.values().stream().mapToInt(Integer::intValue).toArray();
+    int chanceCount = Math.max(1, IntStream.of(counts).sum() / 3);
+    missCount =
+        undisturbedMissCount + IntStream.of(counts).filter(count -> count > chanceCount).sum();
   }
 
   /**
