@@ -24,7 +24,7 @@
         <a class="button" href="${path}" download>${path}</a>
       @endfor
     </span>
-    <p>${ControlCharacters.escapeLine(CampaignTables.describeCampaign(summary))}</p>
+    <p>${Formats.formatTime(summary.submittedAt())} · ${ControlCharacters.escapeLine(CampaignTables.describeCampaign(summary))}</p>
   </header>
   @if(summary.state().hasEnded())
     <p class="verdict preformatted ${EnumNames.formatName(campaign.verdict().outcome())}">${ControlCharacters.escapeLog(campaign.verdict().reason())}</p>

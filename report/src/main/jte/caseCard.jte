@@ -34,7 +34,7 @@
   @endif
   <p class="links">
     @for(Link link : view.downloads())
-      <a class="button" href="${root}${link.path()}" download>${link.text()}</a>
+      <a class="button" href="${root}${link.path()}" download="${link.getFileName()}">${link.text()}</a>
     @endfor
   </p>
   @template.facts(facts = view.facts())

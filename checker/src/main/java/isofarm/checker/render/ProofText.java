@@ -193,9 +193,14 @@ public final class ProofText {
             : text.substring(0, MAXIMUM_VALUE_LENGTH / 4)
                 + "..."
                 + text.substring(text.length() - MAXIMUM_VALUE_LENGTH * 3 / 4);
+    return escapeBytes(shortText);
+  }
+
+  /** Returns {@code text} in printable ASCII. */
+  public static String escapeBytes(String text) {
     StringBuilder escaped = new StringBuilder();
-    for (int index = 0; index < shortText.length(); index++) {
-      char character = shortText.charAt(index);
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
       if (character >= ' ' && character <= '~') {
         escaped.append(character);
       } else {

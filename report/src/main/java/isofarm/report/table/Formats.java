@@ -47,7 +47,7 @@ public final class Formats {
         + formatCount(size.operationCount(), "operation");
   }
 
-  static String formatTime(Instant time) {
+  public static String formatTime(Instant time) {
     return TIME.format(time);
   }
 

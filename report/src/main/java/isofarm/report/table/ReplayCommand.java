@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 public final class ReplayCommand {
   /** The commands for files that were downloaded into the current directory. */
   public static final ReplayCommand FOR_DOWNLOADS =
-      new ReplayCommand("isofarm", path -> path.substring(path.lastIndexOf('/') + 1), List.of());
+      new ReplayCommand("isofarm", ReportPaths::getDownloadName, List.of());
 
   private static final Pattern SAFE_WORD = Pattern.compile("[\\w@%+=:,./-]+");
 

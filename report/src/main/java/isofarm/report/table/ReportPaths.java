@@ -13,6 +13,12 @@ public final class ReportPaths {
 
   private ReportPaths() {}
 
+  /** Returns a file name that differs from those of the other downloads on a page. */
+  public static String getDownloadName(String path) {
+    return (path.startsWith(PENDING_DIRECTORY + "/") ? "best-" : "")
+        + path.substring(path.lastIndexOf('/') + 1);
+  }
+
   public static String getCaseFile(String caseId) {
     return "cases/" + caseId + ".json";
   }

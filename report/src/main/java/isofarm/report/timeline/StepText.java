@@ -2,14 +2,15 @@ package isofarm.report.timeline;
 
 import static java.util.stream.Collectors.joining;
 
+import isofarm.checker.render.ProofText;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
-import isofarm.report.table.ControlCharacters;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.IntStream;
+import java.util.Set;
+import java.util.StringJoiner;
 
 /** Formats requests and replies to fit in a table cell. */
 public final class StepText {
@@ -40,6 +41,11 @@ public final class StepText {
   }
 
   public static String formatReply(Reply reply) {
+    return formatReply(reply, Set.of());
+  }
+
+  /** Formats {@code reply}. A scan always shows its rows of {@code citedKeys}. */
+  static String formatReply(Reply reply, Set<String> citedKeys) {
     if (reply instanceof Reply.Status status) {
       return abbreviateText(status.text(), MESSAGE_LIMIT);
     } else if (reply instanceof Reply.Failure failure) {
@@ -47,7 +53,7 @@ public final class StepText {
     } else if (reply instanceof Reply.Value value) {
       return formatValue(value.text());
     } else if (reply instanceof Reply.Rows rows) {
-      return formatRows(rows.keysAndValues());
+      return formatRows(rows.keysAndValues(), citedKeys);
     }
     return "nil";
   }
@@ -56,15 +62,21 @@ public final class StepText {
     return abbreviateText(sql, SQL_LIMIT);
   }
 
-  private static String formatRows(List<String> keysAndValues) {
+  private static String formatRows(List<String> keysAndValues, Set<String> citedKeys) {
     int rowCount = keysAndValues.size() / 2;
-    return IntStream.range(0, Math.min(rowCount, ROW_LIMIT))
-        .mapToObj(
-            row ->
-                formatValue(keysAndValues.get(2 * row))
-                    + "="
-                    + formatValue(keysAndValues.get(2 * row + 1)))
-        .collect(joining(" ", "{", rowCount > ROW_LIMIT ? " ... " + rowCount + " rows}" : "}"));
+    StringJoiner text =
+        new StringJoiner(" ", "{", rowCount > ROW_LIMIT ? " " + rowCount + " rows}" : "}");
+    int lastShownRow = -1;
+    for (int row = 0; row < rowCount; row++) {
+      String key = keysAndValues.get(2 * row);
+      if (row < ROW_LIMIT || citedKeys.contains(key)) {
+        text.add(formatValue(key) + "=" + formatValue(keysAndValues.get(2 * row + 1)));
+        lastShownRow = row;
+      } else if (row == lastShownRow + 1) {
+        text.add("...");
+      }
+    }
+    return text.toString();
   }
 
   private static String formatValue(String value) {
@@ -79,7 +91,7 @@ public final class StepText {
   /** Keeps both ends, because a list grows at its end and generated keys share long prefixes. */
   private static String abbreviateText(String text, int limit) {
     int endLength = limit / 2 - 4;
-    return ControlCharacters.escapeLine(
+    return ProofText.escapeBytes(
         text.length() <= limit
             ? text
             : text.substring(0, endLength) + "..." + text.substring(text.length() - endLength));

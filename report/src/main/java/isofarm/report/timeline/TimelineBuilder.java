@@ -40,6 +40,7 @@ final class TimelineBuilder {
   private final Transactions transactions;
   private final Failure failure;
   private final Set<Long> citedTransactions;
+  private final Set<String> citedKeys;
   private final boolean foldsTransactions;
   private final boolean foldsMaintenance;
   private final Map<Integer, SortedSet<Integer>> sentencesByCitedStep = new HashMap<>();
@@ -60,6 +61,7 @@ final class TimelineBuilder {
             ? rotateCycle(anomaly)
             : counterexample.failure();
     Proof proof = failure.proof();
+    citedKeys = Set.copyOf(proof.listEvidence().stream().map(Observation::key).toList());
     citedTransactions = new HashSet<>(proof.listTransactions());
     if (failure instanceof TargetFailure && !steps.isEmpty()) {
       Optional.ofNullable(findTransaction(steps.size() - 1)).ifPresent(citedTransactions::add);
@@ -179,7 +181,9 @@ final class TimelineBuilder {
       addEvent(
           kind,
           stepIndex,
-          step.reply().equals(Reply.OK) ? "" : "-> " + StepText.formatReply(step.reply()));
+          step.reply().equals(Reply.OK)
+              ? ""
+              : "-> " + StepText.formatReply(step.reply(), citedKeys));
     }
   }
 
@@ -189,7 +193,12 @@ final class TimelineBuilder {
     addEvent(
         Kind.WOKEN,
         stepIndex,
-        "(step " + (stepIndex + 1) + " " + cause + ") -> " + StepText.formatReply(step.reply()));
+        "(step "
+            + (stepIndex + 1)
+            + " "
+            + cause
+            + ") -> "
+            + StepText.formatReply(step.reply(), citedKeys));
   }
 
   private boolean isFolded(int stepIndex) {

@@ -16,6 +16,7 @@ import isofarm.report.table.ReplayCommand;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -25,6 +26,7 @@ import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.chromium.ChromiumDriver;
 import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogType;
 
@@ -63,6 +65,26 @@ class BrowserTest {
   static void stopBrowser() {
     if (browser != null) {
       browser.quit();
+    }
+  }
+
+  @Test
+  void everyStepOfAMutedCaseFitsANarrowScreen() throws Exception {
+    source.publishCase(Cases.createCase("a", Cases.LOST_UPDATE), GroupStatus.NEW, true);
+    openReport();
+    browser.findElement(By.linkText("a")).click();
+    ChromiumDriver chromium = (ChromiumDriver) browser;
+    chromium.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", 390, "height", 800, "deviceScaleFactor", 1, "mobile", false));
+    try {
+      assertThat(getTexts(".case .badge")).contains("muted");
+      assertThat(browser.findElements(cssSelector(".event")))
+          .hasSize(9)
+          .allSatisfy(
+              event -> assertThat(event.getRect().x + event.getRect().width).isLessThan(390));
+    } finally {
+      chromium.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
     }
   }
 

@@ -35,6 +35,12 @@ class CaseTextTest {
   }
 
   @Test
+  void timelineAndProofSpellAKeyAlike() {
+    assertThat(renderSchedule(Cases.LOST_UPDATE.replace(" x", " \u00c3\u00a9")))
+        .contains("GET \\xc3\\xa9", "read \\xc3\\xa9");
+  }
+
+  @Test
   void uncitedTransactionsOfLongCaseAreFolded() {
     String filler =
         IntStream.range(0, 255)
