@@ -9,6 +9,7 @@ import isofarm.benchmarks.execution.OneCoreBenchmark;
 import isofarm.benchmarks.fault.CheckRecordCommand;
 import isofarm.benchmarks.fault.ObserveCommand;
 import isofarm.benchmarks.fault.UploadCommand;
+import isofarm.benchmarks.grouping.GroupingBenchmark;
 import isofarm.benchmarks.replication.ReplicationBenchmark;
 import isofarm.benchmarks.search.SearchBenchmark;
 import isofarm.benchmarks.shrinker.CaseBenchmark;
@@ -45,6 +46,7 @@ public final class Benchmarks {
     // Search.
     commandLine.addSubcommand(new SearchBenchmark());
     // Shrinker.
+    commandLine.addSubcommand(new GroupingBenchmark());
     commandLine.addSubcommand(new CaseBenchmark());
     commandLine.addSubcommand(new KillBenchmark());
     commandLine.addSubcommand(new LargeHistoryBenchmark());

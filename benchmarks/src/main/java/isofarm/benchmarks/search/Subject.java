@@ -29,13 +29,13 @@ import org.jspecify.annotations.Nullable;
  * @param isDeep whether the bug needs more than 2 transactions or 4 operations
  * @param factory starts in-process instances; null to start the campaign's target
  */
-record Subject(
+public record Subject(
     String name, String set, boolean isDeep, Campaign campaign, @Nullable InstanceFactory factory) {
   /** An in-process run is too fast for the time-based choice of run lengths. */
   private static final int MUTANT_OPERATION_COUNT = 20_000;
 
   /** Returns every fault under every one of {@code triggers}. */
-  static List<Subject> listMutants(List<Trigger> triggers) {
+  public static List<Subject> listMutants(List<Trigger> triggers) {
     List<Subject> subjects = new ArrayList<>();
     for (Fault fault : Fault.values()) {
       String level = fault.isSerializable() ? "serializable" : "snapshot-isolation";
@@ -63,7 +63,7 @@ record Subject(
     return subjects;
   }
 
-  Target openTarget(Path workDirectory) {
+  public Target openTarget(Path workDirectory) {
     return factory == null
         ? Targets.openTarget(campaign.target(), workDirectory)
         : new Target(campaign.target(), factory, () -> {});

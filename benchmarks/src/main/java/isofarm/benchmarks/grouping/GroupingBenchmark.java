@@ -1,0 +1,166 @@
+package isofarm.benchmarks.grouping;
+
+import isofarm.base.Json;
+import isofarm.benchmarks.grouping.BuildResult.ClassifiedCase;
+import isofarm.benchmarks.search.Subject;
+import isofarm.benchmarks.search.mutant.Trigger;
+import isofarm.checker.Checker;
+import isofarm.cli.replay.LocalTarget;
+import isofarm.execution.replay.Replay;
+import isofarm.history.finding.Cause;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.run.ReplayMode;
+import isofarm.shrinker.cause.CauseClassifier;
+import isofarm.target.Instance;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Fuzzes, reduces and classifies, and finds the bug of each case on builds with one bug. */
+@Command(name = "groups", description = "Count the groups of each bug, and the bugs of each group.")
+public final class GroupingBenchmark implements Callable<Integer> {
+  @Parameters(
+      paramLabel = "CAMPAIGN",
+      description = "A build with one bug; or A+B.yaml, with A.yaml and B.yaml beside it.")
+  private List<Path> campaignFiles = new ArrayList<>();
+
+  @Option(names = "--mutants", description = "Add the in-process mutants that match this regex.")
+  private String mutantPattern = "";
+
+  @Option(names = "--cases", description = "Cases per bug (default: ${DEFAULT-VALUE}).")
+  private int casesPerBug = 40;
+
+  @Option(
+      names = "--duration",
+      description = "Fuzzing per bug, and as much reducing (default: 5s).")
+  private Duration duration = Duration.ofSeconds(5);
+
+  @Option(names = "--seed", description = "The first seed.")
+  private long firstSeed = 1;
+
+  @Option(names = "--jobs", description = "Builds at a time (default: ${DEFAULT-VALUE}).")
+  private int jobCount = 4;
+
+  @Option(names = "--corpus", description = "A directory that keeps reduced cases between runs.")
+  private @Nullable Path corpusDirectory;
+
+  @Override
+  public Integer call() throws InterruptedException, ExecutionException {
+    Stream<Build> mutants =
+        Subject.listMutants(Trigger.listTriggers()).stream()
+            .filter(mutant -> mutant.name().matches(mutantPattern))
+            .map(each -> new Build(each.name(), each.campaign(), each.factory(), List.of()));
+    ExecutorService threads = Executors.newFixedThreadPool(jobCount);
+    try {
+      List<Future<BuildResult>> futures =
+          Stream.concat(campaignFiles.stream().map(Build::readBuild), mutants)
+              .map(build -> threads.submit(() -> measureBuild(build)))
+              .toList();
+      System.out.println("| build | bugs | as best case | groups | variants | median ms | keys |");
+      System.out.println("| --- ".repeat(7) + "|");
+      List<BuildResult> results = new ArrayList<>();
+      for (Future<BuildResult> future : futures) {
+        BuildResult result = future.get();
+        printRow(result.name(), List.of(result), result.formatGroups());
+        results.add(result);
+      }
+      printRow("total", results, "");
+      return 0;
+    } finally {
+      threads.shutdownNow();
+    }
+  }
+
+  private static void printRow(String name, List<BuildResult> results, String keys) {
+    long[] nanos =
+        results.stream()
+            .flatMap(result -> result.cases().stream())
+            .mapToLong(ClassifiedCase::nanos)
+            .sorted()
+            .toArray();
+    System.out.printf(
+        Locale.ROOT,
+        "| %s | %d | %d | %d | %d | %.0f | %s |%n",
+        name,
+        sumResults(results, BuildResult::countBugsWithCase),
+        sumResults(results, BuildResult::countBugsWithBestCase),
+        sumResults(results, result -> result.listGroups().size()),
+        sumResults(results, BuildResult::countVariants),
+        nanos.length == 0 ? 0 : nanos[nanos.length / 2] / 1e6,
+        keys);
+  }
+
+  private static long sumResults(List<BuildResult> results, ToLongFunction<BuildResult> measure) {
+    return results.stream().mapToLong(measure).sum();
+  }
+
+  private BuildResult measureBuild(Build build) throws IOException, InterruptedException {
+    List<ClassifiedCase> cases = new ArrayList<>();
+    try (LocalTarget target = build.openTarget()) {
+      Instance instance = target.getPool().acquireResetInstance();
+      var classifier = new CauseClassifier(build.campaign().model(), instance.getInfo().tasks());
+      target.getPool().releaseInstance(instance);
+      for (Counterexample reduced : loadCases(build, target)) {
+        long startNanos = System.nanoTime();
+        Cause cause = classifier.classifyCounterexample(reduced, target.getReplayer());
+        cases.add(
+            new ClassifiedCase(reduced, cause, new ArrayList<>(), System.nanoTime() - startNanos));
+      }
+    }
+    if (build.singleBugBuilds().isEmpty()) {
+      cases.forEach(each -> each.bugNames().add(build.name()));
+    }
+    for (Build single : build.singleBugBuilds()) {
+      attributeCases(single, cases);
+    }
+    return new BuildResult(build.name(), cases);
+  }
+
+  private List<Counterexample> loadCases(Build build, LocalTarget target)
+      throws IOException, InterruptedException {
+    String fileName = Integer.toHexString(build.name().hashCode()) + "-" + firstSeed + ".json";
+    Path file =
+        corpusDirectory == null ? null : Files.createDirectories(corpusDirectory).resolve(fileName);
+    if (file != null && Files.exists(file)) {
+      return List.of(Json.MAPPER.readValue(file.toFile(), Counterexample[].class));
+    }
+    int bugCount = Math.max(1, build.singleBugBuilds().size());
+    List<Counterexample> cases =
+        Corpus.collectCases(
+            build, target, firstSeed, casesPerBug * bugCount, duration.multipliedBy(bugCount));
+    if (file != null) {
+      Json.MAPPER.writeValue(file.toFile(), cases);
+    }
+    return cases;
+  }
+
+  private static void attributeCases(Build single, List<ClassifiedCase> cases) {
+    try (LocalTarget target = single.openTarget()) {
+      for (ClassifiedCase each : cases) {
+        Replay replay =
+            target
+                .getReplayer()
+                .replaySchedule(each.counterexample().steps(), ReplayMode.ACCELERATED)
+                .join();
+        if (!Checker.checkSteps(replay.steps(), single.campaign().model()).anomalies().isEmpty()) {
+          each.bugNames().add(single.name());
+        }
+      }
+    }
+  }
+}
