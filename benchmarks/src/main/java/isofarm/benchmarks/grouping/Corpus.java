@@ -3,6 +3,7 @@ package isofarm.benchmarks.grouping;
 import isofarm.cli.replay.LocalTarget;
 import isofarm.config.Campaign;
 import isofarm.history.finding.Counterexample;
+import isofarm.history.run.ReplayMode;
 import isofarm.history.run.RunParameters;
 import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Step;
@@ -12,18 +13,25 @@ import isofarm.search.SearchGuide;
 import isofarm.search.SeedRunner;
 import isofarm.search.Sighting;
 import isofarm.shrinker.reduction.Reducer;
+import isofarm.shrinker.reduction.SearchContext;
+import isofarm.shrinker.trial.BudgetExceededException;
+import isofarm.shrinker.trial.TrialRunner;
 import isofarm.target.Instance;
+import isofarm.target.TargetInfo;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 
 /** Fuzzes a build, and reduces a sample that has equally many sightings of each fingerprint key. */
 final class Corpus implements RunListener {
   private static final Duration START_TIME = Duration.ofMillis(100);
+
+  private static final long STATEMENT_BUDGET = 30_000;
 
   private final Map<String, List<Counterexample>> sightingsByKey = new TreeMap<>();
   private final long deadlineNanos;
@@ -36,7 +44,12 @@ final class Corpus implements RunListener {
 
   /** Fuzzing and reducing each take at most about {@code timeLimit}. */
   static List<Counterexample> collectCases(
-      Build build, LocalTarget target, long firstSeed, int caseCount, Duration timeLimit)
+      Build build,
+      LocalTarget target,
+      TargetInfo info,
+      long firstSeed,
+      int caseCount,
+      Duration timeLimit)
       throws InterruptedException {
     Corpus corpus = new Corpus(timeLimit, 20 * caseCount);
     corpus.fuzzTarget(build.campaign(), target, firstSeed);
@@ -44,11 +57,25 @@ final class Corpus implements RunListener {
     long deadlineNanos = System.nanoTime() + timeLimit.toNanos();
     for (Counterexample sighting : corpus.orderSightings(new Random(firstSeed))) {
       if (cases.size() < caseCount && System.nanoTime() < deadlineNanos) {
-        Reducer.reduceCounterexample(sighting, build.campaign().model(), target.getReplayer())
-            .ifPresent(cases::add);
+        reduceSighting(sighting, build.campaign(), target, info).ifPresent(cases::add);
       }
     }
     return cases;
+  }
+
+  private static Optional<Counterexample> reduceSighting(
+      Counterexample sighting, Campaign campaign, LocalTarget target, TargetInfo info)
+      throws InterruptedException {
+    TrialRunner runner = new TrialRunner(target.getReplayer(), unusedCost -> {});
+    runner.setBudget(STATEMENT_BUDGET);
+    try {
+      return new Reducer(
+              new SearchContext(runner, campaign.model(), info, 0), sighting, unusedRecording -> {})
+          .reduceFinding(ReplayMode.ACCELERATED)
+          .map(recording -> recording.toCounterexample());
+    } catch (BudgetExceededException e) {
+      return Optional.empty();
+    }
   }
 
   private void fuzzTarget(Campaign campaign, LocalTarget target, long firstSeed)
@@ -61,7 +88,7 @@ final class Corpus implements RunListener {
         RunResult run = SeedRunner.runSeed(instance, START_TIME, campaign, seed, parameters, this);
         guide.acceptFeedback(parameters, run.feedback());
       } finally {
-        target.getPool().discardInstance(instance);
+        target.getPool().releaseInstance(instance);
       }
     }
   }

@@ -4,14 +4,15 @@ import isofarm.base.Json;
 import isofarm.benchmarks.grouping.BuildResult.ClassifiedCase;
 import isofarm.benchmarks.search.Subject;
 import isofarm.benchmarks.search.mutant.Trigger;
-import isofarm.checker.Checker;
 import isofarm.cli.replay.LocalTarget;
 import isofarm.execution.replay.Replay;
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.run.ReplayMode;
 import isofarm.shrinker.cause.CauseClassifier;
+import isofarm.shrinker.trial.Failures;
 import isofarm.target.Instance;
+import isofarm.target.TargetInfo;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -113,9 +114,10 @@ public final class GroupingBenchmark implements Callable<Integer> {
     List<ClassifiedCase> cases = new ArrayList<>();
     try (LocalTarget target = build.openTarget()) {
       Instance instance = target.getPool().acquireResetInstance();
-      var classifier = new CauseClassifier(build.campaign().model(), instance.getInfo().tasks());
+      TargetInfo info = instance.getInfo();
+      var classifier = new CauseClassifier(build.campaign().model(), info.tasks());
       target.getPool().releaseInstance(instance);
-      for (Counterexample reduced : loadCases(build, target)) {
+      for (Counterexample reduced : loadCases(build, target, info)) {
         long startNanos = System.nanoTime();
         Cause cause = classifier.classifyCounterexample(reduced, target.getReplayer());
         cases.add(
@@ -131,7 +133,7 @@ public final class GroupingBenchmark implements Callable<Integer> {
     return new BuildResult(build.name(), cases);
   }
 
-  private List<Counterexample> loadCases(Build build, LocalTarget target)
+  private List<Counterexample> loadCases(Build build, LocalTarget target, TargetInfo info)
       throws IOException, InterruptedException {
     String fileName = Integer.toHexString(build.name().hashCode()) + "-" + firstSeed + ".json";
     Path file =
@@ -142,7 +144,12 @@ public final class GroupingBenchmark implements Callable<Integer> {
     int bugCount = Math.max(1, build.singleBugBuilds().size());
     List<Counterexample> cases =
         Corpus.collectCases(
-            build, target, firstSeed, casesPerBug * bugCount, duration.multipliedBy(bugCount));
+            build,
+            target,
+            info,
+            firstSeed,
+            casesPerBug * bugCount,
+            duration.multipliedBy(bugCount));
     if (file != null) {
       Json.MAPPER.writeValue(file.toFile(), cases);
     }
@@ -157,7 +164,7 @@ public final class GroupingBenchmark implements Callable<Integer> {
                 .getReplayer()
                 .replaySchedule(each.counterexample().steps(), ReplayMode.ACCELERATED)
                 .join();
-        if (!Checker.checkSteps(replay.steps(), single.campaign().model()).anomalies().isEmpty()) {
+        if (!Failures.listFailures(replay, single.campaign().model()).isEmpty()) {
           each.bugNames().add(single.name());
         }
       }

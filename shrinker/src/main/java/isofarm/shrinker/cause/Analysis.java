@@ -1,53 +1,47 @@
 package isofarm.shrinker.cause;
 
 import isofarm.execution.replay.Replayer;
-import isofarm.history.run.ReplayMode;
-import isofarm.history.step.Action;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
-import isofarm.shrinker.cause.Experiments.Series;
+import isofarm.shrinker.cause.Minimizer.CandidateTest;
 import isofarm.shrinker.cause.Need.Kind;
+import isofarm.shrinker.statistics.SequentialTest;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
-/** Finds what one occurrence needs, with as many repetitions as its reproduction rate requires. */
+/** Finds what one occurrence needs, and keeps its simplifications from reaching another bug. */
 final class Analysis {
   /** A minimal occurrence and its needs. */
   record Result(Occurrence occurrence, List<Need> needs) {}
 
-  /**
-   * The repetitions of one analysis.
-   *
-   * @param hitLimit the hits that end a series which measures a rate
-   * @param missLimit the misses that end that series, and the most replays of one candidate
-   * @param error the accepted probability of taking an unnecessary property for a need
-   */
-  record Effort(ReplayMode mode, int hitLimit, int missLimit, double error) {
-    /** A common bug is classified hundreds of times, and each error adds a group. */
-    static final Effort REUSED_PROCESS = new Effort(ReplayMode.ACCELERATED, 8, 64, 0.002);
-
-    /** Each replay costs a process start. */
-    static final Effort FRESH_PROCESSES = new Effort(ReplayMode.FRESH, 3, 6, 0.05);
-  }
-
-  /** A key is irrelevant if it can have each of these prefixes instead of its own bytes. */
+  /** The keys are irrelevant if they can have each of these prefixes instead of their own bytes. */
   private static final List<String> KEY_PREFIXES = List.of("q", "key-", "m");
 
-  /** Drift of a few percent rarely causes this many misses in one series. */
-  private static final int DRIFT_MISS_LIMIT = 3;
+  /** A plainer read that makes one of these unnecessary has reached another bug. */
+  static final Set<Kind> RETAINED_KINDS =
+      Set.of(
+          Kind.KILL,
+          Kind.UNREACHABLE_NODE,
+          Kind.PAUSE_POINT,
+          Kind.LARGE_TRANSACTION,
+          Kind.MANY_OPERATIONS,
+          Kind.TASK,
+          Kind.SLEEP);
 
   private final Experiments experiments;
   private final Effort effort;
   private final List<String> tasks;
-  private final Map<List<Map.Entry<Integer, Action>>, Integer> missCounts = new HashMap<>();
   private Occurrence current;
-  private Series series = new Series(0, 0);
+  private CandidateTest test;
+  private double rate;
+  private boolean areReadsMinimal;
 
   Analysis(
       Occurrence recorded, Oracle oracle, Replayer replayer, Effort effort, List<String> tasks) {
@@ -55,150 +49,183 @@ final class Analysis {
     this.effort = effort;
     this.tasks = tasks;
     current = recorded;
+    test = schedule -> experiments.findHit(schedule, 1);
   }
 
   /** Returns nothing if the occurrence reproduces too rarely for experiments. */
   Optional<Result> findNeeds() throws InterruptedException {
-    if (experiments.findHit(getSteps(), effort.hitLimit()).isPresent()) {
-      current = Minimizer.minimizeOccurrence(current, each -> testCandidate(each, 1));
-      if (isLong() && mayFillBuffer()) {
-        replaceBackgroundTask();
-      }
-      if (isLong()) {
-        return Optional.of(
-            new Result(
-                current,
-                NeedExtractor.listNeeds(current).stream()
-                    .filter(
-                        need ->
-                            need.kind() == Kind.LARGE_TRANSACTION
-                                || need.kind() == Kind.MANY_OPERATIONS)
-                    .toList()));
-      }
-      confirmMinimality();
-    }
-    if (!isReliable() || hasNeed(Kind.SLEEP) || mayFillBuffer()) {
-      replaceBackgroundTask();
-    }
-    if (series.hitCount() < effort.hitLimit()) {
+    Trace recorded = current.trace();
+    if (!minimizeOccurrence()) {
       return Optional.empty();
     }
+    Optional<String> missingPrefix = findMissingPrefix();
+    Result result = createResult(missingPrefix.isPresent());
+    if (missingPrefix.isPresent()) {
+      // If the recording does not need its keys, a simplification has reached a bug that does.
+      Optional<Occurrence> renamed =
+          test.testCandidate(KeyEdits.renameKeys(recorded, missingPrefix.get()));
+      if (renamed.isPresent()) {
+        current = renamed.get();
+        if (minimizeOccurrence()) {
+          result = createResult(findMissingPrefix().isPresent());
+        }
+      }
+    }
+    return Optional.of(result);
+  }
+
+  private boolean minimizeOccurrence() throws InterruptedException {
+    List<Step> recorded = getSteps();
+    if (experiments.findHit(recorded, effort.hitCount()).isPresent()) {
+      current = Minimizer.minimizeStructure(current, test);
+      confirmMinimality();
+    }
+    if (isIntermittent() && !adoptReliableSchedule(List.of(recorded))) {
+      insertTasks();
+    }
+    if (rate == 0) {
+      return false;
+    }
+    replaceReads();
+    if (mayTriggerTask() && insertTasks()) {
+      replaceReads();
+    }
+    return true;
+  }
+
+  /** Repeats the candidates that missed, as often as the reproduction rate requires. */
+  private void confirmMinimality() throws InterruptedException {
+    if (Minimizer.isLong(current)) {
+      rate = 1; // Each repetition is expensive, and the result is a volume in any case.
+      return;
+    }
+    Occurrence measured;
+    do {
+      measured = current;
+      rate = experiments.measureRate(getSteps(), effort.hitCount(), effort.missLimit());
+      if (rate > 0) {
+        int missLimit =
+            SequentialTest.forAbsence(rate, effort.errorProbability()).countMissesToLow(0, 0);
+        test = schedule -> experiments.findHit(schedule, missLimit);
+        current = Minimizer.minimizeStructure(current, test);
+      }
+    } while (!current.equals(measured));
+  }
+
+  /** Time can trigger a task, and so can filler that mostly precedes the core transactions. */
+  private boolean mayTriggerTask() throws InterruptedException {
+    Set<Kind> kinds = collectKinds(current);
+    return !tasks.isEmpty()
+        && (kinds.contains(Kind.SLEEP)
+            || (kinds.contains(Kind.MANY_OPERATIONS)
+                && TaskInsertion.hasFiller(current)
+                && isHit(TaskInsertion.moveFillerToStart(current))));
+  }
+
+  /** Continues with the first of {@code schedules} that hits reliably, and keeps it reliable. */
+  private boolean adoptReliableSchedule(List<List<Step>> schedules) throws InterruptedException {
+    CandidateTest reliableTest = schedule -> experiments.findReliableHit(unusedIndex -> schedule);
+    for (List<Step> schedule : schedules) {
+      Optional<Occurrence> hit = reliableTest.testCandidate(schedule);
+      if (hit.isPresent()) {
+        test = reliableTest;
+        rate = 1;
+        current = Minimizer.minimizeStructure(hit.get(), test);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean insertTasks() throws InterruptedException {
+    return adoptReliableSchedule(TaskInsertion.listSchedules(current, tasks));
+  }
+
+  private void replaceReads() throws InterruptedException {
+    if (Minimizer.isLong(current)) {
+      return;
+    }
+    // Ranges are protected by other code than absent keys, so a phantom is a bug of its own.
+    Optional<List<Step>> preloaded = KeyEdits.preloadPhantoms(current);
+    boolean isPhantom = preloaded.isPresent() && !isHit(preloaded.get());
+    Occurrence plain =
+        Minimizer.minimizeReads(
+            current,
+            schedule ->
+                test.testCandidate(schedule)
+                    .filter(hit -> !isPhantom || collectKinds(hit).contains(Kind.SCAN)));
+    Set<Kind> lostKinds = collectKinds(current);
+    lostKinds.removeAll(collectKinds(plain));
+    areReadsMinimal = Collections.disjoint(lostKinds, RETAINED_KINDS);
+    if (areReadsMinimal) {
+      current = plain;
+    }
+  }
+
+  private Result createResult(boolean dependsOnKeys) throws InterruptedException {
     List<Need> needs = new ArrayList<>(NeedExtractor.listNeeds(current));
-    findTaskNeed().ifPresent(needs::add);
-    if (!isReliable()) {
+    if (!areReadsMinimal) {
+      needs.removeIf(need -> need.kind() == Kind.SCAN || need.kind() == Kind.LOCKING_READ);
+    }
+    if (needs.removeIf(need -> need.kind() == Kind.TASK)) {
+      needs.add(findTaskNeed());
+    }
+    if (isIntermittent()) {
       needs.add(new Need(Kind.CHANCE));
-    } else if (dependsOnKeys()) {
+    } else if (dependsOnKeys) {
       needs.add(new Need(Kind.PARTICULAR_KEYS));
     }
-    return Optional.of(new Result(current, needs));
+    return new Result(current, needs);
+  }
+
+  /** Names every task that can replace the last MAINTAIN step, since one may include another. */
+  private Need findTaskNeed() throws InterruptedException {
+    int index = getSteps().size() - 1;
+    while (!getSteps().get(index).hasVerb(Verb.MAINTAIN)) {
+      index--;
+    }
+    SortedSet<String> names = new TreeSet<>(List.of(getSteps().get(index).request().first()));
+    for (String task : tasks) {
+      ScheduleEditor editor = new ScheduleEditor(current.trace());
+      editor.replaceRequest(index, new Request(Verb.MAINTAIN, task, ""));
+      if (!names.contains(task) && isHit(editor.buildSchedule())) {
+        names.add(task);
+      }
+    }
+    return new Need(
+        Kind.TASK,
+        String.join(":", names),
+        "the task " + String.join(" or ", names) + NeedExtractor.describePosition(current, index));
+  }
+
+  /** Returns a key prefix with which the occurrence does not reproduce. */
+  private Optional<String> findMissingPrefix() throws InterruptedException {
+    if (isIntermittent() || Minimizer.isLong(current)) {
+      return Optional.empty();
+    }
+    for (String prefix : KEY_PREFIXES) {
+      if (!isHit(KeyEdits.renameKeys(current.trace(), prefix))) {
+        return Optional.of(prefix);
+      }
+    }
+    return Optional.empty();
   }
 
   private List<Step> getSteps() {
     return current.trace().getSteps();
   }
 
-  private boolean isLong() {
-    return getSteps().size() > Minimizer.MAXIMUM_STEP_COUNT;
+  private boolean isIntermittent() {
+    return rate <= 0.5;
   }
 
-  private boolean isReliable() {
-    return series.missCount() < series.hitCount();
+  private boolean isHit(List<Step> schedule) throws InterruptedException {
+    return test.testCandidate(schedule).isPresent();
   }
 
-  private Optional<Occurrence> testCandidate(List<Step> schedule) throws InterruptedException {
-    return testCandidate(
-        schedule, series.countSignificantMisses(effort.error(), effort.missLimit()));
-  }
-
-  /**
-   * Replays {@code schedule} until it hits or has missed {@code missLimit} times in this analysis.
-   */
-  private Optional<Occurrence> testCandidate(List<Step> schedule, int missLimit)
-      throws InterruptedException {
-    var releases = Minimizer.listReleases(schedule);
-    Optional<Occurrence> hit =
-        experiments.findHit(schedule, missLimit - missCounts.getOrDefault(releases, 0));
-    if (hit.isEmpty()) {
-      missCounts.merge(releases, missLimit, Math::max);
-    }
-    return hit;
-  }
-
-  private void confirmMinimality() throws InterruptedException {
-    Occurrence measured;
-    do {
-      measured = current;
-      series = experiments.runSeries(getSteps(), effort.hitLimit(), effort.missLimit());
-      if (series.hitCount() == effort.hitLimit()) {
-        current = Minimizer.minimizeOccurrence(current, this::testCandidate);
-      }
-    } while (!current.equals(measured));
-  }
-
-  private boolean hasNeed(Kind kind) {
-    return NeedExtractor.listNeeds(current).stream().anyMatch(need -> need.kind() == kind);
-  }
-
-  /** Operations that trigger a task by their number can mostly precede the core transactions. */
-  private boolean mayFillBuffer() throws InterruptedException {
-    return !tasks.isEmpty()
-        && hasNeed(Kind.MANY_OPERATIONS)
-        && testCandidate(TaskInsertion.moveFillerToStart(current), DRIFT_MISS_LIMIT).isPresent();
-  }
-
-  /**
-   * Replaces a timer or a size limit that runs a task by MAINTAIN steps, if they have that effect.
-   */
-  private void replaceBackgroundTask() throws InterruptedException {
-    for (List<Step> schedule : TaskInsertion.listSchedules(current, tasks)) {
-      Optional<Occurrence> hit = findReliableHit(schedule, 2 * effort.hitLimit());
-      if (hit.isPresent()) {
-        current =
-            Minimizer.minimizeOccurrence(
-                hit.get(), each -> findReliableHit(each, effort.hitLimit()));
-        series = new Series(effort.hitLimit(), 0);
-        return;
-      }
-    }
-  }
-
-  private Optional<Occurrence> findReliableHit(List<Step> schedule, int hitCount)
-      throws InterruptedException {
-    return experiments.runSeries(schedule, hitCount, DRIFT_MISS_LIMIT).hitCount() == hitCount
-        ? experiments.findHit(schedule, hitCount)
-        : Optional.empty();
-  }
-
-  /** Names every task that can replace the last MAINTAIN step, since one may include another. */
-  private Optional<Need> findTaskNeed() throws InterruptedException {
-    int index = getSteps().size() - 1;
-    while (index >= 0 && !getSteps().get(index).hasVerb(Verb.MAINTAIN)) {
-      index--;
-    }
-    if (index < 0) {
-      return Optional.empty();
-    }
-    SortedSet<String> names = new TreeSet<>(List.of(getSteps().get(index).request().first()));
-    for (String task : tasks) {
-      ScheduleEditor editor = new ScheduleEditor(current.trace());
-      editor.replaceRequest(index, new Request(Verb.MAINTAIN, task, ""));
-      if (!names.contains(task) && testCandidate(editor.buildSchedule()).isPresent()) {
-        names.add(task);
-      }
-    }
-    return Optional.of(
-        new Need(
-            Kind.TASK,
-            String.join(":", names),
-            "a " + String.join(" or ", names) + NeedExtractor.describePosition(current, index)));
-  }
-
-  private boolean dependsOnKeys() throws InterruptedException {
-    for (String prefix : KEY_PREFIXES) {
-      if (testCandidate(Simplifications.renameKeys(current.trace(), prefix)).isEmpty()) {
-        return true;
-      }
-    }
-    return false;
+  private static Set<Kind> collectKinds(Occurrence occurrence) {
+    Set<Kind> kinds = EnumSet.noneOf(Kind.class);
+    NeedExtractor.listNeeds(occurrence).forEach(need -> kinds.add(need.kind()));
+    return kinds;
   }
 }

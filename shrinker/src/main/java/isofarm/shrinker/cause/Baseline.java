@@ -46,14 +46,6 @@ final class Baseline {
   private static final Map<Character, Verb> VERBS =
       Map.of('r', Verb.GET, 'w', Verb.PUT, 'c', Verb.COMMIT);
 
-  /**
-   * Wald's test of the rates 0.9 and 0.4, in units of one hit's log-likelihood ratio. Both errors
-   * are below 1%.
-   */
-  private static final int MISS_WEIGHT = 2;
-
-  private static final int DECISION_THRESHOLD = 6;
-
   private record Probe(Phenomenon phenomenon, String notation, Request begin) {}
 
   private final Map<Probe, Boolean> results = new ConcurrentHashMap<>();
@@ -91,13 +83,9 @@ final class Baseline {
             replayer,
             ReplayMode.ACCELERATED,
             new PhenomenonDetector(true).createOracle(probe.phenomenon()));
-    int score = 0;
-    for (int runIndex = 0; Math.abs(score) < DECISION_THRESHOLD; runIndex++) {
-      boolean isHit = experiments.findHit(buildSchedule(probe, runIndex), 1).isPresent();
-      score += isHit ? 1 : -MISS_WEIGHT;
-    }
-    results.put(probe, score > 0);
-    return score > 0;
+    boolean isUsual = experiments.findReliableHit(index -> buildSchedule(probe, index)).isPresent();
+    results.put(probe, isUsual);
+    return isUsual;
   }
 
   /** Each run has other keys, so that a bug which depends on keys does not look usual. */

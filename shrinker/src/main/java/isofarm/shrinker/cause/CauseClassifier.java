@@ -9,9 +9,9 @@ import isofarm.history.proof.Failure;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
-import isofarm.shrinker.cause.Analysis.Effort;
 import isofarm.shrinker.cause.Analysis.Result;
 import isofarm.shrinker.cause.DeviationFinder.Deviation;
+import isofarm.shrinker.cause.Need.Kind;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -46,7 +46,10 @@ public final class CauseClassifier {
     }
     Optional<Result> result =
         analyzeOccurrence(
-            new Occurrence(trace, List.of()), Oracle.forFailure(failure, model), replayer);
+            new Occurrence(trace, List.of()),
+            Oracle.forFailure(failure, model),
+            replayer,
+            failure instanceof Anomaly ? Effort.REUSED_PROCESS : Effort.FAILING_PROCESSES);
     if (result.isEmpty()) {
       return guessCause(reduced);
     }
@@ -71,6 +74,7 @@ public final class CauseClassifier {
     DeviationFinder finder = new DeviationFinder(model, baseline, detector, begin.get(), replayer);
     Set<Phenomenon> analyzed = EnumSet.noneOf(Phenomenon.class);
     Optional<Cause> cause = Optional.empty();
+    List<Kind> triggers = List.of();
 
     Optional<Deviation> deviation = finder.findDeviation(trace);
     while (deviation.isPresent() && analyzed.add(deviation.get().phenomenon())) {
@@ -81,19 +85,34 @@ public final class CauseClassifier {
       }
       Optional<Result> result =
           analyzeOccurrence(
-              deviation.get().occurrence(), detector.createOracle(phenomenon), replayer);
-      if (result.isEmpty()) {
+              deviation.get().occurrence(),
+              detector.createOracle(phenomenon),
+              replayer,
+              Effort.REUSED_PROCESS);
+      if (result.isEmpty() || !collectTriggers(result.get()).containsAll(triggers)) {
         break;
       }
+      triggers = collectTriggers(result.get());
       cause = Optional.of(CauseFormatter.formatCause(phenomenon, result.get()));
       deviation = finder.generalizeDeviation(new Deviation(phenomenon, result.get().occurrence()));
     }
     return cause;
   }
 
-  private Optional<Result> analyzeOccurrence(Occurrence recorded, Oracle oracle, Replayer replayer)
+  /** Returns the needs without which a more basic phenomenon belongs to another bug. */
+  private static List<Kind> collectTriggers(Result result) {
+    return result.needs().stream()
+        .map(Need::kind)
+        .filter(
+            kind ->
+                kind == Kind.SCAN || kind == Kind.ABORT || Analysis.RETAINED_KINDS.contains(kind))
+        .toList();
+  }
+
+  private Optional<Result> analyzeOccurrence(
+      Occurrence recorded, Oracle oracle, Replayer replayer, Effort firstEffort)
       throws InterruptedException {
-    for (Effort effort : List.of(Effort.REUSED_PROCESS, Effort.FRESH_PROCESSES)) {
+    for (Effort effort : List.of(firstEffort, Effort.FRESH_PROCESSES)) {
       Optional<Result> result = new Analysis(recorded, oracle, replayer, effort, tasks).findNeeds();
       if (result.isPresent()) {
         return result;

@@ -77,6 +77,11 @@ final class CauseFormatter {
     if (first == Kind.PAUSE_POINT) {
       return "intermediate-state"; // Its effect depends on the statement that runs next.
     }
+    if (first.rank == Rank.STATE
+        && (phenomenon.family == Phenomenon.Family.DIRTY_READ
+            || phenomenon.family == Phenomenon.Family.OWN_WRITE)) {
+      return EnumNames.formatName(Phenomenon.Family.WRONG_VERSION);
+    }
     return first.rank == Rank.STATE || first.rank == Rank.EVENT
         ? EnumNames.formatName(phenomenon.family)
         : phenomenon.title.replace(' ', '-');

@@ -27,7 +27,7 @@ record Complexity(Occurrence occurrence) {
           + countSteps(step -> step.reply() instanceof Reply.Failure)
           + countIndexes(trace::isPausedSwitch),
       countSteps(step -> step.isOperation() && !step.hasVerb(Verb.GET) && !step.hasVerb(Verb.PUT))
-          + countSteps(step -> step.isOperation() && Simplifications.hasLongValue(step.request()))
+          + countSteps(step -> step.isOperation() && OperationEdits.hasLongValue(step.request()))
           + countTransactions(transaction -> !transaction.isCommitted())
           + countTransactions(trace::reusesSession),
       countSteps(Step::isOperation) - countIndexes(trace::hasPrivateKey),

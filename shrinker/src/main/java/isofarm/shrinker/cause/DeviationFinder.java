@@ -5,6 +5,10 @@ import isofarm.execution.replay.Replayer;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Request;
 import isofarm.shrinker.cause.Grafts.Graft;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -21,11 +25,28 @@ record DeviationFinder(
   /** Drift of 10% hides a graft's phenomenon in one of 1,000 classifications. */
   private static final int GRAFT_ATTEMPT_COUNT = 3;
 
+  private static final List<Phenomenon> MISSED_LOCKS =
+      List.of(
+          Phenomenon.UNBLOCKED_OVERWRITE, Phenomenon.UNBLOCKED_READ, Phenomenon.UNBLOCKED_WRITE);
+
   /** An occurrence of a phenomenon that the model forbids or that the build usually prevents. */
   record Deviation(Phenomenon phenomenon, Occurrence occurrence) {}
 
   Optional<Deviation> findDeviation(Trace trace) throws InterruptedException {
-    for (Phenomenon phenomenon : Phenomenon.values()) {
+    // After one wrongly granted lock, the holders' further statements do not wait either.
+    List<Deviation> missedLocks = new ArrayList<>();
+    for (Phenomenon phenomenon : MISSED_LOCKS) {
+      findFirst(List.of(phenomenon), trace).ifPresent(missedLocks::add);
+    }
+    return missedLocks.isEmpty()
+        ? findFirst(EnumSet.complementOf(EnumSet.copyOf(MISSED_LOCKS)), trace)
+        : missedLocks.stream()
+            .min(Comparator.comparingInt(each -> each.occurrence().findEndIndex()));
+  }
+
+  private Optional<Deviation> findFirst(Iterable<Phenomenon> phenomena, Trace trace)
+      throws InterruptedException {
+    for (Phenomenon phenomenon : phenomena) {
       Optional<Occurrence> occurrence = detector.findOccurrence(phenomenon, trace);
       if (occurrence.isEmpty()) {
         continue;
@@ -65,7 +86,7 @@ record DeviationFinder(
     boolean hasSnapshots = model.implies(ConsistencyModel.SNAPSHOT_ISOLATION);
     return switch (phenomenon) {
       case DIRTY_READ, CORRUPT_READ, MISSED_OWN_WRITE, STALE_READ -> true;
-      case SNAPSHOT_READ -> false;
+      case SNAPSHOT_READ -> !isDeviant(Phenomenon.READ_AFTER_SNAPSHOT) && isPrevented(phenomenon);
       case CYCLE -> isSerializable;
       case FRACTURED_READ -> hasSnapshots;
       case CONCURRENT_WRITES -> (hasSnapshots && !isSerializable) || isPrevented(phenomenon);

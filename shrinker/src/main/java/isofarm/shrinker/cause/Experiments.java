@@ -3,58 +3,91 @@ package isofarm.shrinker.cause;
 import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Action;
 import isofarm.history.step.Step;
+import isofarm.shrinker.statistics.SequentialTest;
+import isofarm.shrinker.statistics.SequentialTest.Decision;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.function.IntFunction;
 
-/** Replays schedules in one mode, and applies one oracle to them. */
-record Experiments(Replayer replayer, ReplayMode mode, Oracle oracle) {
-  /** The result of repeating one schedule. */
-  record Series(int hitCount, int missCount) {
-    /**
-     * Returns the number of consecutive misses, at most {@code maximumCount}, that a schedule with
-     * the rate of this series has with a probability below {@code error}. The rate has Jeffreys'
-     * prior, Beta(1/2, 1/2).
-     */
-    int countSignificantMisses(double error, int maximumCount) {
-      int count = 0;
-      for (double probability = 1; probability >= error && count < maximumCount; count++) {
-        probability *= (missCount + count + 0.5) / (hitCount + missCount + count + 1);
+/** Replays schedules in one mode, as often as a decision takes, and applies one oracle to them. */
+final class Experiments {
+  /** Separates a deterministic schedule under drift from one that depends on chance. */
+  private static final SequentialTest RELIABILITY = new SequentialTest(0.5, 0.95, 0.01, 0.002);
+
+  private final Replayer replayer;
+  private final ReplayMode mode;
+  private final Oracle oracle;
+  private final Map<List<Map.Entry<Integer, Action>>, Integer> missCounts = new HashMap<>();
+
+  Experiments(Replayer replayer, ReplayMode mode, Oracle oracle) {
+    this.replayer = replayer;
+    this.mode = mode;
+    this.oracle = oracle;
+  }
+
+  /** Returns the session and the action of each step, which identify a schedule. */
+  static List<Map.Entry<Integer, Action>> listReleases(List<Step> schedule) {
+    return schedule.stream().map(step -> Map.entry(step.session(), step.action())).toList();
+  }
+
+  /**
+   * Replays {@code schedule} until a hit, or {@code missLimit} misses with those of earlier calls.
+   */
+  Optional<Occurrence> findHit(List<Step> schedule, int missLimit) throws InterruptedException {
+    var releases = listReleases(schedule);
+    while (missCounts.getOrDefault(releases, 0) < missLimit) {
+      Optional<Occurrence> hit = replaySchedule(schedule);
+      if (hit.isPresent()) {
+        return hit;
       }
-      return count;
+      missCounts.merge(releases, 1, Integer::sum);
     }
+    return Optional.empty();
   }
 
-  /** Returns the first hit in {@code attemptCount} replays of {@code schedule}. */
-  Optional<Occurrence> findHit(List<Step> schedule, int attemptCount) throws InterruptedException {
-    Optional<Occurrence> hit = Optional.empty();
-    for (int attempt = 0; attempt < attemptCount && hit.isEmpty(); attempt++) {
-      hit = oracle.findOccurrence(replaySchedule(schedule));
-    }
-    return hit;
-  }
-
-  /** Repeats {@code schedule} until it has {@code hitLimit} hits or {@code missLimit} misses. */
-  Series runSeries(List<Step> schedule, int hitLimit, int missLimit) throws InterruptedException {
+  /** Returns a hit if nearly all replays hit. Replay {@code i} runs {@code schedules.apply(i)}. */
+  Optional<Occurrence> findReliableHit(IntFunction<List<Step>> schedules)
+      throws InterruptedException {
+    Optional<Occurrence> lastHit = Optional.empty();
     int hitCount = 0;
     int missCount = 0;
-    while (hitCount < hitLimit && missCount < missLimit) {
-      if (findHit(schedule, 1).isPresent()) {
+    while (RELIABILITY.decide(hitCount, missCount) == Decision.UNDECIDED) {
+      Optional<Occurrence> hit = replaySchedule(schedules.apply(hitCount + missCount));
+      if (hit.isPresent()) {
+        lastHit = hit;
         hitCount++;
       } else {
         missCount++;
       }
     }
-    return new Series(hitCount, missCount);
+    return RELIABILITY.decide(hitCount, missCount) == Decision.HIGH ? lastHit : Optional.empty();
   }
 
-  private Replay replaySchedule(List<Step> schedule) throws InterruptedException {
+  /**
+   * Returns Laplace's estimate of the rate at which {@code schedule} hits, after {@code hitCount}
+   * hits; or 0 if {@code missLimit} misses come first.
+   */
+  double measureRate(List<Step> schedule, int hitCount, int missLimit) throws InterruptedException {
+    int runCount = 0;
+    for (int missCount = 0; runCount - missCount < hitCount; runCount++) {
+      if (replaySchedule(schedule).isEmpty() && ++missCount == missLimit) {
+        return 0;
+      }
+    }
+    return (hitCount + 1.0) / (runCount + 2);
+  }
+
+  private Optional<Occurrence> replaySchedule(List<Step> schedule) throws InterruptedException {
     CompletableFuture<Replay> replay = replayer.replaySchedule(schedule, mode);
     try {
-      return replay.get();
+      return oracle.findOccurrence(replay.get());
     } catch (ExecutionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : new CompletionException(e);
     } finally {

@@ -21,15 +21,32 @@ final class Grafts {
     Access peer = occurrence.core().get(1);
     ScheduleEditor editor = new ScheduleEditor(occurrence.trace());
     Request put = new Request(Verb.PUT, peer.key(), "graft" + Request.ELEMENT_TERMINATOR);
+    Optional<Graft> withoutDelete =
+        write.verb() == Verb.DELETE
+            ? createGraft(
+                new ScheduleEditor(occurrence.trace()).replaceRequest(write.stepIndex(), put),
+                Phenomenon.STALE_READ)
+            : Optional.empty();
     return switch (phenomenon) {
       // The key may be absent for another reason than the delete.
-      case DIRTY_READ, READ_AFTER_SNAPSHOT ->
-          createGraft(editor.replaceRequest(write.stepIndex(), put), Phenomenon.STALE_READ)
-              .filter(unusedGraft -> write.verb() == Verb.DELETE);
+      case DIRTY_READ -> withoutDelete;
+      // The read may return the write even before its commit.
+      case READ_AFTER_SNAPSHOT ->
+          withoutDelete.or(
+              () ->
+                  createGraft(
+                      editor.moveStep(write.commitIndex(), peer.replyIndex()),
+                      Phenomenon.DIRTY_READ));
+      // Other transactions may miss the write too, after its commit.
+      case MISSED_OWN_WRITE ->
+          createGraft(
+              editor.moveToNewTransaction(
+                  peer.transaction(), peer.stepIndex(), peer.transaction().endIndex()),
+              Phenomenon.STALE_READ);
       // A new transaction may miss the write too.
       case SNAPSHOT_READ ->
           createGraft(
-              editor.moveToNewTransaction(peer.transaction(), peer.stepIndex()),
+              editor.moveToNewTransaction(peer.transaction(), peer.stepIndex(), peer.stepIndex()),
               Phenomenon.STALE_READ);
       // A write in the position of the read may be unprotected too.
       case UNBLOCKED_READ, UNBLOCKED_WRITE ->

@@ -7,12 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
-/** Applies {@link Simplifications} until none of them keeps the occurrence. */
+/** Applies edits until none of them keeps the occurrence. */
 final class Minimizer {
   /** A longer trace needs a volume of operations, whose exact size does not affect its cause. */
-  static final int MAXIMUM_STEP_COUNT = 200;
+  private static final int MAXIMUM_STEP_COUNT = 200;
 
   /** Bounds the steps of all rejected candidates, so that the work is bounded on any target. */
   private static final int STEP_BUDGET = 15_000;
@@ -25,7 +26,7 @@ final class Minimizer {
   private final CandidateTest test;
   private final Set<List<Map.Entry<Integer, Action>>> testedSchedules = new HashSet<>();
   private Occurrence current;
-  private int adoptionCount;
+
   private int remainingStepCount = STEP_BUDGET;
 
   private Minimizer(Occurrence initial, CandidateTest test) {
@@ -33,43 +34,69 @@ final class Minimizer {
     current = initial;
   }
 
-  static Occurrence minimizeOccurrence(Occurrence initial, CandidateTest test)
+  static boolean isLong(Occurrence occurrence) {
+    return occurrence.trace().countSteps() > MAXIMUM_STEP_COUNT;
+  }
+
+  /** Applies every edit that leaves the remaining reads as they are. */
+  static Occurrence minimizeStructure(Occurrence initial, CandidateTest test)
       throws InterruptedException {
-    Minimizer minimizer = new Minimizer(initial, test);
-    minimizer.markTested(initial.trace().getSteps());
-    int previousCount;
+    return new Minimizer(initial, test)
+        .applyEdits(
+            List.of(
+                Removals::removeUnit,
+                InterleavingEdits::simplifyInterleaving,
+                OperationEdits::replaceWrite));
+  }
+
+  /** Applies every edit. */
+  static Occurrence minimizeReads(Occurrence initial, CandidateTest test)
+      throws InterruptedException {
+    return new Minimizer(initial, test)
+        .applyEdits(
+            List.of(
+                OperationEdits::replaceRead,
+                Removals::removeUnit,
+                InterleavingEdits::simplifyInterleaving,
+                OperationEdits::replaceWrite));
+  }
+
+  private Occurrence applyEdits(List<ObjIntConsumer<Candidates>> edits)
+      throws InterruptedException {
+    markTested(current.trace().getSteps());
+    Occurrence previous;
     do {
-      previousCount = minimizer.adoptionCount;
-      while (minimizer.adoptFirstHit(Simplifications.listBulkRemovals(minimizer.current))) {
+      previous = current;
+      while (adoptFirstHit(Removals::removeInBulk)) {
         // Each adoption removes steps.
       }
-      minimizer.simplifySteps(Simplifications::listRemovals);
-      minimizer.simplifySteps(Simplifications::listReplacements);
-    } while (minimizer.adoptionCount > previousCount);
-    return minimizer.current;
-  }
-
-  private void simplifySteps(BiFunction<Occurrence, Integer, List<List<Step>>> simplification)
-      throws InterruptedException {
-    if (current.trace().countSteps() > MAXIMUM_STEP_COUNT) {
-      return;
-    }
-    for (int index = current.trace().countSteps() - 1; index >= 0; index--) {
-      if (index < current.trace().countSteps()) {
-        adoptFirstHit(simplification.apply(current, index));
+      for (ObjIntConsumer<Candidates> edit : edits) {
+        applyAtEachStep(edit);
       }
+    } while (!current.equals(previous));
+    return current;
+  }
+
+  private void applyAtEachStep(ObjIntConsumer<Candidates> edit) throws InterruptedException {
+    int remainingCount = isLong(current) ? 0 : current.trace().countSteps();
+    while (remainingCount > 0) {
+      int index = remainingCount - 1;
+      adoptFirstHit(candidates -> edit.accept(candidates, index));
+      remainingCount = Math.min(index, current.trace().countSteps());
     }
   }
 
-  private boolean adoptFirstHit(List<List<Step>> candidates) throws InterruptedException {
-    for (List<Step> candidate : candidates) {
+  private boolean adoptFirstHit(Consumer<Candidates> edit) throws InterruptedException {
+    Candidates candidates = new Candidates(current);
+    edit.accept(candidates);
+    for (List<Step> candidate : candidates.buildSchedules()) {
       if (remainingStepCount > 0 && markTested(candidate)) {
 
         Optional<Occurrence> hit = test.testCandidate(candidate).filter(this::isSimpler);
         if (hit.isPresent()) {
           current = hit.get();
           markTested(current.trace().getSteps());
-          adoptionCount++;
+
           return true;
         }
         remainingStepCount -= candidate.size();
@@ -80,12 +107,7 @@ final class Minimizer {
 
   /** Returns false if {@code schedule} was already marked. */
   private boolean markTested(List<Step> schedule) {
-    return testedSchedules.add(listReleases(schedule));
-  }
-
-  /** Returns the session and the action of each step, which identify a schedule. */
-  static List<Map.Entry<Integer, Action>> listReleases(List<Step> schedule) {
-    return schedule.stream().map(step -> Map.entry(step.session(), step.action())).toList();
+    return testedSchedules.add(Experiments.listReleases(schedule));
   }
 
   private boolean isSimpler(Occurrence hit) {

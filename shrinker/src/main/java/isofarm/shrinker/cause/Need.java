@@ -33,7 +33,7 @@ record Need(Kind kind, String qualifier, String phrase) {
     MANY_OPERATIONS(Rank.STATE, "many operations of other transactions"),
     LOCK_WAIT(Rank.STATE, "a lock wait"),
     LONG_VALUE(Rank.STATE, "a long value"),
-    TASK(Rank.EVENT, "a"),
+    TASK(Rank.EVENT, "a maintenance task"),
     SLEEP(Rank.EVENT, "elapsed time"),
     DISCONNECT(Rank.EVENT, "a disconnect"),
     ABORT(Rank.EVENT, "an aborted transaction"),
@@ -46,7 +46,7 @@ record Need(Kind kind, String qualifier, String phrase) {
     READ_OF_KEY(Rank.CONTEXT, "a further read of the key"),
     OTHER_KEY(Rank.CONTEXT, "an operation on another key"),
     PARTICULAR_KEYS(Rank.DETAIL, "particular keys"),
-    USED_PROCESS(Rank.DETAIL, "many earlier operations in the same process"),
+
     CHANCE(Rank.DETAIL, "a condition that only some replays meet");
 
     final Rank rank;

@@ -24,15 +24,18 @@ final class NeedExtractor {
     trace = occurrence.trace();
   }
 
-  /** Returns the needs of {@code occurrence}, except for its MAINTAIN steps and its keys. */
+  /** Returns the needs of {@code occurrence} that its steps show. */
   static List<Need> listNeeds(Occurrence occurrence) {
     NeedExtractor extractor = new NeedExtractor(occurrence);
+    extractor.addVolumeNeed();
+    if (Minimizer.isLong(occurrence)) {
+      return extractor.needs; // Its other properties were not tested.
+    }
     for (int index = 0; index < occurrence.trace().countSteps(); index++) {
       extractor.addStepNeeds(index);
     }
     extractor.addWaitNeeds();
     occurrence.trace().listTransactions().forEach(extractor::addTransactionNeeds);
-    extractor.addVolumeNeed();
     return extractor.needs;
   }
 
@@ -77,12 +80,13 @@ final class NeedExtractor {
   private void addRequestNeeds(Request request) {
     switch (request.verb()) {
       case GETFORUPDATE -> addNeed(Kind.LOCKING_READ);
+      case MAINTAIN -> addNeed(Kind.TASK);
       case SCAN -> addNeed(Kind.SCAN);
       case DELETE -> addNeed(Kind.DELETE);
       case APPEND -> addNeed(Kind.APPEND);
       default -> {}
     }
-    if (Simplifications.hasLongValue(request)) {
+    if (OperationEdits.hasLongValue(request)) {
       addNeed(Kind.LONG_VALUE);
     }
   }

@@ -10,6 +10,11 @@ import java.util.List;
  *     are the source and the destination of each edge in turn
  */
 record Occurrence(Trace trace, List<Access> core) {
+  /** Returns the index at which the last access of the core completed. */
+  int findEndIndex() {
+    return core.stream().mapToInt(Access::replyIndex).max().orElse(0);
+  }
+
   boolean isCoreStep(int stepIndex) {
     return core.stream().anyMatch(access -> access.stepIndex() == stepIndex);
   }

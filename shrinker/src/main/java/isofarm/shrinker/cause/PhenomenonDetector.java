@@ -36,10 +36,8 @@ record PhenomenonDetector(boolean snapshotsAtBegin) {
                   .flatMap(history -> streamPairs(phenomenon, trace, history));
         };
     return cores
-        .min(
-            Comparator.comparingInt(
-                core -> core.stream().mapToInt(Access::replyIndex).max().orElseThrow()))
-        .map(core -> new Occurrence(trace, core));
+        .map(core -> new Occurrence(trace, core))
+        .min(Comparator.comparingInt(Occurrence::findEndIndex));
   }
 
   /** Returns pairs of a write and the access that conflicts with it. */
@@ -76,7 +74,8 @@ record PhenomenonDetector(boolean snapshotsAtBegin) {
       case SNAPSHOT_READ ->
           joinMissed(
               history,
-              (write, read) -> read.isCommitted() && write.isCommittedBefore(read.stepIndex()));
+              (write, read) ->
+                  read.isCommitted() && write.isCommittedBefore(read.replyIndex() + 1));
       case UNVALIDATED_READ ->
           joinMissed(history, (write, read) -> commitsDuring(write, read) && !read.isReadOnly());
       case UNVALIDATED_READ_ONLY -> joinMissed(history, this::commitsDuring);

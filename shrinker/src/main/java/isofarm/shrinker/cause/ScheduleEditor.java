@@ -107,13 +107,16 @@ final class ScheduleEditor {
     return this;
   }
 
-  /** Moves the operation at {@code index} from {@code transaction} to a transaction of its own. */
-  ScheduleEditor moveToNewTransaction(Transaction transaction, int index) {
+  /** Runs the operation at {@code index} in its own transaction, after {@code destinationIndex}. */
+  ScheduleEditor moveToNewTransaction(Transaction source, int index, int destinationIndex) {
     int session = allocateSession();
-    return removeStatement(index)
-        .insertAfter(index, createStep(session, trace.getStep(transaction.id()).request()))
-        .insertAfter(index, createStep(session, trace.getStep(index).request()))
-        .insertAfter(index, createStep(session, Request.COMMIT));
+    removeStatement(index);
+    for (Request request :
+        List.of(
+            trace.getStep(source.id()).request(), trace.getStep(index).request(), Request.COMMIT)) {
+      insertAfter(destinationIndex, createStep(session, request));
+    }
+    return this;
   }
 
   /** Returns the schedule, in which each blocked step expects its reply after the same step. */

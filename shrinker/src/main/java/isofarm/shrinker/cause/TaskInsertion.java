@@ -57,16 +57,34 @@ final class TaskInsertion {
     return editor.buildSchedule();
   }
 
-  /** Returns the transactions that access no key of the core. */
+  static boolean hasFiller(Occurrence occurrence) {
+    return listFiller(occurrence).stream()
+            .mapToInt(each -> Math.max(1, each.operations().size()))
+            .sum()
+        >= NeedExtractor.MINIMUM_VOLUME;
+  }
+
+  /** Returns the transactions that share no key with an operation of the core. */
   private static List<Transaction> listFiller(Occurrence occurrence) {
-    List<String> keys = occurrence.core().stream().map(Access::key).toList();
-    return occurrence.trace().listTransactions().stream()
+    Trace trace = occurrence.trace();
+    return trace.listTransactions().stream()
+        .filter(transaction -> !occurrence.isCoreTransaction(transaction))
         .filter(
             transaction ->
-                !keys.isEmpty()
-                    && transaction.operations().stream()
-                        .noneMatch(
-                            operation -> keys.stream().anyMatch(operation.request()::coversKey)))
+                transaction.operations().stream()
+                    .allMatch(operation -> isUnrelated(occurrence, operation.request())))
         .toList();
+  }
+
+  private static boolean isUnrelated(Occurrence occurrence, Request request) {
+    return !occurrence.core().isEmpty()
+        && occurrence.core().stream()
+            .noneMatch(
+                access ->
+                    occurrence
+                        .trace()
+                        .getStep(access.stepIndex())
+                        .request()
+                        .coversKey(request.first()));
   }
 }

@@ -123,6 +123,21 @@ final class Trace {
     return countSteps();
   }
 
+  /** Returns a name that is no prefix of a key or a value of the trace. */
+  String findUnusedName() {
+    return IntStream.iterate(0, number -> number + 1)
+        .mapToObj(number -> "u" + number + "u")
+        .filter(
+            name ->
+                steps.stream()
+                    .filter(Step::isOperation)
+                    .map(Step::request)
+                    .noneMatch(
+                        each -> each.first().startsWith(name) || each.second().startsWith(name)))
+        .findFirst()
+        .orElseThrow();
+  }
+
   private KeyHistory getKeyHistory(String key) {
     return histories.computeIfAbsent(key, unusedKey -> new KeyHistory());
   }

@@ -1,0 +1,21 @@
+package isofarm.shrinker.cause;
+
+import isofarm.history.run.ReplayMode;
+
+/**
+ * The repetitions of one analysis.
+ *
+ * @param hitCount the hits from which a reproduction rate is estimated
+ * @param missLimit the misses after which that rate counts as too low for experiments
+ * @param errorProbability the accepted probability of taking an unnecessary property for a need
+ */
+record Effort(ReplayMode mode, int hitCount, int missLimit, double errorProbability) {
+  /** A common bug is classified hundreds of times, and each error can add a group. */
+  static final Effort REUSED_PROCESS = new Effort(ReplayMode.ACCELERATED, 8, 64, 0.001);
+
+  /** Each replay costs a process start. */
+  static final Effort FRESH_PROCESSES = new Effort(ReplayMode.FRESH, 3, 4, 0.05);
+
+  /** Each hit costs a process start, and for a hang a statement timeout. */
+  static final Effort FAILING_PROCESSES = new Effort(ReplayMode.ACCELERATED, 3, 24, 0.01);
+}

@@ -1,0 +1,78 @@
+package isofarm.shrinker.cause;
+
+import static isofarm.shrinker.cause.ScheduleEditor.createStep;
+
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+
+/** Schedules with other keys, or with other initial contents. */
+final class KeyEdits {
+  private KeyEdits() {}
+
+  /** Returns the steps with short keys that start with {@code prefix} and have the same order. */
+  static List<Step> renameKeys(Trace trace, String prefix) {
+    NavigableSet<String> keys = new TreeSet<>();
+    for (Step step : trace.getSteps()) {
+      if (step.isOperation()) {
+        keys.add(step.request().first());
+        keys.add(step.hasVerb(Verb.SCAN) ? step.request().second() : step.request().first());
+      }
+    }
+    // Numbers from this power of 16 on have equally many hexadecimal digits.
+    int firstNumber = 1 << (4 * Integer.toHexString(keys.size()).length());
+    UnaryOperator<String> renaming =
+        key -> prefix + Integer.toHexString(firstNumber + keys.headSet(key).size());
+    ScheduleEditor editor = new ScheduleEditor(trace);
+    for (int index = 0; index < trace.countSteps(); index++) {
+      if (trace.getStep(index).isOperation()) {
+        Request old = trace.getStep(index).request();
+        String second = old.verb() == Verb.SCAN ? renaming.apply(old.second()) : old.second();
+        editor.replaceRequest(
+            index, new Request(old.verb(), renaming.apply(old.first()), second, old.form()));
+      }
+    }
+    return editor.buildSchedule();
+  }
+
+  /**
+   * Returns the schedule after a transaction that creates each key which a scan of the core did not
+   * return and a concurrent transaction inserted; or nothing if there is no such key.
+   */
+  static Optional<List<Step>> preloadPhantoms(Occurrence occurrence) {
+    List<Access> core = occurrence.core();
+    List<Access> scans =
+        core.stream()
+            .filter(scan -> scan.verb() == Verb.SCAN && scan.value() == null)
+            .filter(scan -> core.stream().anyMatch(write -> isConcurrentInsert(write, scan)))
+            .toList();
+    if (scans.isEmpty()) {
+      return Optional.empty();
+    }
+    Trace trace = occurrence.trace();
+    String value = trace.findUnusedName() + Request.ELEMENT_TERMINATOR;
+    int session = new ScheduleEditor(trace).allocateSession();
+    List<Step> steps = new ArrayList<>();
+    steps.add(createStep(session, trace.getStep(scans.get(0).transaction().id()).request()));
+    scans.stream()
+        .map(Access::key)
+        .distinct()
+        .forEach(key -> steps.add(createStep(session, new Request(Verb.PUT, key, value))));
+    steps.add(createStep(session, Request.COMMIT));
+    steps.addAll(trace.getSteps());
+    return Optional.of(steps);
+  }
+
+  private static boolean isConcurrentInsert(Access write, Access scan) {
+    return write.verb().isWrite()
+        && write.key().equals(scan.key())
+        && !write.sharesTransaction(scan)
+        && !write.isCommittedBefore(scan.transaction().id());
+  }
+}
