@@ -15,17 +15,36 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Finds what one occurrence needs, and keeps its simplifications from reaching another bug. */
 final class Analysis {
   /** A minimal occurrence and its needs. */
-  record Result(Occurrence occurrence, List<Need> needs) {}
+  record Result(Occurrence occurrence, List<Need> needs) {
+    /** Without experiments, only a fault, a race or a large volume counts as a need. */
+    static Result forRareOccurrence(Occurrence occurrence) {
+      Stream<Need> states =
+          NeedExtractor.listNeeds(occurrence).stream()
+              .filter(
+                  need -> need.kind().compareTo(Kind.RACE) <= 0 || Minimizer.isLong(occurrence));
+      return new Result(
+          occurrence, Stream.concat(states, Stream.of(new Need(Kind.CHANCE))).toList());
+    }
+
+    /** Returns whether {@code other} still needs what distinguishes this result from other bugs. */
+    boolean sharesTrigger(Result other) {
+      return needs.stream()
+          .map(Need::kind)
+          .filter(kind -> kind == Kind.SCAN || kind == Kind.ABORT || RETAINED_KINDS.contains(kind))
+          .allMatch(collectKinds(other.occurrence)::contains);
+    }
+  }
 
   /** The keys are irrelevant if they can have each of these prefixes instead of their own bytes. */
   private static final List<String> KEY_PREFIXES = List.of("q", "key-", "m");
 
   /** A plainer read that makes one of these unnecessary has reached another bug. */
-  static final Set<Kind> RETAINED_KINDS =
+  private static final Set<Kind> RETAINED_KINDS =
       Set.of(
           Kind.KILL,
           Kind.UNREACHABLE_NODE,

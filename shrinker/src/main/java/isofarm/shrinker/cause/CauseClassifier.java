@@ -11,7 +11,6 @@ import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.cause.Analysis.Result;
 import isofarm.shrinker.cause.DeviationFinder.Deviation;
-import isofarm.shrinker.cause.Need.Kind;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -31,8 +30,7 @@ public final class CauseClassifier {
 
   /** Returns a provisional cause, without a replay, for a finding that does not reproduce. */
   public static Cause guessCause(Counterexample counterexample) {
-    Failure failure = counterexample.failure();
-    return CauseFormatter.formatProvisionalCause(failure, failure.anomaly().replace('-', ' '));
+    return CauseFormatter.formatProvisionalCause(counterexample.failure());
   }
 
   /** Returns what {@code reduced} needs, or its provisional cause if it does not reproduce. */
@@ -72,41 +70,46 @@ public final class CauseClassifier {
     PhenomenonDetector detector =
         new PhenomenonDetector(baseline.takesSnapshotsAtBegin(begin.get(), replayer));
     DeviationFinder finder = new DeviationFinder(model, baseline, detector, begin.get(), replayer);
-    Set<Phenomenon> analyzed = EnumSet.noneOf(Phenomenon.class);
-    Optional<Cause> cause = Optional.empty();
-    List<Kind> triggers = List.of();
-
-    Optional<Deviation> deviation = finder.findDeviation(trace);
-    while (deviation.isPresent() && analyzed.add(deviation.get().phenomenon())) {
-      Phenomenon phenomenon = deviation.get().phenomenon();
-      if (phenomenon == Phenomenon.CYCLE
-          && baseline.ignoresAntiDependencies(begin.get(), replayer)) {
-        return Optional.of(CauseFormatter.formatUnprotectedReads());
-      }
-      Optional<Result> result =
-          analyzeOccurrence(
-              deviation.get().occurrence(),
-              detector.createOracle(phenomenon),
-              replayer,
-              Effort.REUSED_PROCESS);
-      if (result.isEmpty() || !collectTriggers(result.get()).containsAll(triggers)) {
-        break;
-      }
-      triggers = collectTriggers(result.get());
-      cause = Optional.of(CauseFormatter.formatCause(phenomenon, result.get()));
-      deviation = finder.generalizeDeviation(new Deviation(phenomenon, result.get().occurrence()));
-    }
-    return cause;
+    Optional<Deviation> first = finder.findDeviation(trace);
+    return first.isEmpty() ? Optional.empty() : Optional.of(explainDeviation(first.get(), finder));
   }
 
-  /** Returns the needs without which a more basic phenomenon belongs to another bug. */
-  private static List<Kind> collectTriggers(Result result) {
-    return result.needs().stream()
-        .map(Need::kind)
-        .filter(
-            kind ->
-                kind == Kind.SCAN || kind == Kind.ABORT || Analysis.RETAINED_KINDS.contains(kind))
-        .toList();
+  private Cause explainDeviation(Deviation first, DeviationFinder finder)
+      throws InterruptedException {
+    Phenomenon phenomenon = first.phenomenon();
+    if (phenomenon == Phenomenon.CYCLE
+        && baseline.ignoresAntiDependencies(finder.begin(), finder.replayer())) {
+      return CauseFormatter.formatUnprotectedReads(first.occurrence());
+    }
+    Optional<Result> analyzed = analyzeDeviation(first, finder);
+    if (analyzed.isEmpty()) {
+      return CauseFormatter.formatCause(
+          phenomenon, Result.forRareOccurrence(first.occurrence()), first.occurrence());
+    }
+    Result result = analyzed.get();
+    Set<Phenomenon> visited = EnumSet.of(phenomenon);
+    while (true) {
+      Optional<Deviation> basic =
+          finder.generalizeDeviation(new Deviation(phenomenon, result.occurrence()));
+      analyzed =
+          basic.isPresent() && visited.add(basic.get().phenomenon())
+              ? analyzeDeviation(basic.get(), finder).filter(result::sharesTrigger)
+              : Optional.empty();
+      if (analyzed.isEmpty()) {
+        return CauseFormatter.formatCause(phenomenon, result, first.occurrence());
+      }
+      phenomenon = basic.orElseThrow().phenomenon();
+      result = analyzed.get();
+    }
+  }
+
+  private Optional<Result> analyzeDeviation(Deviation deviation, DeviationFinder finder)
+      throws InterruptedException {
+    return analyzeOccurrence(
+        deviation.occurrence(),
+        finder.detector().createOracle(deviation.phenomenon()),
+        finder.replayer(),
+        Effort.REUSED_PROCESS);
   }
 
   private Optional<Result> analyzeOccurrence(

@@ -6,11 +6,14 @@ import isofarm.base.EnumNames;
 import isofarm.history.finding.Cause;
 import isofarm.history.proof.Failure;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.Verb;
 import isofarm.shrinker.cause.Need.Kind;
 import isofarm.shrinker.cause.Need.Rank;
+import isofarm.shrinker.cause.Phenomenon.Family;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Turns the result of an analysis into a key, a variant and text. */
 final class CauseFormatter {
@@ -18,13 +21,16 @@ final class CauseFormatter {
 
   private CauseFormatter() {}
 
-  static Cause formatCause(Phenomenon phenomenon, Analysis.Result result) {
+  /** {@code recorded} is the occurrence before the analysis. */
+  static Cause formatCause(Phenomenon phenomenon, Analysis.Result result, Occurrence recorded) {
     List<Need> needs = result.needs();
     String title =
         phenomenon == Phenomenon.CYCLE ? nameCycle(result.occurrence().core()) : phenomenon.title;
     return new Cause(
         formatKeyHead(phenomenon, title, needs) + joinNames(selectKeyNeeds(needs)),
-        EnumNames.formatName(phenomenon) + joinNames(selectVariantNeeds(needs)),
+        formatVariant(recorded)
+            + joinNames(
+                needs.stream().filter(need -> need.kind() == Kind.PARTICULAR_KEYS).toList()),
         formatTitle(title, needs),
         phenomenon.sentence + ". " + describeNeeds(needs));
   }
@@ -33,36 +39,33 @@ final class CauseFormatter {
   static Cause formatCause(Failure failure, List<Need> allNeeds) {
     // Without core accesses, every plain operation would count as a need.
     List<Need> needs = allNeeds.stream().filter(need -> need.kind().rank != Rank.CONTEXT).toList();
-    String title = failure.anomaly().replace('-', ' ');
-    String key = failure.anomaly();
-    String sentence = "The history violates the model";
-    if (failure instanceof TargetFailure targetFailure) {
-      key += ":" + Integer.toHexString(targetFailure.cause().hashCode());
-      title += ": " + targetFailure.cause();
-      sentence = "The target fails: " + targetFailure.cause();
-    }
+    String sentence =
+        failure instanceof TargetFailure targetFailure
+            ? "In this case " + targetFailure.cause()
+            : "The history violates the model";
     return new Cause(
-        failure instanceof TargetFailure.ErrorReply ? key : key + joinNames(selectKeyNeeds(needs)),
-        failure.anomaly() + joinNames(selectVariantNeeds(needs)),
-        formatTitle(title, needs),
+        failure instanceof TargetFailure.ErrorReply error
+            ? error.anomaly() + ":" + Integer.toHexString(error.cause().hashCode())
+            : failure.anomaly() + joinNames(selectKeyNeeds(needs)),
+        failure.anomaly(),
+        formatTitle(failure.anomaly().replace('-', ' '), needs),
         sentence + ". " + describeNeeds(needs));
   }
 
-  static Cause formatProvisionalCause(Failure failure, String title) {
+  /** All anomalies share one key, because their names do not separate bugs. */
+  static Cause formatProvisionalCause(Failure failure) {
     return new Cause(
-        failure instanceof TargetFailure
-            ? formatCause(failure, List.of()).key()
-            : title.replace(' ', '-') + "+not-reproduced",
-        "not-reproduced",
-        title + "; not reproduced",
+        failure instanceof TargetFailure ? formatCause(failure, List.of()).key() : "not-reproduced",
+        failure.anomaly() + "+not-reproduced",
+        failure.anomaly().replace('-', ' ') + "; trigger unknown",
         "Replays did not show this failure often enough to find what it needs.");
   }
 
   /** Returns the cause of every cycle on a build that does not protect reads at all. */
-  static Cause formatUnprotectedReads() {
+  static Cause formatUnprotectedReads(Occurrence recorded) {
     return new Cause(
         "unprotected-reads",
-        EnumNames.formatName(Phenomenon.CYCLE),
+        formatVariant(recorded),
         "write skew; reads are not protected",
         "A write ignores concurrent reads of its key: plain write skews of two and of three"
             + " transactions commit.");
@@ -77,29 +80,36 @@ final class CauseFormatter {
     if (first == Kind.PAUSE_POINT) {
       return "intermediate-state"; // Its effect depends on the statement that runs next.
     }
-    if (first.rank == Rank.STATE
-        && (phenomenon.family == Phenomenon.Family.DIRTY_READ
-            || phenomenon.family == Phenomenon.Family.OWN_WRITE)) {
-      return EnumNames.formatName(Phenomenon.Family.WRONG_VERSION);
-    }
-    return first.rank == Rank.STATE || first.rank == Rank.EVENT
-        ? EnumNames.formatName(phenomenon.family)
-        : phenomenon.title.replace(' ', '-');
+    Family family = phenomenon.family;
+    return switch (first.rank) {
+      case STATE ->
+          family == Family.MISSED_CONFLICT || family == Family.CYCLE
+              ? EnumNames.formatName(family)
+              : "wrong-read";
+      case EVENT -> EnumNames.formatName(family);
+      case CONTEXT, DETAIL -> phenomenon.title.replace(' ', '-');
+    };
+  }
+
+  /** A verb that the analysis replaced may have a bug of its own, so it gets a case of its own. */
+  private static String formatVariant(Occurrence recorded) {
+    return Stream.of(Verb.GETFORUPDATE, Verb.SCAN, Verb.DELETE)
+        .filter(verb -> recorded.core().stream().anyMatch(access -> access.verb() == verb))
+        .findFirst()
+        .map(EnumNames::formatName)
+        .orElse("plain");
   }
 
   private static List<Need> selectKeyNeeds(List<Need> needs) {
-    List<Need> first =
-        needs.stream().min(SIGNIFICANCE).filter(need -> need.kind().rank != Rank.DETAIL).stream()
-            .toList();
-    return first.stream().anyMatch(CauseFormatter::isEvent) ? selectVariantNeeds(needs) : first;
-  }
-
-  private static List<Need> selectVariantNeeds(List<Need> needs) {
-    return needs.stream().filter(CauseFormatter::isEvent).toList();
-  }
-
-  private static boolean isEvent(Need need) {
-    return need.kind().rank == Rank.EVENT;
+    if (needs.isEmpty()) {
+      return needs;
+    }
+    Need first = Collections.min(needs, SIGNIFICANCE);
+    return switch (first.kind().rank) {
+      case STATE, CONTEXT -> List.of(first);
+      case EVENT -> needs.stream().filter(need -> need.kind().rank == Rank.EVENT).toList();
+      case DETAIL -> List.of();
+    };
   }
 
   private static String joinNames(List<Need> needs) {

@@ -6,6 +6,7 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Statement;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
+import isofarm.history.step.Verb;
 import isofarm.shrinker.cause.Need.Kind;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,6 +69,9 @@ final class NeedExtractor {
     } else if (action instanceof Action.Sleep) {
       addNeed(Kind.SLEEP);
     }
+    if (step.hasVerb(Verb.ROLLBACK) || Reply.isAborted(step.reply())) {
+      addNeed(Kind.ABORT);
+    }
     if (step.raced()) {
       addNeed(Kind.RACE);
     }
@@ -96,7 +100,7 @@ final class NeedExtractor {
     boolean hasDeadlock = false;
     for (int index = 0; index < trace.countSteps(); index++) {
       Step step = trace.getStep(index);
-      if (step.isBlocked() && !step.raced()) {
+      if (step.isBlocked() && !step.raced() && !step.reply().equals(Reply.CLOSED)) {
         waitEndIndex = Math.max(waitEndIndex, index + step.delay());
       }
       hasDeadlock |= index <= waitEndIndex && step.isOperation() && Reply.isAborted(step.reply());
@@ -110,9 +114,7 @@ final class NeedExtractor {
   }
 
   private void addTransactionNeeds(Transaction transaction) {
-    if (!transaction.isCommitted() && trace.findCommitIndex(transaction) < trace.countSteps()) {
-      addNeed(Kind.ABORT);
-    }
+
     if (trace.reusesSession(transaction)) {
       addNeed(Kind.REUSED_SESSION);
     }

@@ -1,0 +1,157 @@
+package isofarm.shrinker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.execution.replay.Replay;
+import isofarm.execution.replay.Replayer;
+import isofarm.history.finding.Cause;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.proof.TargetFailure;
+import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import isofarm.shrinker.cause.CauseClassifier;
+import isofarm.standin.engine.Bug;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
+
+class CauseClassifierTest {
+  private static final String GC_CASE =
+      "1 GET x; 2 PUT x 1; 2 COMMIT; 3 MAINTAIN gc; 1 GET x; 1 COMMIT";
+
+  @ParameterizedTest
+  @CsvFileSource(resources = "/causes.txt", delimiter = '|')
+  void casesOfOneBugShareKeyWithAndWithoutDrift(String bugNames, String expectedKey, String script)
+      throws Exception {
+    Counterexample reduced = createBuild(bugNames).recordFinding(script).counterexample();
+    for (int seed = 0; seed < 10; seed++) {
+      InMemoryBuild build = createBuild(bugNames).setSeed(seed).setDrift(seed == 0 ? 0 : 0.04);
+      assertThat(classifyCase(reduced, build, build).key())
+          .as("seed %d", seed)
+          .isEqualTo(expectedKey);
+    }
+  }
+
+  @Test
+  void titleNamesTaskAndItsPosition() throws Exception {
+    InMemoryBuild build = InMemoryBuild.withBugs(Bug.GC_IGNORES_READERS);
+    assertThat(classifyCase(build.recordFinding(GC_CASE).counterexample(), build, build).title())
+        .isEqualTo("read skew; needs the task gc between the commit and the read");
+  }
+
+  @Test
+  void timerSharesKeyWithMaintainStep() throws Exception {
+    InMemoryBuild build = InMemoryBuild.withBugs(Bug.GC_IGNORES_READERS);
+    Step sleep = new Step(0, new Action.Sleep(100), Reply.OK, 0);
+    Step timerTask = new Step(99, new Request(Verb.MAINTAIN, "gc", ""), Reply.OK, 0);
+    Replayer withTimer =
+        new SynchronousReplayer(
+            (schedule, mode) -> {
+              List<Step> steps =
+                  schedule.stream().map(step -> step.isRequest() ? step : timerTask).toList();
+              Replay replay = build.replaySchedule(steps, mode).join();
+              return replay.withSteps(
+                  replay.steps().stream()
+                      .map(step -> step.equals(timerTask) ? sleep : step)
+                      .toList());
+            });
+    Counterexample explicit = build.recordFinding(GC_CASE).counterexample();
+    List<Step> timed =
+        explicit.steps().stream().map(step -> step.hasVerb(Verb.MAINTAIN) ? sleep : step).toList();
+
+    assertThat(classifyCase(new Counterexample(timed, explicit.failure()), build, withTimer).key())
+        .isEqualTo("wrong-version+task:gc");
+  }
+
+  @Test
+  void crashesAreSeparatedByNeedsAndNotByText() throws Exception {
+    TargetFailure exit = new TargetFailure.Crash("the target exited with code 134");
+    TargetFailure refusal = new TargetFailure.Crash("the target stopped accepting connections");
+
+    assertThat(classifyFailure(exit, Verb.DELETE).title()).isEqualTo("crash; needs a delete");
+    assertThat(classifyFailure(exit, Verb.DELETE).key()).isEqualTo("crash+delete");
+    assertThat(classifyFailure(refusal, Verb.DELETE).key()).isEqualTo("crash+delete");
+    assertThat(classifyFailure(exit, Verb.SCAN).key()).isEqualTo("crash+scan");
+    assertThat(classifyFailure(new TargetFailure.Hang("timeout"), Verb.SCAN).key())
+        .isEqualTo("hang+scan");
+  }
+
+  @Test
+  void errorRepliesAreSeparatedByText() throws Exception {
+    TargetFailure corrupt = new TargetFailure.ErrorReply("index corrupted");
+    assertThat(classifyFailure(corrupt, Verb.DELETE).key())
+        .isEqualTo(classifyFailure(corrupt, Verb.SCAN).key())
+        .isEqualTo(CauseClassifier.guessCause(new Counterexample(List.of(), corrupt)).key())
+        .isNotEqualTo(classifyFailure(new TargetFailure.ErrorReply("no page"), Verb.DELETE).key());
+  }
+
+  @Test
+  void rareAnomalyGetsNoUntestedNeed() throws Exception {
+    InMemoryBuild build = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
+    Counterexample reduced =
+        build.recordFinding("3 DELETE y; 3 ROLLBACK;" + Scripts.LOST_UPDATE).counterexample();
+
+    Cause cause = classifyCase(reduced, build, build.withoutBugs());
+
+    assertThat(cause.key()).isEqualTo("lost-update");
+    assertThat(cause.description()).contains("only some replays");
+  }
+
+  @Test
+  void laterClassificationTakesFewReplaysAndNoProcessStart() throws Exception {
+    InMemoryBuild build = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
+    Counterexample reduced = build.recordFinding(Scripts.LOST_UPDATE).counterexample();
+    CauseClassifier classifier = createClassifier(build);
+    Cause first = classifier.classifyCounterexample(reduced, build);
+    List<ReplayMode> modes = new ArrayList<>();
+    Replayer counting =
+        new SynchronousReplayer(
+            (schedule, mode) -> {
+              modes.add(mode);
+              return build.replaySchedule(schedule, mode).join();
+            });
+
+    assertThat(classifier.classifyCounterexample(reduced, counting)).isEqualTo(first);
+    assertThat(modes).containsOnly(ReplayMode.ACCELERATED).hasSizeLessThan(60);
+  }
+
+  /** Classifies {@code failure} on a target that shows it in every replay that has {@code verb}. */
+  private static Cause classifyFailure(TargetFailure failure, Verb verb) throws Exception {
+    InMemoryBuild build = InMemoryBuild.withBugs(Bug.LOST_UPDATE).withoutBugs();
+    Replayer failing =
+        new SynchronousReplayer(
+            (schedule, mode) -> {
+              Replay replay = build.replaySchedule(schedule, mode).join();
+              return schedule.stream().anyMatch(step -> step.hasVerb(verb))
+                  ? new Replay(
+                      replay.steps(), replay.sourceIndexes(), -1, List.of(failure), false, "")
+                  : replay;
+            });
+    List<Step> steps =
+        build.recordSteps(
+            Scripts.parseScript(
+                "1 APPEND x 1,; 1 DELETE x; 1 SCAN a z; 1 COMMIT", build.getIsolation()));
+    return classifyCase(new Counterexample(steps, failure), build, failing);
+  }
+
+  private static InMemoryBuild createBuild(String bugNames) {
+    Bug[] bugs = Stream.of(bugNames.split(" ")).map(Bug::valueOf).toArray(Bug[]::new);
+    return InMemoryBuild.withBugs(bugs[0], bugs);
+  }
+
+  private static CauseClassifier createClassifier(InMemoryBuild build) {
+    return new CauseClassifier(build.getModel(), List.of("gc", "flush"));
+  }
+
+  private static Cause classifyCase(Counterexample reduced, InMemoryBuild build, Replayer replayer)
+      throws InterruptedException {
+    return createClassifier(build).classifyCounterexample(reduced, replayer);
+  }
+}
