@@ -75,9 +75,11 @@ class TargetFailureIT {
             "--slots",
             1);
 
-    assertThat(result.exitCode()).as(result.stderr()).isEqualTo(3);
-    assertThat(result.stdout()).contains("runs failed early", "exited with code 134");
+    assertThat(result.exitCode()).as(result.stderr()).isEqualTo(1);
+    assertThat(result.stdout()).contains("exited with code 134");
     JsonNode report = Json.MAPPER.readTree(directory.resolve("out/report.json").toFile());
+    assertThat(report.get("groups")).hasSize(1);
+    assertThat(report.at("/groups/0/anomaly").asText()).isEqualTo("crash");
     assertThat(report.get("target_failures")).hasSize(1);
     assertThat(report.at("/target_failures/0/count").asInt())
         .isEqualTo(report.at("/totals/seed_count").asInt())

@@ -11,6 +11,9 @@ import java.util.List;
 final class CampaignCounters {
   private static final int MAX_SAMPLE_COUNT = 240;
 
+  private static final int MIN_FAILED_RUN_COUNT = 20;
+  private static final int MIN_COMMITS_PER_RUN = 5;
+
   String build = "";
   RunStatistics statistics = RunStatistics.ZERO;
   long seedCount;
@@ -23,6 +26,15 @@ final class CampaignCounters {
 
   final List<ProgressSample> samples = new ArrayList<>();
   private double sampleIntervalSeconds = 1;
+
+  /**
+   * Returns whether the target crashes or hangs too early for further runs to show anything else.
+   */
+  boolean failsInEveryRun() {
+    return seedCount >= MIN_FAILED_RUN_COUNT
+        && targetFailureCount == seedCount
+        && statistics.committedCount() < MIN_COMMITS_PER_RUN * seedCount;
+  }
 
   void addSeed(Outcome.Seed outcome) {
     if (build.isEmpty()) {

@@ -86,7 +86,10 @@ final class PhasePolicy {
         Math.min(
             (long) (DRAIN_SHARE * (deadlineMillis - campaign.startMillis)),
             campaign.getCampaign().drainTimeout().toMillis());
-    long fuzzEndMillis = Math.min(durationEndMillis, deadlineMillis - reserveMillis);
+    long fuzzEndMillis =
+        campaign.counters.failsInEveryRun()
+            ? now
+            : Math.min(durationEndMillis, deadlineMillis - reserveMillis);
     if (campaign.state == CampaignState.FUZZING) {
       return now < fuzzEndMillis ? CampaignState.FUZZING : CampaignState.DRAINING;
     }
