@@ -35,7 +35,7 @@ public final class InstancePool implements AutoCloseable {
 
   private final Deque<Instance> usedInstances = new ArrayDeque<>();
   private final Set<Thread> startingThreads = new HashSet<>();
-  private int stoppingCount;
+
   private boolean isClosed;
 
   /** Creates a pool that keeps {@code spareCount} fresh instances ready after its first use. */
@@ -111,13 +111,6 @@ public final class InstancePool implements AutoCloseable {
     return needsStart ? fresh.size() : 0;
   }
 
-  /** Waits until no discarded instance is still stopping. */
-  public synchronized void awaitStops() throws InterruptedException {
-    while (stoppingCount > 0) {
-      wait();
-    }
-  }
-
   /** Returns an instance without keys, which may have been used before. */
   public Instance acquireResetInstance() throws InterruptedException {
     for (Instance used = pollUsedInstance(); used != null; used = pollUsedInstance()) {
@@ -157,7 +150,7 @@ public final class InstancePool implements AutoCloseable {
 
   /** Stops {@code instance} in the background. */
   public synchronized void discardInstance(Instance instance) {
-    stoppingCount++;
+
     if (isClosed) {
       stopInstance(instance);
     } else {
@@ -242,10 +235,6 @@ public final class InstancePool implements AutoCloseable {
       instance.close();
     } finally {
       limit.releasePermit();
-      synchronized (this) {
-        stoppingCount--;
-        notifyAll();
-      }
     }
   }
 

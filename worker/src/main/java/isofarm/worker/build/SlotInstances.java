@@ -16,7 +16,7 @@ import java.util.List;
 
 /**
  * One slot's instances of one build. The last used one stays for accelerated replays, across tasks.
- * No instance starts or stops during a fresh replay, since that would change its timing.
+ * No instance starts during a fresh replay, since that would change its timing.
  */
 public final class SlotInstances implements AutoCloseable {
   /** A run amortizes its start, so a larger batch would only occupy memory. */
@@ -76,7 +76,6 @@ public final class SlotInstances implements AutoCloseable {
   public Replay replaySchedule(List<Step> schedule, ReplayMode mode) throws InterruptedException {
     if (mode == ReplayMode.FRESH) {
       startConcurrency.startBatch(MAX_BATCH_FOR_REPLAYS, pool::prepareFreshInstances);
-      pool.awaitStops();
     }
     return replayer.runReplay(schedule, mode);
   }

@@ -43,16 +43,15 @@ class SlotInstancesTest {
               false,
               null));
 
-  /** The instances that are starting or stopping. */
-  private final AtomicInteger transitionCount = new AtomicInteger();
+  private final AtomicInteger startingCount = new AtomicInteger();
 
-  private final List<Integer> transitionCountsAtRequests = new ArrayList<>();
+  private final List<Integer> startingCountsAtRequests = new ArrayList<>();
 
   @TempDir Path directory;
 
   @ParameterizedTest
   @ValueSource(ints = {1, 100})
-  void noInstanceStartsOrStopsDuringFreshReplay(int maxInstances) throws Exception {
+  void noInstanceStartsDuringFreshReplay(int maxInstances) throws Exception {
     Campaign campaign =
         CampaignFile.readCampaign(
             Files.writeString(
@@ -71,11 +70,12 @@ class SlotInstancesTest {
       }
     }
 
-    assertThat(transitionCountsAtRequests).hasSizeGreaterThanOrEqualTo(10).containsOnly(0);
+    assertThat(startingCountsAtRequests).hasSizeGreaterThanOrEqualTo(10).containsOnly(0);
   }
 
   private Instance startInstance() throws InterruptedException {
-    simulateTransition();
+    Thread.sleep(10L * startingCount.incrementAndGet());
+    startingCount.decrementAndGet();
     Instance engine =
         new InMemoryInstance(
             new Database(
@@ -90,18 +90,11 @@ class SlotInstancesTest {
             Instance.class.getClassLoader(),
             new Class<?>[] {Instance.class},
             (proxy, method, arguments) -> {
-              if (method.getName().equals("close")) {
-                simulateTransition();
-              } else if (method.getName().equals("sendRequest")) {
+              if (method.getName().equals("sendRequest")) {
                 Thread.sleep(1);
-                transitionCountsAtRequests.add(transitionCount.get());
+                startingCountsAtRequests.add(startingCount.get());
               }
               return method.invoke(engine, arguments);
             });
-  }
-
-  private void simulateTransition() throws InterruptedException {
-    Thread.sleep(10L * transitionCount.incrementAndGet());
-    transitionCount.decrementAndGet();
   }
 }
