@@ -1,6 +1,7 @@
 package isofarm.shrinker.cause;
 
 import isofarm.execution.replay.Replayer;
+import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
@@ -55,16 +56,19 @@ final class Analysis {
           Kind.SLEEP);
 
   private final Experiments experiments;
+  private final Experiments freshExperiments;
   private final Effort effort;
   private final List<String> tasks;
   private Occurrence current;
   private CandidateTest test;
   private double rate;
   private boolean areReadsMinimal;
+  private boolean needsUsedProcess;
 
   Analysis(
       Occurrence recorded, Oracle oracle, Replayer replayer, Effort effort, List<String> tasks) {
     experiments = new Experiments(replayer, effort.mode(), oracle);
+    freshExperiments = new Experiments(replayer, ReplayMode.FRESH, oracle);
     this.effort = effort;
     this.tasks = tasks;
     current = recorded;
@@ -74,10 +78,13 @@ final class Analysis {
   /** Returns nothing if the occurrence reproduces too rarely for experiments. */
   Optional<Result> findNeeds() throws InterruptedException {
     Trace recorded = current.trace();
+    boolean wasLong = Minimizer.isLong(current);
     if (!minimizeOccurrence()) {
       return Optional.empty();
     }
     Optional<String> missingPrefix = findMissingPrefix();
+    needsUsedProcess =
+        wasLong && !Minimizer.isLong(current) && freshExperiments.findHit(getSteps(), 2).isEmpty();
     Result result = createResult(missingPrefix.isPresent());
     if (missingPrefix.isPresent()) {
       // If the recording does not need its keys, a simplification has reached a bug that does.
@@ -189,7 +196,9 @@ final class Analysis {
     if (needs.removeIf(need -> need.kind() == Kind.TASK)) {
       needs.add(findTaskNeed());
     }
-    if (isIntermittent()) {
+    if (needsUsedProcess) {
+      needs.add(new Need(Kind.USED_PROCESS));
+    } else if (isIntermittent()) {
       needs.add(new Need(Kind.CHANCE));
     } else if (dependsOnKeys) {
       needs.add(new Need(Kind.PARTICULAR_KEYS));
@@ -207,7 +216,9 @@ final class Analysis {
     for (String task : tasks) {
       ScheduleEditor editor = new ScheduleEditor(current.trace());
       editor.replaceRequest(index, new Request(Verb.MAINTAIN, task, ""));
-      if (!names.contains(task) && isHit(editor.buildSchedule())) {
+      if (!names.contains(task)
+          && !isIntermittent()
+          && experiments.findReliableHit(unusedIndex -> editor.buildSchedule()).isPresent()) {
         names.add(task);
       }
     }

@@ -40,8 +40,8 @@ final class Baseline {
   private static final List<String> PLAIN_CYCLES =
       List.of("r1x r2y w1y c1 w2x c2", "r1x r2y r3z w1y c1 w2z c2 w3x c3");
 
-  /** Every other run starts with this transaction, since absent keys often take another path. */
-  private static final String PRELOAD = "w9x w9y w9z c9 ";
+  /** Every other run lacks x, since absent keys often take another path. */
+  private static final List<String> PRELOADS = List.of("w9y w9z c9 ", "w9x w9y w9z c9 ");
 
   private static final Map<Character, Verb> VERBS =
       Map.of('r', Verb.GET, 'w', Verb.PUT, 'c', Verb.COMMIT);
@@ -92,7 +92,8 @@ final class Baseline {
   private static List<Step> buildSchedule(Probe probe, int runIndex) {
     List<Step> steps = new ArrayList<>();
     Set<Integer> sessions = new HashSet<>();
-    for (String word : ((runIndex % 2 == 0 ? "" : PRELOAD) + probe.notation()).split(" ", -1)) {
+    for (String word :
+        (PRELOADS.get(runIndex % PRELOADS.size()) + probe.notation()).split(" ", -1)) {
       int session = word.charAt(1) - '0';
       if (sessions.add(session)) {
         steps.add(new Step(session, probe.begin(), Reply.OK, 0));

@@ -39,6 +39,10 @@ final class CauseFormatter {
   static Cause formatCause(Failure failure, List<Need> allNeeds) {
     // Without core accesses, every plain operation would count as a need.
     List<Need> needs = allNeeds.stream().filter(need -> need.kind().rank != Rank.CONTEXT).toList();
+    // Without a phenomenon, the steps that break an invariant and those that meet it are not told
+    // apart.
+    List<Need> firstKind =
+        selectKeyNeeds(needs).stream().map(Need::kind).sorted().limit(1).map(Need::new).toList();
     String sentence =
         failure instanceof TargetFailure targetFailure
             ? "In this case " + targetFailure.cause()
@@ -46,8 +50,8 @@ final class CauseFormatter {
     return new Cause(
         failure instanceof TargetFailure.ErrorReply error
             ? error.anomaly() + ":" + Integer.toHexString(error.cause().hashCode())
-            : failure.anomaly() + joinNames(selectKeyNeeds(needs)),
-        failure.anomaly(),
+            : failure.anomaly() + joinNames(firstKind),
+        failure.anomaly() + joinNames(selectKeyNeeds(needs)),
         formatTitle(failure.anomaly().replace('-', ' '), needs),
         sentence + ". " + describeNeeds(needs));
   }

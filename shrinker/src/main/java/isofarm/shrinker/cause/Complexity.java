@@ -20,7 +20,7 @@ record Complexity(Occurrence occurrence) {
   private long[] listCounts() {
     Trace trace = occurrence.trace();
     return new long[] {
-      countSteps(step -> step.hasVerb(Verb.SCAN)),
+      countSteps(step -> step.hasVerb(Verb.SCAN) || step.hasVerb(Verb.APPEND)),
       countSteps(Complexity::hasEffect) - countIndexes(trace::isPrivateRead),
       countSteps(Step::isBlocked)
           + countSteps(Step::raced)
@@ -29,6 +29,7 @@ record Complexity(Occurrence occurrence) {
       countSteps(step -> step.isOperation() && !step.hasVerb(Verb.GET) && !step.hasVerb(Verb.PUT))
           + countSteps(step -> step.isOperation() && OperationEdits.hasLongValue(step.request()))
           + countTransactions(transaction -> !transaction.isCommitted())
+          + countIndexes(trace::hasAmbiguousValue)
           + countTransactions(trace::reusesSession),
       countSteps(Step::isOperation) - countIndexes(trace::hasPrivateKey),
       trace.listTransactions().stream()

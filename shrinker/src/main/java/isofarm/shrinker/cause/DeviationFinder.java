@@ -5,11 +5,10 @@ import isofarm.execution.replay.Replayer;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Request;
 import isofarm.shrinker.cause.Grafts.Graft;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Finds the point at which a trace leaves the rules that its build usually follows.
@@ -25,38 +24,34 @@ record DeviationFinder(
   /** Drift of 10% hides a graft's phenomenon in one of 1,000 classifications. */
   private static final int GRAFT_ATTEMPT_COUNT = 3;
 
-  private static final List<Phenomenon> MISSED_LOCKS =
-      List.of(
-          Phenomenon.UNBLOCKED_OVERWRITE, Phenomenon.UNBLOCKED_READ, Phenomenon.UNBLOCKED_WRITE);
-
   /** An occurrence of a phenomenon that the model forbids or that the build usually prevents. */
   record Deviation(Phenomenon phenomenon, Occurrence occurrence) {}
 
+  /** Returns the earliest deviation of a statement, or else the first in declaration order. */
   Optional<Deviation> findDeviation(Trace trace) throws InterruptedException {
-    // After one wrongly granted lock, the holders' further statements do not wait either.
-    List<Deviation> missedLocks = new ArrayList<>();
-    for (Phenomenon phenomenon : MISSED_LOCKS) {
-      findFirst(List.of(phenomenon), trace).ifPresent(missedLocks::add);
-    }
-    return missedLocks.isEmpty()
-        ? findFirst(EnumSet.complementOf(EnumSet.copyOf(MISSED_LOCKS)), trace)
-        : missedLocks.stream()
-            .min(Comparator.comparingInt(each -> each.occurrence().findEndIndex()));
-  }
-
-  private Optional<Deviation> findFirst(Iterable<Phenomenon> phenomena, Trace trace)
-      throws InterruptedException {
-    for (Phenomenon phenomenon : phenomena) {
-      Optional<Occurrence> occurrence = detector.findOccurrence(phenomenon, trace);
-      if (occurrence.isEmpty()) {
-        continue;
-      }
-      Deviation candidate = new Deviation(phenomenon, occurrence.get());
-      if (isDeviant(phenomenon)) {
+    List<Deviation> candidates =
+        Stream.of(Phenomenon.values())
+            .flatMap(
+                phenomenon ->
+                    detector
+                        .findOccurrence(phenomenon, trace)
+                        .map(each -> new Deviation(phenomenon, each))
+                        .stream())
+            .sorted(
+                Comparator.comparingInt(
+                    each ->
+                        each.phenomenon().isValidatedAtCommit()
+                            ? trace.countSteps()
+                            : each.occurrence().findEndIndex()))
+            .toList();
+    for (Deviation candidate : candidates) {
+      if (isDeviant(candidate.phenomenon())) {
         return Optional.of(candidate);
       }
       Optional<Deviation> staleRead =
-          phenomenon == Phenomenon.SNAPSHOT_READ ? testGraft(candidate) : Optional.empty();
+          candidate.phenomenon() == Phenomenon.SNAPSHOT_READ
+              ? testGraft(candidate)
+              : Optional.empty();
       if (staleRead.isPresent()) {
         return staleRead;
       }

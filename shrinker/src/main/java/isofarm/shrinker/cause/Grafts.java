@@ -2,6 +2,7 @@ package isofarm.shrinker.cause;
 
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
+import isofarm.history.step.Transaction;
 import isofarm.history.step.Verb;
 import java.util.List;
 import java.util.Optional;
@@ -27,6 +28,19 @@ final class Grafts {
                 new ScheduleEditor(occurrence.trace()).replaceRequest(write.stepIndex(), put),
                 Phenomenon.STALE_READ)
             : Optional.empty();
+    Transaction blocker = occurrence.trace().findTransaction(peer.replyIndex());
+    if (phenomenon == Phenomenon.UNBLOCKED_WRITE
+        && blocker != null
+        && blocker.id() != peer.transaction().id()
+        && peer.replyIndex() < write.stepIndex()) {
+      // A read that waited may have kept its earlier position, and then misses the blocker's write
+      // too.
+      return createGraft(
+          editor
+              .removeStatement(write.stepIndex())
+              .insertBefore(peer.replyIndex(), ScheduleEditor.createStep(blocker.session(), put)),
+          Phenomenon.SNAPSHOT_READ);
+    }
     return switch (phenomenon) {
       // The key may be absent for another reason than the delete.
       case DIRTY_READ -> withoutDelete;

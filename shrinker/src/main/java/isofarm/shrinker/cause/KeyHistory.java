@@ -10,13 +10,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** The accesses of one key, and which writes each read reflects. */
+/**
+ * The accesses of one key, and which writes each read reflects. An ambiguous value proves nothing.
+ */
 final class KeyHistory {
   private final List<Access> reads = new ArrayList<>();
   private final List<Access> writes = new ArrayList<>();
-  private final List<Access> deletes = new ArrayList<>();
+
+  /** The writes that leave no element: deletes, and PUTs of an empty value. */
+  private final List<Access> erasures = new ArrayList<>();
+
   private final Map<String, List<Access>> writesByElement = new HashMap<>();
-  private final Map<Integer, List<Access>> sourcesByStepIndex = new HashMap<>();
+  private final Map<Integer, List<List<Access>>> sourcesByStepIndex = new HashMap<>();
 
   void addAccess(Access access) {
     if (access.verb().isRead()) {
@@ -24,10 +29,11 @@ final class KeyHistory {
       return;
     }
     writes.add(access);
-    if (access.verb() == Verb.DELETE) {
-      deletes.add(access);
+    List<String> elements = splitValue(access);
+    if (elements.isEmpty()) {
+      erasures.add(access);
     }
-    for (String element : splitValue(access)) {
+    for (String element : elements) {
       writesByElement.computeIfAbsent(element, unusedElement -> new ArrayList<>()).add(access);
     }
   }
@@ -40,21 +46,12 @@ final class KeyHistory {
     return writes;
   }
 
-  /**
-   * Returns the writes that {@code read} returned, in the order of its value. Of several writes of
-   * one element, this is the last that committed before the read, or else the first.
-   */
+  /** Returns the writes that {@code read} certainly returned, in the order of its value. */
   List<Access> listSources(Access read) {
-    return sourcesByStepIndex.computeIfAbsent(
-        read.stepIndex(),
-        unusedIndex ->
-            splitValue(read).stream()
-                .flatMap(
-                    element ->
-                        writesByElement.getOrDefault(element, List.of()).stream()
-                            .reduce((first, next) -> isVisible(next, read) ? next : first)
-                            .stream())
-                .toList());
+    return listPossibleSources(read).stream()
+        .filter(each -> each.size() == 1)
+        .map(each -> each.get(0))
+        .toList();
   }
 
   /** Returns whether {@code write} is the reader's own or was committing when the read returned. */
@@ -65,31 +62,37 @@ final class KeyHistory {
             && write.commitIndex() <= read.replyIndex();
   }
 
-  /** Returns whether {@code read} has an element that is repeated or that no write explains. */
+  /** Returns whether {@code read} has an element more often than it was written. */
   boolean isCorrupt(Access read) {
-    List<String> elements = splitValue(read);
-    return elements.stream().distinct().filter(writesByElement::containsKey).count()
-        < elements.size();
+    Map<Integer, Integer> counts = new HashMap<>();
+    return listPossibleSources(read).stream()
+        .anyMatch(
+            sources ->
+                sources.isEmpty()
+                    || counts.merge(sources.get(0).stepIndex(), 1, Integer::sum)
+                        > sources.size() * splitValue(sources.get(0)).size());
   }
 
   /**
-   * Returns the writes by which {@code read} is at least as new as {@code write}: that write
+   * Returns the writes by which {@code read} may be at least as new as {@code write}: that write
    * itself, or one that overwrote it. The result is empty if the read missed {@code write}.
    */
   Stream<Access> streamExplanations(Access read, Access write) {
     if (write.stepIndex() > read.replyIndex()) {
       return Stream.empty();
     }
-    List<Access> sources = listSources(read);
-    Stream<Access> observedDeletes =
-        deletes.stream()
-            .filter(delete -> delete.stepIndex() <= read.replyIndex())
-            .filter(delete -> sources.stream().allMatch(source -> source.mayFollow(delete)));
-    return Stream.concat(sources.stream(), observedDeletes)
+    Stream<Access> observedErasures =
+        erasures.stream().filter(erasure -> mayObserveErasure(read, erasure));
+    return Stream.concat(listPossibleSources(read).stream().flatMap(List::stream), observedErasures)
+        .filter(each -> each.stepIndex() <= read.replyIndex())
         .filter(
             each ->
                 each.stepIndex() == write.stepIndex()
                     || (each.verb() != Verb.APPEND && each.mayFollow(write)));
+  }
+
+  boolean missesWrite(Access read, Access write) {
+    return streamExplanations(read, write).findAny().isEmpty();
   }
 
   /** Returns whether {@code read} missed a later write by the transaction of {@code write}. */
@@ -103,33 +106,62 @@ final class KeyHistory {
                         && missesWrite(read, later));
   }
 
-  boolean missesWrite(Access read, Access write) {
-    return streamExplanations(read, write).findAny().isEmpty();
-  }
-
   /**
-   * Returns the writes that {@code read} certainly observed: its sources, and each delete without
+   * Returns the writes that {@code read} certainly observed: its sources, and each erasure without
    * which it would have missed a write that committed before its transaction began.
    */
   List<Access> listObservedWrites(Access read) {
     List<Access> observed = new ArrayList<>(listSources(read));
-    for (Access write : deletes.isEmpty() ? List.<Access>of() : writes) {
+    Comparator<Access> plausibility =
+        Comparator.comparing((Access each) -> !isVisible(each, read))
+            .thenComparing(each -> !each.sharesTransaction(read))
+            .thenComparing(Access::commitIndex);
+    for (Access write : erasures.isEmpty() ? List.<Access>of() : writes) {
       if (write.isCommittedBefore(read.transaction().id())) {
         streamExplanations(read, write)
-            .min(
-                Comparator.comparing((Access each) -> !isVisible(each, read))
-                    .thenComparing(each -> !each.sharesTransaction(read))
-                    .thenComparing(Access::commitIndex))
-            .filter(each -> each.verb() == Verb.DELETE)
+            .min(plausibility)
+            .filter(each -> splitValue(each).isEmpty())
             .ifPresent(observed::add);
       }
     }
     return observed;
   }
 
+  private boolean mayObserveErasure(Access read, Access erasure) {
+    return listPossibleSources(read).isEmpty()
+        ? (read.value() == null) == (erasure.value() == null)
+        : listSources(read).stream().allMatch(source -> source.mayFollow(erasure));
+  }
+
+  /** Returns, for each element that {@code read} returned, the writes of that element. */
+  private List<List<Access>> listPossibleSources(Access read) {
+    return sourcesByStepIndex.computeIfAbsent(
+        read.stepIndex(),
+        unusedIndex ->
+            splitValue(read).stream()
+                .flatMap(this::splitConcatenation)
+                .map(element -> writesByElement.getOrDefault(element, List.of()))
+                .toList());
+  }
+
+  /** An APPEND to a value without a terminator joins two elements. */
+  private Stream<String> splitConcatenation(String element) {
+    if (writesByElement.containsKey(element)) {
+      return Stream.of(element);
+    }
+    return writesByElement.keySet().stream()
+        .filter(
+            first ->
+                element.startsWith(first)
+                    && writesByElement.containsKey(element.substring(first.length())))
+        .max(Comparator.naturalOrder())
+        .map(first -> Stream.of(first, element.substring(first.length())))
+        .orElseGet(() -> Stream.of(element));
+  }
+
   private static List<String> splitValue(Access access) {
     String value = access.value();
-    return value == null
+    return value == null || value.isEmpty()
         ? List.of()
         : List.of(value.split(String.valueOf(Request.ELEMENT_TERMINATOR), 0));
   }

@@ -33,6 +33,8 @@ record Need(Kind kind, String qualifier, String phrase) {
     MANY_OPERATIONS(Rank.STATE, "many operations of other transactions"),
     LOCK_WAIT(Rank.STATE, "a lock wait"),
     LONG_VALUE(Rank.STATE, "a long value"),
+    EMPTY_VALUE(Rank.STATE, "an empty value"),
+    EQUAL_VALUES(Rank.STATE, "two writes of one value"),
     TASK(Rank.EVENT, "a maintenance task"),
     SLEEP(Rank.EVENT, "elapsed time"),
     DISCONNECT(Rank.EVENT, "a disconnect"),
@@ -42,11 +44,13 @@ record Need(Kind kind, String qualifier, String phrase) {
     LOCKING_READ(Rank.EVENT, "a locking read"),
     APPEND(Rank.EVENT, "an append"),
     THIRD_TRANSACTION(Rank.CONTEXT, "a further transaction"),
+    READ_MODIFY_WRITE(Rank.CONTEXT, "a further append or locking read"),
     WRITE_OF_KEY(Rank.CONTEXT, "a further write of the key"),
     READ_OF_KEY(Rank.CONTEXT, "a further read of the key"),
     OTHER_KEY(Rank.CONTEXT, "an operation on another key"),
     PARTICULAR_KEYS(Rank.DETAIL, "particular keys"),
 
+    USED_PROCESS(Rank.DETAIL, "many earlier operations in the same process"),
     CHANCE(Rank.DETAIL, "a condition that only some replays meet");
 
     final Rank rank;

@@ -59,7 +59,7 @@ final class NeedExtractor {
     Step step = trace.getStep(index);
     Action action = step.action();
     if (action instanceof Request request) {
-      addRequestNeeds(request);
+      addRequestNeeds(request, occurrence.core().isEmpty() || occurrence.isCoreStep(index));
     } else if (action instanceof Action.Kill) {
       addNeed(Kind.KILL);
     } else if (action instanceof Action.Pause || action instanceof Action.LinkAction) {
@@ -72,6 +72,9 @@ final class NeedExtractor {
     if (step.hasVerb(Verb.ROLLBACK) || Reply.isAborted(step.reply())) {
       addNeed(Kind.ABORT);
     }
+    if (trace.hasAmbiguousValue(index)) {
+      addNeed(step.request().second().isEmpty() ? Kind.EMPTY_VALUE : Kind.EQUAL_VALUES);
+    }
     if (step.raced()) {
       addNeed(Kind.RACE);
     }
@@ -81,13 +84,13 @@ final class NeedExtractor {
     }
   }
 
-  private void addRequestNeeds(Request request) {
+  private void addRequestNeeds(Request request, boolean isCore) {
     switch (request.verb()) {
-      case GETFORUPDATE -> addNeed(Kind.LOCKING_READ);
+      case GETFORUPDATE -> addNeed(isCore ? Kind.LOCKING_READ : Kind.READ_MODIFY_WRITE);
       case MAINTAIN -> addNeed(Kind.TASK);
       case SCAN -> addNeed(Kind.SCAN);
       case DELETE -> addNeed(Kind.DELETE);
-      case APPEND -> addNeed(Kind.APPEND);
+      case APPEND -> addNeed(isCore ? Kind.APPEND : Kind.READ_MODIFY_WRITE);
       default -> {}
     }
     if (OperationEdits.hasLongValue(request)) {

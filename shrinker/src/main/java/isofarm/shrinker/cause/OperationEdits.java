@@ -18,7 +18,9 @@ final class OperationEdits {
     return request.verb().isWrite() && request.second().length() > SHORT_VALUE_LENGTH;
   }
 
-  /** Replaces a write by a short PUT, and detaches one that is not part of the core. */
+  /**
+   * Replaces a write by a short PUT, also after a GET, and detaches one that is not in the core.
+   */
   static void replaceWrite(Candidates candidates, int index) {
     Trace trace = candidates.getTrace();
     Step step = trace.getStep(index);
@@ -44,7 +46,13 @@ final class OperationEdits {
           .addCandidate()
           .replaceRequest(index, new Request(Verb.PUT, write.first(), value, write.form()));
     }
-    if (hasLongValue(write)) {
+    if (write.verb() == Verb.APPEND) {
+      candidates
+          .addCandidate()
+          .replaceRequest(index, new Request(Verb.PUT, write.first(), value, write.form()))
+          .insertBefore(index, ScheduleEditor.createStep(step.session(), createGet(write.first())));
+    }
+    if (hasLongValue(write) || trace.hasAmbiguousValue(index)) {
       candidates
           .addCandidate()
           .replaceRequest(index, new Request(write.verb(), write.first(), value, write.form()));

@@ -68,4 +68,9 @@ enum Phenomenon {
     this.title = title;
     this.sentence = sentence;
   }
+
+  /** Returns whether each statement is correct by itself, and only a later commit can be wrong. */
+  boolean isValidatedAtCommit() {
+    return compareTo(UNVALIDATED_READ) >= 0;
+  }
 }

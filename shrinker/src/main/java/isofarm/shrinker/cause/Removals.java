@@ -34,7 +34,7 @@ final class Removals {
         .forEach(candidates.addCandidate()::removeStep);
   }
 
-  /** Removes the transaction, statement or sleep that starts at {@code index}. */
+  /** Removes the transaction, operation, task, sleep or redundant ROLLBACK at {@code index}. */
   static void removeUnit(Candidates candidates, int index) {
     Step step = candidates.getTrace().getStep(index);
     Transaction transaction = candidates.getTrace().findTransaction(index);
@@ -42,6 +42,8 @@ final class Removals {
       candidates.addCandidate().removeTransaction(transaction);
     } else if (step.isOperation()
         || step.hasVerb(Verb.MAINTAIN)
+        || (step.hasVerb(Verb.ROLLBACK)
+            && (transaction == null || candidates.getTrace().findCommitIndex(transaction) < index))
         || step.action() instanceof Action.Sleep) {
       candidates.addCandidate().removeStatement(index);
     }

@@ -86,6 +86,17 @@ final class Trace {
                     || (access.verb() == Verb.SCAN && history.getWrites().isEmpty()));
   }
 
+  /** Returns whether the step at {@code index} is a PUT whose value is empty or written twice. */
+  boolean hasAmbiguousValue(int index) {
+    if (!getStep(index).hasVerb(Verb.PUT)) {
+      return false;
+    }
+    Request put = getStep(index).request();
+    return put.second().isEmpty()
+        || getKeyHistory(put.first()).getWrites().stream()
+            .anyMatch(other -> other.stepIndex() != index && put.second().equals(other.value()));
+  }
+
   boolean isPrivateRead(int index) {
     return getStep(index).hasVerb(Verb.GET) && hasPrivateKey(index);
   }
