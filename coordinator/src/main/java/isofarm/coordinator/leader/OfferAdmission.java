@@ -28,6 +28,7 @@ public final class OfferAdmission {
   private static final int MAX_KEYS_PER_TICK = 100;
 
   private final ReplicatedState state;
+  private final SearchSteering steering;
   private final Map<String, CampaignOffers> campaigns = new HashMap<>();
 
   private record Reservation(String key, long nanos) {}
@@ -40,7 +41,8 @@ public final class OfferAdmission {
     final Set<String> unloggedKeys = new LinkedHashSet<>();
   }
 
-  OfferAdmission(ReplicatedState state) {
+  OfferAdmission(ReplicatedState state, SearchSteering steering) {
+    this.steering = steering;
     this.state = state;
   }
 
@@ -51,6 +53,7 @@ public final class OfferAdmission {
         state.readLocal(view -> view.getAdmissionState(campaignId, offer.fingerprints()));
     List<OfferReply.Decision> decisions = new ArrayList<>();
     for (Fingerprint fingerprint : offer.fingerprints()) {
+      steering.acceptSighting(admission.campaignId(), fingerprint);
       decisions.add(
           decideOffer(
               admission,
@@ -107,7 +110,7 @@ public final class OfferAdmission {
     if (storedCount + reservedCount < SampleAdmission.GUARANTEED_COUNT
         || (storedCount > 0
             && offers.samples.admitSighting(
-                novelty, admission.load().computePressure(offers.reservations.size())))) {
+                novelty, admission.load().computePressure(key, offers.reservations.size())))) {
       offers.reservations.add(new Reservation(key, state.getClock().getNanos()));
       return OfferReply.Decision.UPLOAD;
     }

@@ -3,20 +3,34 @@ package isofarm.coordinator.leader;
 import isofarm.api.work.Task;
 import isofarm.config.Campaign;
 import isofarm.coordinator.state.StateView;
+import isofarm.history.finding.Fingerprint;
+import isofarm.history.proof.TargetFailure;
+import isofarm.history.run.KnownGroup;
 import isofarm.history.run.RunFeedback;
 import isofarm.history.run.RunParameters;
 import isofarm.search.SearchGuide;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** One {@link SearchGuide} for each campaign that is fuzzing. */
 public final class SearchSteering {
+  private static final int MAX_FATAL_SIGHTING_COUNT = 256;
+
   private final ReplicatedState state;
   private final Map<String, Steering> campaigns = new HashMap<>();
 
   private static final class Steering {
     final SearchGuide guide;
+    final Set<Fingerprint> fatalSightings = new HashSet<>();
+
+    /** The summaries of {@link #fatalSightings}, by fingerprint key. */
+    final Map<String, KnownGroup> fatalGroups = new TreeMap<>();
 
     /** The seed that the next proposal is expected to be stored with. */
     long nextSeed;
@@ -34,8 +48,26 @@ public final class SearchSteering {
   /** Returns the parameters of a campaign's next new seed. */
   synchronized RunParameters chooseParameters(String campaignId) {
     Steering steering = campaigns.computeIfAbsent(campaignId, this::createSteering);
-    return steering.guide.chooseParameters(
-        steering.nextSeed++, state.readLocal(view -> view.listKnownGroups(campaignId)));
+    List<KnownGroup> groups = new ArrayList<>(steering.fatalGroups.values());
+    groups.addAll(state.readLocal(view -> view.listKnownGroups(campaignId)));
+    return steering.guide.chooseParameters(steering.nextSeed++, groups);
+  }
+
+  /**
+   * Learns from an offered crash or hang. Those end their runs, so avoiding them gains the most,
+   * but few are reduced, because each reproduction costs an instance.
+   */
+  synchronized void acceptSighting(String campaignId, Fingerprint fingerprint) {
+    Steering steering = campaigns.get(campaignId);
+    String key = fingerprint.key();
+    if (steering != null
+        && Stream.of(TargetFailure.Crash.NAME, TargetFailure.Hang.NAME)
+            .anyMatch(name -> key.startsWith(name + ":"))
+        && steering.fatalSightings.size() < MAX_FATAL_SIGHTING_COUNT
+        && steering.fatalSightings.add(fingerprint)) {
+      steering.fatalGroups.put(
+          key, steering.fatalGroups.getOrDefault(key, new KnownGroup(key)).addSample(fingerprint));
+    }
   }
 
   synchronized void acceptFeedback(Task.Fuzz task, RunFeedback feedback) {

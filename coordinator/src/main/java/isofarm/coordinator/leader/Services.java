@@ -26,10 +26,11 @@ public record Services(
       ReplicatedState state, ClusterConfig config, CoordinatorClient peerClient) {
     DecodeBudget decodeBudget = new DecodeBudget(Runtime.getRuntime().maxMemory() / 2);
     ScheduleStore schedules = new ScheduleStore(state, decodeBudget);
-    OfferAdmission offers = new OfferAdmission(state);
+    SearchSteering steering = new SearchSteering(state);
+    OfferAdmission offers = new OfferAdmission(state, steering);
     FindingIntake findings = new FindingIntake(state, schedules, offers, decodeBudget);
     ResultIntake results = new ResultIntake(state, schedules, findings);
-    SearchSteering steering = new SearchSteering(state);
+
     Heartbeats heartbeats = new Heartbeats(state);
     return new Services(
         state,

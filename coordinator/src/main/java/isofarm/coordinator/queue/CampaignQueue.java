@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 /** One campaign's waiting jobs, and the budget of each {@link Priority}. */
 public final class CampaignQueue {
   /** Budgets count this much time before the start, so that the first jobs need not wait. */
-  private static final long CREDIT_MILLIS = 20_000;
+  static final long CREDIT_MILLIS = 20_000;
 
   /** A class with unspent budget holds up to this multiple of its fraction of the slots. */
   private static final int BURST_FACTOR = 2;

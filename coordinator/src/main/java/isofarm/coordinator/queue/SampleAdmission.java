@@ -1,13 +1,15 @@
 package isofarm.coordinator.queue;
 
 import java.util.Arrays;
+import java.util.Map;
 
 /**
  * Decides which of a campaign's sightings are stored beyond the first few of each fingerprint key.
  *
- * <p>The pressure is the used fraction of the backlog limit or of the storage budget. The higher it
- * is, the higher a sighting's novelty must rank among the recent offers. Capacity is therefore left
- * for an unusual sighting, and a common one is admitted whenever the pressure is low.
+ * <p>The pressure is the used fraction of the backlog limit, of the storage budget, or of the key's
+ * core time, whichever is highest. The higher it is, the higher a sighting's novelty must rank
+ * among the recent offers. Capacity is therefore left for an unusual sighting, and a common one is
+ * admitted whenever the pressure is low.
  */
 public final class SampleAdmission {
   /** This many findings of each fingerprint key are admitted under any pressure. */
@@ -27,6 +29,12 @@ public final class SampleAdmission {
   /** This many bytes count as one more finding, which limits 8 hours to 700 MB. */
   private static final double BYTES_PER_FINDING = 64 << 10;
 
+  /**
+   * One key may use half of the budget for samples. A crash costs 50 times as much to reduce as an
+   * anomaly, because each reproduction needs a new instance.
+   */
+  private static final double KEY_BUDGET = Priority.SAMPLE.getBudget() / 2;
+
   private final double[] recentScores = new double[WINDOW_SIZE];
   private long offerCount;
 
@@ -34,18 +42,32 @@ public final class SampleAdmission {
    * What a campaign has stored.
    *
    * @param backlogCount the findings whose reduction a drain would wait for
+   * @param reduceMillis by fingerprint key, the core time spent on reductions
    */
   public record Load(
-      int findingCount, long byteCount, int backlogCount, int slotCount, double elapsedSeconds) {
+      int findingCount,
+      long byteCount,
+      int backlogCount,
+      int slotCount,
+      double elapsedSeconds,
+      Map<String, Long> reduceMillis) {
     /**
      * Returns the pressure once {@code reservedCount} more uploads have arrived; at 1 nothing is
      * admitted.
      */
-    public double computePressure(int reservedCount) {
+    public double computePressure(String key, int reservedCount) {
+      double keyBudgetMillis =
+          KEY_BUDGET
+              * Math.max(1, slotCount)
+              * (1000 * elapsedSeconds + CampaignQueue.CREDIT_MILLIS);
       double storedCount = findingCount + reservedCount + byteCount / BYTES_PER_FINDING;
+      double backlogPressure =
+          (double) (backlogCount + reservedCount) / Math.max(MIN_BACKLOG_LIMIT, slotCount);
+      double storagePressure =
+          storedCount / (FINDINGS_PER_ROOT_SECOND * Math.sqrt(1 + elapsedSeconds));
       return Math.max(
-          (double) (backlogCount + reservedCount) / Math.max(MIN_BACKLOG_LIMIT, slotCount),
-          storedCount / (FINDINGS_PER_ROOT_SECOND * Math.sqrt(1 + elapsedSeconds)));
+          Math.max(backlogPressure, storagePressure),
+          reduceMillis.getOrDefault(key, 0L) / keyBudgetMillis);
     }
   }
 

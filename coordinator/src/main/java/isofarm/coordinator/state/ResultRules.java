@@ -28,7 +28,13 @@ final class ResultRules {
       recordFailure(state, lease, failed);
     } else {
       recordAttempt(state, lease, report.outcome(), plain);
-      state.getCampaign(lease.getTask().campaignId()).setupFailures.remove(report.workerId());
+      CampaignRecord campaign = state.getCampaign(lease.getTask().campaignId());
+      campaign.setupFailures.remove(report.workerId());
+      if (lease.getTask() instanceof Task.Reduce reduce) {
+        String key = state.getFinding(reduce.findingId()).upload.fingerprint().key();
+        campaign.sightings.reduceMillis.merge(
+            key, (state.getNow() - lease.startMillis) * lease.grant.coreCount(), Long::sum);
+      }
     }
     worker.markRecorded(report.taskId());
     return ResultStatus.RECORDED;

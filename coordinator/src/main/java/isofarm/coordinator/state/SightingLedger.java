@@ -15,6 +15,9 @@ final class SightingLedger {
   /** The acknowledged findings, including those that an administrator has deleted since. */
   final NavigableMap<String, Integer> storedCounts = new TreeMap<>();
 
+  /** The core time of the reduce tasks that ran to their end. */
+  final NavigableMap<String, Long> reduceMillis = new TreeMap<>();
+
   void addSightings(String key, long count) {
     counts.merge(key, count, Long::sum);
   }

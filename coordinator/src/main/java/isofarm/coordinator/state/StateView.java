@@ -140,7 +140,8 @@ public final class StateView {
             campaign.counters.uploadedBytes,
             backlog.countRequiredReductions(),
             SchedulingPolicy.countUsableSlots(state, campaign),
-            campaign.getElapsedSeconds(state.getNow()));
+            campaign.getElapsedSeconds(state.getNow()),
+            Map.copyOf(campaign.sightings.reduceMillis));
     List<KnownGroup> groups =
         Stream.concat(listKnownGroups(campaignId).stream(), Stream.of(campaign.missedSamples))
             .filter(group -> group.sampleCount() > 0)
