@@ -1,5 +1,6 @@
 package isofarm.coordinator.queue;
 
+import isofarm.api.work.Task;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** One campaign's waiting jobs, and the budget of each {@link Priority}. */
 public final class CampaignQueue {
@@ -18,8 +20,11 @@ public final class CampaignQueue {
   /** A class with unspent budget holds up to this multiple of its fraction of the slots. */
   private static final int BURST_FACTOR = 2;
 
-  /** After this time, the budget of an optional class grows only with the root of the time. */
-  private static final double DECAY_MILLIS = 120_000;
+  /**
+   * First cases may spend the budget of this time at once. After it, the budget of an optional
+   * class grows only with the root of the time.
+   */
+  private static final double HORIZON_MILLIS = 120_000;
 
   private static final List<Priority> FUZZING_ORDER = List.of(Priority.values());
   private static final List<Priority> DRAINING_ORDER =
@@ -29,45 +34,59 @@ public final class CampaignQueue {
 
   final String campaignId;
   final boolean isFuzzing;
+  private final Progress progress;
   private final int slotCount;
-  private final long nowMillis;
   private final Map<Priority, CoreUsage> usage = new EnumMap<>(Priority.class);
   private final Map<Priority, Deque<Job>> waiting = new EnumMap<>(Priority.class);
+
+  /**
+   * The cores of the running jobs on findings. Unlike runs and replays, those can take any time.
+   */
+  private final Map<Priority, Integer> findingCoreCounts = new EnumMap<>(Priority.class);
 
   /** The mean time for which a slot has worked for the campaign. */
   private final double slotMillis;
 
-  /** The mean core time that a group's first case has taken. */
-  private final long caseMillis;
-
-  /** Creates an empty queue for a campaign that can expect {@code slotCount} slots. */
-  public CampaignQueue(
-      String campaignId,
+  /**
+   * The state of a campaign at cluster time {@code nowMillis}.
+   *
+   * @param durationMillis the planned time of fuzzing
+   * @param slotCount the slots that the campaign can expect
+   */
+  public record Progress(
       boolean isFuzzing,
+      long nowMillis,
+      long durationMillis,
       int slotCount,
       int caseCount,
-      Map<Priority, CoreUsage> usage,
-      long nowMillis) {
+      Map<Priority, CoreUsage> usage) {}
+
+  public CampaignQueue(String campaignId, Progress progress) {
     this.campaignId = campaignId;
-    this.isFuzzing = isFuzzing;
-    this.slotCount = Math.max(1, slotCount);
-    this.nowMillis = nowMillis;
-    this.usage.putAll(usage);
-    this.caseMillis =
-        getUsage(Priority.FIRST_CASE).computeCoreMillis(nowMillis) / Math.max(1, caseCount);
+    this.progress = progress;
+    this.isFuzzing = progress.isFuzzing();
+    this.slotCount = Math.max(1, progress.slotCount());
+    this.usage.putAll(progress.usage());
     this.slotMillis =
-        (double) usage.values().stream().mapToLong(each -> each.computeCoreMillis(nowMillis)).sum()
-            / this.slotCount;
+        (double) FUZZING_ORDER.stream().mapToLong(this::computeCoreMillis).sum() / slotCount;
   }
 
-  /** Appends {@code job} to its class. */
+  /** Appends {@code job} to its class. Jobs on findings must precede replays. */
   public void addJob(Job job) {
     getJobs(job.priority()).addLast(job);
   }
 
-  /** Counts a lease that the usage given to the constructor does not include. */
-  public void addLease(Priority priority, int coreCount) {
-    usage.put(priority, getUsage(priority).addCores(coreCount, nowMillis));
+  /** Counts a lease that {@link Progress#usage} does not include. */
+  public void addNewLease(@Nullable Task task, Priority priority, int coreCount) {
+    usage.put(priority, getUsage(priority).addCores(coreCount, progress.nowMillis()));
+    if (task instanceof Task.FindingTask) {
+      addFindingLease(priority, coreCount);
+    }
+  }
+
+  /** Records that a counted lease is that of a {@link Task.FindingTask}. */
+  public void addFindingLease(Priority priority, int coreCount) {
+    findingCoreCounts.merge(priority, coreCount, Integer::sum);
   }
 
   /** Returns how many cores the jobs of {@code priority} may hold now. */
@@ -75,21 +94,25 @@ public final class CampaignQueue {
     if (!isFuzzing) {
       return slotCount;
     }
-    double decay = priority.isRequired() ? 1 : Math.sqrt(Math.max(1, slotMillis / DECAY_MILLIS));
-    double budgetMillis = priority.getBudget() * slotCount * (slotMillis + CREDIT_MILLIS) / decay;
     // On a few cores, one publication can cost several times the budget, so it must be saved first.
     long reserveMillis =
-        priority == Priority.VARIANT && getUsage(priority).coreCount() == 0 ? caseMillis : 0;
-    return getUsage(priority).computeCoreMillis(nowMillis) + reserveMillis > budgetMillis
-        ? 0
-        : Math.min(slotCount, (int) Math.ceil(BURST_FACTOR * priority.getBudget() * slotCount));
+        priority == Priority.VARIANT && getUsage(priority).coreCount() == 0
+            ? computeCoreMillis(Priority.FIRST_CASE) / Math.max(1, progress.caseCount())
+            : 0;
+    if (computeCoreMillis(priority) + reserveMillis
+        > priority.getBudget() * slotCount * computeBudgetedMillis(priority)) {
+      return 0;
+    }
+    return priority == Priority.FIRST_CASE
+        ? slotCount
+        : (int) Math.ceil(BURST_FACTOR * priority.getBudget() * slotCount);
   }
 
   int countLeasedCores() {
     return usage.values().stream().mapToInt(CoreUsage::coreCount).sum();
   }
 
-  /** Returns the classes of which a job may start now, highest first. */
+  /** Returns the classes that have a waiting job and budget for it, highest first. */
   List<Priority> listStartableClasses() {
     return (isFuzzing ? FUZZING_ORDER : DRAINING_ORDER)
         .stream()
@@ -99,23 +122,67 @@ public final class CampaignQueue {
                     !isFuzzing
                         || priority == Priority.FUZZ
                         || getUsage(priority).coreCount() < computeCoreLimit(priority))
+            .filter(
+                priority ->
+                    mayStartFindingJob(priority)
+                        || !(getJobs(priority).getLast().task() instanceof Task.FindingTask))
             .toList();
   }
 
   Optional<Job> takeJob(Predicate<Job> isEligible) {
     for (Priority priority : listStartableClasses()) {
+      boolean mayStartFindingJob = mayStartFindingJob(priority);
       for (Iterator<Job> jobs = getJobs(priority).iterator(); jobs.hasNext(); ) {
         Job job = jobs.next();
-        if (isEligible.test(job)) {
+        if ((mayStartFindingJob || !(job.task() instanceof Task.FindingTask))
+            && isEligible.test(job)) {
           if (job.task() != null) {
             jobs.remove();
           }
-          addLease(priority, job.coreCount());
+          addNewLease(job.task(), priority, job.coreCount());
           return Optional.of(job);
         }
       }
     }
     return Optional.empty();
+  }
+
+  /** Returns the time per slot of which {@code priority} may have spent its fraction by now. */
+  private double computeBudgetedMillis(Priority priority) {
+    if (priority == Priority.FIRST_CASE) {
+      double horizonMillis = Math.max(slotMillis, HORIZON_MILLIS);
+      return progress.caseCount() == 0
+          ? BURST_FACTOR * horizonMillis
+          : Math.min(horizonMillis, (double) progress.durationMillis());
+    }
+    double decay = priority.isRequired() ? 1 : Math.sqrt(Math.max(1, slotMillis / HORIZON_MILLIS));
+    return (slotMillis + CREDIT_MILLIS) / decay;
+  }
+
+  /**
+   * A started job can overrun any budget, so jobs on findings leave half of the slots to fuzzing,
+   * and first cases take half of the rest. In a drain, optional ones leave most slots free for
+   * replays.
+   */
+  private boolean mayStartFindingJob(Priority priority) {
+    if (!isFuzzing) {
+      return priority.isRequired() || countFindingCores(each -> !each.isRequired()) < slotCount / 4;
+    }
+    return priority == Priority.FIRST_CASE
+        ? countFindingCores(priority::equals) < Math.max(1, slotCount / 4)
+        : countFindingCores(each -> each.isRequired() || !priority.isRequired())
+            < Math.max(1, slotCount / 2);
+  }
+
+  private int countFindingCores(Predicate<Priority> filter) {
+    return FUZZING_ORDER.stream()
+        .filter(filter)
+        .mapToInt(priority -> findingCoreCounts.getOrDefault(priority, 0))
+        .sum();
+  }
+
+  private long computeCoreMillis(Priority priority) {
+    return getUsage(priority).computeCoreMillis(progress.nowMillis());
   }
 
   private CoreUsage getUsage(Priority priority) {

@@ -96,7 +96,7 @@ public final class JobQueue {
     boolean isRevocable =
         !victim.priority().isRequired()
             && !(victim.task() instanceof Task.Replay)
-            && !(campaign.isFuzzing && job.task() instanceof Task.Replay);
+            && !(job.task() instanceof Task.Replay);
     boolean isInterruptibleRun = victim.priority() == Priority.FUZZ && victimCampaign.isFuzzing;
     boolean isStarved = campaign.countLeasedCores() == 0 && victimCampaign.countLeasedCores() > 1;
     return (isRevocable || isInterruptibleRun)

@@ -2,21 +2,23 @@ package isofarm.coordinator.queue;
 
 /**
  * The classes of jobs, highest first. While a campaign fuzzes, a class precedes fuzzing only within
- * its budget. The budgets that a flood can exhaust sum to less than a quarter of the core time;
+ * its budget. A flood of one bug leaves fuzzing three quarters of the core time;
  * journal/job-queue.md has the measurements.
  */
 public enum Priority {
   /** The publication of a group's first reliable case, and a campaign's first reductions. */
-  FIRST_CASE(0.75, true, 0),
+  FIRST_CASE(0.15, true, 0),
   /** The first reduction of a fingerprint key. */
-  NEW_FINGERPRINT(0.1, true, 10),
+  NEW_FINGERPRINT(0.05, true, 10),
   RETEST(0.25, true, 120),
   /** Any further reduction. */
-  SAMPLE(0.1, true, 120),
+  SAMPLE(0.08, true, 120),
+  /** The few repeated reductions that a drain waits for. */
+  FIRST_RETRY(0.03, true, 120),
   /** The publication of another variant of a group that has a case. */
-  VARIANT(0.04, false, 0),
+  VARIANT(0.03, false, 0),
   /** A finding whose earlier attempts gave no result. */
-  RETRY(0.02, false, 0),
+  RETRY(0.01, false, 0),
   /** The label of the finding behind a case. */
   LABEL(0.01, false, 0),
   /** A seed. It preempts only for a campaign that has no slot. */

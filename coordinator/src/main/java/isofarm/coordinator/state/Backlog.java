@@ -28,11 +28,18 @@ final class Backlog {
   /** A job is not leased again after this many failed leases. */
   static final int MAX_FAILURE_COUNT = 5;
 
-  /** A drain waits for this many attempts at each reduction. */
-  private static final int REDUCE_ATTEMPT_COUNT = 2;
+  /** A larger case is flaky because of unrelated aborts, which another attempt would meet too. */
+  private static final int MAX_REPEATED_OPERATION_COUNT = 100;
 
-  /** A drain waits for this many attempts at the first result of a fingerprint key or a group. */
+  /** A drain waits for this many attempts at a group's first case. */
   private static final int FIRST_RESULT_ATTEMPT_COUNT = 3;
+
+  /**
+   * A drain waits for this many repeated reductions, and for one of each fingerprint key without a
+   * cause. They find a bug that needs accumulated state, but each costs as much as 100 first
+   * attempts.
+   */
+  private static final int REQUIRED_RETRY_COUNT = 3;
 
   private static final long FIRST_RETRY_DELAY_MILLIS = 1_000;
   private static final int MAX_RETRY_DOUBLINGS = 12;
@@ -75,12 +82,6 @@ final class Backlog {
     }
   }
 
-  /**
-   * Findings of which the first is reduced promptly. One that the first attempt missed probably
-   * needs accumulated state, and so has another cause than the others of its fingerprint key.
-   */
-  private record SampleClass(String fingerprintKey, boolean wasMissed) {}
-
   /** The findings of one cause key. */
   private static final class CauseGroup {
     final List<Candidate> candidates = new ArrayList<>();
@@ -91,7 +92,8 @@ final class Backlog {
     int missCount;
 
     void addCase(FindingRecord finding, Cause cause) {
-      if (finding.getCase().label() == Label.FLAKY) {
+      if (finding.getCase().label() == Label.FLAKY
+          && finding.getCase().schedule().size().operationCount() <= MAX_REPEATED_OPERATION_COUNT) {
         flakyCaseIds.add(finding.id);
       } else {
         reliableVariants.add(cause.variant());
@@ -244,7 +246,8 @@ final class Backlog {
                 candidate.cause(),
                 candidate.hasCheckpoint(),
                 missCount);
-        boolean isRetry = missCount > 0 || (group.reliableVariants.isEmpty() && attemptCount > 0);
+        boolean isRetry =
+            missCount > 0 || (group.reliableVariants.isEmpty() && group.missCount > 0);
         entries.add(
             new Entry(
                 task,
@@ -255,36 +258,44 @@ final class Backlog {
   }
 
   private void addReductions(List<FindingRecord> findings) {
-    boolean hasCause = findings.stream().anyMatch(Backlog::isClassified);
-    Set<SampleClass> servedClasses = new HashSet<>();
-    findings.stream()
-        .filter(Backlog::isClassified)
-        .forEach(
-            finding ->
-                servedClasses.add(
-                    new SampleClass(
-                        finding.upload.fingerprint().key(), finding.reduceMissCount > 0)));
-    Map<Entry, Double> novelties = new LinkedHashMap<>();
+    Set<String> servedKeys = new HashSet<>();
+    List<FindingRecord> unreduced = new ArrayList<>();
+    int retryCount = 0;
     for (FindingRecord finding : findings) {
-      if (isClassified(finding) || hasFailed(getJob(finding))) {
-        continue;
+      if (isClassified(finding)) {
+        servedKeys.add(finding.upload.fingerprint().key());
+        retryCount += finding.reduceMissCount;
+      } else if (!hasFailed(getJob(finding))) {
+        unreduced.add(finding);
+        retryCount += Math.max(0, getJob(finding).missCount - 1);
       }
-      JobRecord job = getJob(finding);
-      Priority priority = job.missCount < REDUCE_ATTEMPT_COUNT ? Priority.SAMPLE : Priority.RETRY;
-      if (servedClasses.add(new SampleClass(finding.upload.fingerprint().key(), job.missCount > 0))
-          && job.missCount < FIRST_RESULT_ATTEMPT_COUNT) {
-        priority = hasCause ? Priority.NEW_FINGERPRINT : Priority.FIRST_CASE;
-      }
-      Task task =
-          new Task.Reduce(
-              0, campaign.getId(), finding.id, finding.checkpoint != null, job.missCount);
-      novelties.put(new Entry(task, priority, job), finding.upload.novelty());
     }
-    novelties.entrySet().stream()
-        .sorted(
-            Comparator.comparingInt(
-                    (Map.Entry<Entry, Double> each) -> each.getKey().job().missCount)
-                .thenComparingDouble(each -> -each.getValue()))
-        .forEachOrdered(each -> entries.add(each.getKey()));
+    unreduced.sort(
+        Comparator.comparing((FindingRecord finding) -> getJob(finding).taskIds.isEmpty())
+            .thenComparingInt(finding -> getJob(finding).missCount)
+            .thenComparingDouble(finding -> -finding.upload.novelty()));
+    Priority firstPriority = servedKeys.isEmpty() ? Priority.FIRST_CASE : Priority.NEW_FINGERPRINT;
+    Set<String> retriedKeys = new HashSet<>(servedKeys);
+    unreduced.stream()
+        .filter(finding -> getJob(finding).missCount > 1)
+        .forEach(finding -> retriedKeys.add(finding.upload.fingerprint().key()));
+    for (FindingRecord finding : unreduced) {
+      JobRecord job = getJob(finding);
+      String key = finding.upload.fingerprint().key();
+      Priority priority = Priority.RETRY;
+      if (job.missCount == 0) {
+        priority =
+            servedKeys.add(key) && !retriedKeys.contains(key) ? firstPriority : Priority.SAMPLE;
+      } else if (retriedKeys.add(key) || retryCount < REQUIRED_RETRY_COUNT) {
+        priority = Priority.FIRST_RETRY;
+        retryCount++;
+      }
+      entries.add(
+          new Entry(
+              new Task.Reduce(
+                  0, campaign.getId(), finding.id, finding.checkpoint != null, job.missCount),
+              priority,
+              job));
+    }
   }
 }

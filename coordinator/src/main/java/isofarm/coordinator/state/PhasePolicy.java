@@ -23,6 +23,9 @@ final class PhasePolicy {
 
   private static final long OFFSET_WINDOW_MILLIS = 30_000;
 
+  /** A drain waits this long for the spool of a silent worker. A later upload reopens it. */
+  private static final long SPOOL_TIMEOUT_MILLIS = 10_000;
+
   /**
    * By cluster time, the wall clock's offset. Once the window is full, the first entry precedes it.
    */
@@ -103,7 +106,10 @@ final class PhasePolicy {
     boolean awaitsUploads =
         campaign.state == CampaignState.DRAINING
             && state.workers.values().stream()
-                .anyMatch(worker -> worker.live && worker.spooledFindingCount > 0);
+                .anyMatch(
+                    worker ->
+                        worker.spooledFindingCount > 0
+                            && now - worker.heardMillis < SPOOL_TIMEOUT_MILLIS);
     return now < campaign.drainEndMillis && (awaitsUploads || hasRequiredWork(state, campaign))
         ? CampaignState.DRAINING
         : CampaignState.FINISHED;

@@ -3,6 +3,7 @@ package isofarm.coordinator.state;
 import isofarm.api.work.Task;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.queue.Job;
+import isofarm.coordinator.queue.Priority;
 import isofarm.coordinator.queue.Slot;
 import java.util.Collection;
 import java.util.Collections;
@@ -34,11 +35,22 @@ final class PlacementPolicy {
         || !mayStartInstance(slot, campaign)) {
       return false;
     }
+    if (job.priority() == Priority.RETEST && isReservedForFuzzing(slot, campaign)) {
+      return false;
+    }
     List<Command.GrantLease> held = listGrants(slot.worker().id());
     // With one suspect per worker, a job that kills workers does not use up other jobs' attempts.
     return hasFreeCores(slot, job, held)
         && (job.failureCount() < SUSPECT_FAILURE_COUNT || held.stream().noneMatch(this::isSuspect))
         && held.stream().noneMatch(grant -> isSameJob(grant.task(), job.task()));
+  }
+
+  /** Retests exist from the start, and could otherwise take all of a short campaign's time. */
+  private boolean isReservedForFuzzing(Slot slot, CampaignRecord campaign) {
+    int usableCount =
+        Math.min(slot.worker().slotCount(), campaign.getCampaign().target().getMaxInstanceCount());
+    return campaign.isFuzzing(state.getNow())
+        && (usableCount == 1 ? campaign.seeds.issuedCount == 0 : slot.index() >= usableCount / 2);
   }
 
   /** A slot keeps its instance between tasks, so it counts until its worker is lost. */

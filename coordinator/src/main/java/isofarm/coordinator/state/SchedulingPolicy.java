@@ -204,18 +204,27 @@ public final class SchedulingPolicy {
     boolean isFuzzing = campaign.isFuzzing(state.getNow()) || isStartable(campaign);
     CampaignQueue queue =
         new CampaignQueue(
-            id, isFuzzing, slotCount, campaign.caseIds.size(), campaign.usage, state.getNow());
+            id,
+            new CampaignQueue.Progress(
+                isFuzzing,
+                state.getNow(),
+                campaign.getCampaign().duration().toMillis(),
+                slotCount,
+                campaign.caseIds.size(),
+                campaign.usage));
     Set<String> grantedIds = new HashSet<>();
     for (Command.GrantLease grant : pendingGrants) {
       if (grant.task().campaignId().equals(id)) {
-        queue.addLease(grant.priority(), grant.coreCount());
+        queue.addNewLease(grant.task(), grant.priority(), grant.coreCount());
         if (!grant.newSeed()) {
           grantedIds.add(grant.task().getJobId());
         }
       }
     }
     for (Backlog.Entry entry : listJobs(campaign, replays)) {
-      if (isWaiting(entry)
+      if (entry.task() instanceof Task.FindingTask && isRunning(entry.job())) {
+        queue.addFindingLease(entry.priority(), coreCount);
+      } else if (isWaiting(entry)
           && (grantedIds.isEmpty() || !grantedIds.contains(entry.task().getJobId()))) {
         queue.addJob(
             new Job(id, entry.task(), entry.priority(), coreCount, entry.job().failureCount));
@@ -258,7 +267,11 @@ public final class SchedulingPolicy {
   private boolean isWaiting(Backlog.Entry entry) {
     return state.getNow() >= entry.getEarliestMillis()
         && !Backlog.hasFailed(entry.job())
-        && entry.job().taskIds.stream().map(state::getLease).allMatch(this::isSilent);
+        && !isRunning(entry.job());
+  }
+
+  private boolean isRunning(JobRecord job) {
+    return !job.taskIds.stream().map(state::getLease).allMatch(this::isSilent);
   }
 
   private boolean isSilent(Lease lease) {

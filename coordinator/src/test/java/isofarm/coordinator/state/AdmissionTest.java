@@ -147,6 +147,18 @@ class AdmissionTest {
         .isLessThan(Novelty.scoreFingerprint(UNUSUAL, groups));
   }
 
+  @Test
+  void keyWithExpensiveReductionsIsSampledAgainOnlyLater() {
+    IntStream.range(0, 3).forEach(index -> farm.addFinding(campaignId, COMMON, 1));
+    Task slow = farm.leaseTask("a");
+    farm.advanceSeconds(30, "a");
+    farm.reportOutcome("a", slow, farm.createReduction(Samples.CAUSE));
+    assertThat(offerCopies(UNUSUAL, 1)).containsExactly(OfferReply.Decision.DUPLICATE);
+
+    farm.advanceSeconds(300, "a");
+    assertThat(offerCopies(UNUSUAL, 1)).containsExactly(OfferReply.Decision.UPLOAD);
+  }
+
   /** Offers 50 sightings a second, reduces the admitted ones at once, and returns their number. */
   private int floodWithCommonBug(int seconds) {
     farm.slotCount = 400;

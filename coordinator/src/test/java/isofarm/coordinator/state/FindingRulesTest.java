@@ -158,7 +158,7 @@ class FindingRulesTest {
       farm.advanceSeconds(1, "a");
     }
 
-    // Three immediate attempts, and then delays of 8, 16, ..., 256 s.
+    // Four immediate attempts, and then delays of 16, 32, ..., 256 s.
     assertThat(missCounts).containsExactly(0, 1, 2, 3, 4, 5, 6, 7, 8);
     assertThat(listStates()).containsExactly(FindingState.NOT_REPRODUCED);
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.work.FailureKind;
+import isofarm.api.work.Heartbeat;
 import isofarm.api.work.HeartbeatReply;
 import isofarm.api.work.LeaseReply;
 import isofarm.api.work.LeaseRequest;
@@ -20,6 +21,7 @@ import isofarm.coordinator.leader.LeaderLoop;
 import isofarm.coordinator.queue.Priority;
 import isofarm.coordinator.queue.Slot;
 import isofarm.history.finding.Fingerprint;
+import isofarm.history.finding.Label;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -232,6 +234,58 @@ class SchedulingTest {
         LeaseReply.class);
 
     assertThat(farm.leaseTasks("a", 4)).filteredOn(Objects::nonNull).hasSize(2);
+  }
+
+  @Test
+  void longPublicationsLeaveSlotsForFuzzingAndThenWaitForTheirBudget() {
+    IntStream.range(0, 8).forEach(index -> farm.addReducedFinding(campaignId, "v", "g" + index));
+    List<Task> tasks = farm.leaseTasks("a", 8);
+    assertThat(tasks).filteredOn(Task.Fuzz.class::isInstance).hasSize(6);
+
+    farm.advanceSeconds(80, "a");
+    farm.reportOutcome(
+        "a",
+        tasks.get(0),
+        farm.createCase(4, Label.CONFIRMED, ((Task.Publish) tasks.get(0)).cause()));
+
+    assertThat(farm.leaseTask("a")).isNotInstanceOf(Task.Publish.class);
+  }
+
+  @Test
+  void drainWaitsForOnlyAFewRepeatedReductions() {
+    farm.publishCase(campaignId, "key", "g");
+    for (int index = 0; index < 20; index++) {
+      farm.runTask(
+          new Task.Reduce(0, campaignId, farm.addFinding(campaignId, "key"), false, 0),
+          new Outcome.Plain(FarmDriver.NOT_REPRODUCED));
+    }
+
+    assertThat(farm.getSummary(campaignId).unfinishedTaskCount()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void nightWithRetestsStillFuzzes(int slotCount) {
+    IntStream.range(0, 4).forEach(index -> farm.publishCase(campaignId, "v", "g" + index));
+    farm.cancelCampaign(campaignId);
+    farm.advanceSeconds(1, "dead");
+    farm.slotCount = slotCount;
+    farm.submitCampaign(Duration.ofSeconds(5));
+
+    assertThat(farm.leaseTasks("a", slotCount)).hasAtLeastOneElementOfType(Task.Fuzz.class);
+  }
+
+  @Test
+  void drainDoesNotWaitLongForTheSpoolOfADeadWorker() {
+    farm.reportOutcome("a", farm.leaseTask("a"), FarmDriver.SEED_OUTCOME);
+    farm.advanceSeconds(599, "a");
+    farm.coordinator.sendHeartbeat(
+        new Heartbeat(farm.createIdentity("dead"), List.of(), 1, 0, Duration.ZERO));
+
+    farm.advanceSeconds(10, "a");
+    assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.DRAINING);
+    farm.advanceSeconds(1, "a");
+    assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.FINISHED);
   }
 
   private Task leasePublishTask() {
