@@ -150,13 +150,12 @@ public final class CampaignQueue {
   /** Returns the time per slot of which {@code priority} may have spent its fraction by now. */
   private double computeBudgetedMillis(Priority priority) {
     if (priority == Priority.FIRST_CASE) {
-      double horizonMillis = Math.max(slotMillis, HORIZON_MILLIS);
-      return progress.caseCount() == 0
-          ? BURST_FACTOR * horizonMillis
-          : Math.min(horizonMillis, (double) progress.durationMillis());
+      double horizonMillis =
+          Math.min(Math.max(slotMillis, HORIZON_MILLIS), (double) progress.durationMillis());
+      return progress.caseCount() == 0 ? BURST_FACTOR * horizonMillis : horizonMillis;
     }
     double decay = priority.isRequired() ? 1 : Math.sqrt(Math.max(1, slotMillis / HORIZON_MILLIS));
-    return (slotMillis + CREDIT_MILLIS) / decay;
+    return Math.min(slotMillis + CREDIT_MILLIS, (double) progress.durationMillis()) / decay;
   }
 
   /**
