@@ -184,7 +184,7 @@ class NightlyIT {
     startWorker();
 
     runNight(1, "--bug lost-update");
-    assertThat(listStatuses()).containsExactly("g1 still-failing");
+    assertThat(listStatuses()).containsExactly("g1 new");
     assertThat(readReport().at("/groups/0/note").asText()).isEqualTo("ticket 42");
     assertThat(readReport().at("/cases/0/label").asText()).isEqualTo("confirmed");
     assertThat(readReport().get("pending")).isEmpty();

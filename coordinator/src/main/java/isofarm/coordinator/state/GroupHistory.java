@@ -1,5 +1,6 @@
 package isofarm.coordinator.state;
 
+import isofarm.api.campaign.CampaignState;
 import isofarm.api.report.BuildSummary;
 import isofarm.api.report.GroupStatus;
 import isofarm.api.work.Verdict;
@@ -34,8 +35,14 @@ final class GroupHistory {
       return !findings.isEmpty() || hasReproduction();
     }
 
-    /** Returns false if the only evidence arrived after the campaign's final report. */
+    /**
+     * Returns false if the only evidence arrived after the campaign's final report. A cancelled
+     * campaign, such as a killed {@code run}, may have had no such report.
+     */
     boolean wasReportedFailing() {
+      if (campaign.state == CampaignState.CANCELLED) {
+        return false;
+      }
       Instant endedAt = campaign.endedAt;
       return hasReproduction()
           || findings.stream()

@@ -33,7 +33,7 @@ final class NightDriver {
   /** Ends the current campaign and starts the next. {@code bundleHash} may be null. */
   void startNight(String bundleHash) {
     if (campaignId != null) {
-      farm.cancelCampaign(campaignId);
+      endCampaign();
     }
     farm.advanceSeconds(1);
     campaignId =
@@ -63,6 +63,11 @@ final class NightDriver {
             campaignId, "worker", 0, 1, new Outcome.Seed("build-1", statistics, Map.of(), false)),
         ResultStatus.class);
     farm.advanceSeconds(1);
+    endCampaign();
+  }
+
+  /** Has no effect on a campaign that has already ended. */
+  private void endCampaign() {
     farm.apply(
         new Command.ChangePhase(
             campaignId, CampaignState.FUZZING, CampaignState.FINISHED, null, null),

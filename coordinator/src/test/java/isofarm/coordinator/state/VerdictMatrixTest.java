@@ -195,6 +195,21 @@ class VerdictMatrixTest {
   }
 
   @Test
+  void cancelledNightLeavesItsAlarmToTheNext() {
+    startNight();
+    publishCase("variant", "key");
+    farm.cancelCampaign(nights.campaignId);
+    retestOnNextNight(REPRODUCED);
+    assertThat(listStatuses()).containsExactly("g1 new");
+
+    retestOnNextNight(ABSENT);
+    retestOnNextNight(REPRODUCED);
+    farm.cancelCampaign(nights.campaignId);
+    retestOnNextNight(REPRODUCED);
+    assertThat(listStatuses()).containsExactly("g1 regressed");
+  }
+
+  @Test
   void retainedScheduleExposesHiddenBugWhenTheCommonOneIsFixed() {
     startNight();
     publishCase("x", "common");
