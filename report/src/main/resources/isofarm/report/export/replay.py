@@ -31,6 +31,8 @@ Reply = Union[None, bytes, int, str, List["Reply"]]
 CLOSED = "-CLOSED"
 READ_VERBS = ("GET", "GETFORUPDATE", "SCAN")
 WRITE_VERBS = ("PUT", "APPEND", "DELETE")
+# A server that aborts half of all transactions by chance fails every attempt once in 1,000.
+SERIAL_ATTEMPT_COUNT = 10
 
 
 @dataclass
@@ -334,15 +336,31 @@ def compute_reply(request: list[str], rows: dict[bytes, bytes]) -> Reply:
     return "+OK"
 
 
+def list_serial_transactions() -> list[list[list[str]]]:
+    """Returns each transaction's requests without COMMIT, then a reader of each written key."""
+    transactions = [
+        [STEPS[index].request for index in indexes if STEPS[index].request != ["COMMIT"]]
+        for indexes in list_transactions()
+    ]
+    keys = {request[1] for each in transactions for request in each if request[0] in WRITE_VERBS}
+    return transactions + [[transactions[0][0], ["GET", key]] for key in sorted(keys)]
+
+
 def find_serial_difference(connection: Connection, prefix: str) -> str | None:
     """Commits the transactions one at a time, and describes the first unexpected reply."""
-    rows: dict[bytes, bytes] = {}
-    for indexes in list_transactions():
-        requests = [STEPS[index].request for index in indexes if STEPS[index].request != ["COMMIT"]]
-        for request in (*requests, ["COMMIT"]):
-            reply = remove_prefix(connection.call_command(*add_prefix(request, prefix)), prefix)
-            if reply != compute_reply(request, rows):
-                return f"without concurrency, {request[0]} got {abbreviate_value(reply)}"
+    committed_rows: dict[bytes, bytes] = {}
+    for requests in list_serial_transactions():
+        for attempt in range(1, SERIAL_ATTEMPT_COUNT + 1):
+            rows = dict(committed_rows)
+            for request in (*requests, ["COMMIT"]):
+                reply = remove_prefix(connection.call_command(*add_prefix(request, prefix)), prefix)
+                if are_equivalent(reply, "-ABORTED") and attempt < SERIAL_ATTEMPT_COUNT:
+                    break
+                if reply != compute_reply(request, rows):
+                    return f"without concurrency, {request[0]} got {abbreviate_value(reply)}"
+            else:
+                committed_rows = rows
+                break
     return None
 
 
