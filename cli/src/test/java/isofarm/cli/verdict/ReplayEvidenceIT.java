@@ -1,0 +1,101 @@
+package isofarm.cli.verdict;
+
+import static isofarm.cli.IsofarmProcess.ROOT;
+import static isofarm.cli.IsofarmProcess.runIsofarm;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import isofarm.base.Json;
+import isofarm.cli.IsofarmProcess.Result;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A case is absent only on a build that works. */
+class ReplayEvidenceIT {
+  @TempDir static Path reports;
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void writeReports() throws Exception {
+    writeReport("lost-update", "c1-8b4f6ea2bc75.json");
+    writeReport("read-skew", "c1-1842f0fb4e8a.json");
+    writeCampaign(reports, Behavior.NO_VALIDATION);
+  }
+
+  /** Writes a report and an export of a released case, with a scan in a last transaction. */
+  private static void writeReport(String name, String caseFile) throws Exception {
+    Path report = Files.createDirectory(reports.resolve(name));
+    JsonNode stored =
+        Json.MAPPER.readTree(ROOT.resolve("testdata/format-1/report/cases/" + caseFile).toFile());
+    Json.MAPPER
+        .readTree(
+            """
+            [{"session": 1, "request": ["BEGIN", "snapshot-isolation"], "reply": "+OK"},
+             {"session": 1, "request": ["SCAN", "a", "b"], "reply": []},
+             {"session": 1, "request": ["COMMIT"], "reply": "+OK"}]
+            """)
+        .forEach(stored.withArrayProperty("steps")::add);
+    Files.writeString(report.resolve("case.json"), stored.toString());
+    Files.writeString(
+        report.resolve("report.json"), "{\"format\": 1, \"cases\": [{\"file\": \"case.json\"}]}");
+    Result export = runIsofarm(report, "export", "case.json", "--out=case.py");
+    assertThat(export.exitCode()).as(export.stderr()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "lost-update, MANY_WRITERS_ABORT, 0, fixed",
+    "lost-update, INTERMITTENT_VALIDATION, 1, still-failing",
+    "lost-update, WRITES_FAIL, 1, inconclusive",
+    "lost-update, SCANS_FAIL, 1, inconclusive",
+    "lost-update, GARBAGE_READS, 1, inconclusive",
+    "lost-update, SOME_CONFLICTS_CRASH, 1, inconclusive",
+    "lost-update, ALL_OUTCOMES_UNKNOWN, 3, inconclusive",
+    "lost-update, ALL_CONNECTIONS_DROP, 3, inconclusive",
+    "lost-update, ALL_WRITERS_ABORT, 3, inconclusive",
+    "read-skew, ALL_COMMITS_DROPPED, 3, inconclusive",
+    "read-skew, EMPTY_SNAPSHOTS, 3, inconclusive"
+  })
+  void replayRetestAndExportAgree(
+      String reportName, Behavior behavior, int expectedExitCode, String expectedVerdict)
+      throws Exception {
+    Path report = reports.resolve(reportName);
+    String campaign = "--campaign=" + writeCampaign(directory, behavior);
+    String control = "--control=" + reports.resolve("campaign.yaml");
+
+    Result replay = runIsofarm(report, "replay", "case.json", campaign, "--slots=2");
+    Result retest = runIsofarm(report, "retest", ".", campaign, control, "--slots=2", "--json");
+    Result export = runExport(report.resolve("case.py"));
+
+    assertThat(List.of(replay, retest, export))
+        .allSatisfy(result -> assertThat(result.exitCode()).isEqualTo(expectedExitCode));
+    assertThat(retest.parseJson().at("/groups/0/verdict").asText()).isEqualTo(expectedVerdict);
+    assertThat(export.stdout()).doesNotContain("Traceback");
+  }
+
+  private Result runExport(Path script) throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(List.of("python3", script.toString(), "--"));
+    command.addAll(Builds.createCommand(directory.resolve("export-starts")));
+    Process process =
+        new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    return new Result(process.waitFor(), output, "");
+  }
+
+  private static Path writeCampaign(Path buildDirectory, Behavior behavior) throws IOException {
+    Builds.writeBuild(buildDirectory, List.of(behavior));
+    String command =
+        Json.MAPPER.writeValueAsString(Builds.createCommand(buildDirectory.resolve("starts")));
+    return Files.writeString(
+        buildDirectory.resolve("campaign.yaml"),
+        "target:\n  command: " + command + "\nisolation: serializable\n");
+  }
+}

@@ -1,0 +1,164 @@
+"""A strictly serializable RESP store with the behaviors that ./build.txt enables.
+
+Usage: verdict_server.py PORT START_LOG
+
+Each line of build.txt has a name from Behavior.java and a probability. Each process appends a byte
+to START_LOG and seeds its generator with the new size, so a series of starts is repeatable.
+"""
+
+from __future__ import annotations
+
+import os
+import random
+import socketserver
+import sys
+import threading
+
+OK = b"+OK\r\n"
+ABORTED = b"-ABORTED conflict\r\n"
+UNKNOWN = b"-UNKNOWN timeout\r\n"
+WRITE_VERBS = (b"PUT", b"APPEND", b"DELETE")
+
+with open("build.txt", encoding="ascii") as build_file:
+    PROBABILITIES = {name: float(value) for name, value in map(str.split, build_file)}
+
+mutex = threading.Lock()
+commits: list[dict[bytes, bytes | None]] = []
+commit_indexes: dict[bytes, list[int]] = {}
+delayed_transactions: list[Transaction] = []
+
+
+def draw_behavior(name: str) -> bool:
+    return name in PROBABILITIES and random.random() < PROBABILITIES[name]
+
+
+def encode_value(value: bytes | list[bytes] | None) -> bytes:
+    if isinstance(value, list):
+        return b"*%d\r\n" % len(value) + b"".join(encode_value(item) for item in value)
+    return b"$-1\r\n" if value is None else b"$%d\r\n%b\r\n" % (len(value), value)
+
+
+class Transaction:
+    def __init__(self) -> None:
+        self.snapshot = 0 if draw_behavior("empty_snapshot") else len(commits)
+        if draw_behavior("stale_snapshot"):
+            self.snapshot = max(0, self.snapshot - 1)
+        self.writes: dict[bytes, bytes | None] = {}
+        self.read_ranges: list[tuple[bytes, bytes]] = []
+
+    def read_key(self, key: bytes) -> bytes | None:
+        if key in self.writes:
+            return self.writes[key]
+        indexes = reversed(commit_indexes.get(key, []))
+        return next((commits[index][key] for index in indexes if index < self.snapshot), None)
+
+    def scan_range(self, start: bytes, end: bytes) -> list[bytes]:
+        self.read_ranges.append((start, end))
+        keys = {key for key in (*commit_indexes, *self.writes) if start <= key < end}
+        words: list[bytes] = []
+        for key in sorted(keys, reverse=draw_behavior("reverse_scan")):
+            if (value := self.read_key(key)) is not None:
+                words += [key, value] * (2 if draw_behavior("repeat_row") else 1)
+        return words
+
+    def run_operation(self, verb: bytes, key: bytes, argument: bytes = b"") -> bytes:
+        if draw_behavior("fail_write" if verb in WRITE_VERBS else f"fail_{verb.decode().lower()}"):
+            return b"-ERR corrupt page\r\n"
+        if verb == b"SCAN":
+            return encode_value(self.scan_range(key, argument))
+        if verb == b"GET":
+            self.read_ranges.append((key, key + b"\0"))
+            return encode_value(b"garbage" if draw_behavior("read_garbage") else self.read_key(key))
+        if verb == b"APPEND":
+            argument = (self.read_key(key) or b"") + argument
+        self.writes[key] = None if verb == b"DELETE" else argument
+        return OK
+
+    def has_conflict(self) -> bool:
+        return any(
+            key in self.writes or any(start <= key < end for start, end in self.read_ranges)
+            for index in range(self.snapshot, len(commits))
+            for key in commits[index]
+        )
+
+    def apply_writes(self) -> bytes:
+        if self.has_conflict() and not draw_behavior("skip_validation"):
+            if draw_behavior("crash_on_conflict"):
+                os._exit(134)
+            if draw_behavior("hang_on_conflict"):
+                threading.Event().wait()
+            return ABORTED
+        if not draw_behavior("drop_commit"):
+            for key, value in self.writes.items():
+                if value is not None or not draw_behavior("drop_delete"):
+                    commit_indexes.setdefault(key, []).append(len(commits))
+            commits.append(self.writes)
+        return OK
+
+    def commit_writes(self) -> bytes:
+        if not self.writes:
+            return OK
+        if draw_behavior("abort_writer"):
+            return ABORTED
+        if draw_behavior("delay_commit"):
+            delayed_transactions.append(self)
+            return UNKNOWN
+        reply = self.apply_writes()
+        while delayed_transactions:
+            delayed_transactions.pop().apply_writes()
+        return UNKNOWN if draw_behavior("hide_outcome") else reply
+
+
+class Session(socketserver.StreamRequestHandler):
+    disable_nagle_algorithm = True
+    transaction: Transaction | None = None
+
+    def handle(self) -> None:
+        try:
+            while header := self.rfile.readline():
+                verb, *arguments = [self.read_word() for _ in range(int(header[1:]))]
+                with mutex:
+                    reply = self.answer_request(verb, arguments)
+                    if verb in (b"COMMIT", *WRITE_VERBS) and draw_behavior("drop_connection"):
+                        return
+                self.wfile.write(reply)
+        except ConnectionError:
+            return
+
+    def read_word(self) -> bytes:
+        return self.rfile.read(int(self.rfile.readline()[1:]) + 2)[:-2]
+
+    def answer_request(self, verb: bytes, arguments: list[bytes]) -> bytes:
+        if verb == b"PING":
+            return b"+PONG\r\n"
+        if verb == b"BUILD":
+            # All builds report one version, as those of a branch without release tags do.
+            return encode_value(b"1.0")
+        if verb == b"FEATURES":
+            optional = [] if draw_behavior("omit_reset") else [b"reset"]
+            return encode_value([b"append", b"delete", b"scan", *optional])
+        if verb == b"RESET":
+            commits.clear()
+            commit_indexes.clear()
+            delayed_transactions.clear()
+        if verb in (b"RESET", b"ROLLBACK", b"BEGIN"):
+            self.transaction = Transaction() if verb == b"BEGIN" else None
+            return OK
+        if self.transaction is None:
+            return b"-ERR no transaction\r\n"
+        if verb == b"COMMIT":
+            transaction, self.transaction = self.transaction, None
+            return transaction.commit_writes()
+        return self.transaction.run_operation(verb, *arguments)
+
+
+class Server(socketserver.ThreadingTCPServer):
+    allow_reuse_address = True
+    daemon_threads = True
+    request_queue_size = 2048
+
+
+with open(sys.argv[2], "ab", buffering=0) as start_log:
+    start_log.write(b".")
+    random.seed(start_log.tell())
+Server(("127.0.0.1", int(sys.argv[1])), Session).serve_forever()
