@@ -15,6 +15,7 @@ import isofarm.shrinker.trial.BudgetExceededException;
 import isofarm.shrinker.trial.ReplayCost;
 import isofarm.shrinker.trial.TrialRunner;
 import isofarm.target.TargetInfo;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -23,12 +24,6 @@ import org.jspecify.annotations.Nullable;
  * replays; an exception of the replayer passes through. Not thread-safe.
  */
 public final class Shrinker {
-  /** The statements of a first reduction: a few seconds on a fast target. */
-  private static final long FIRST_REDUCTION_BUDGET = 100_000;
-
-  /** The budget of any other job, before the effort's factor. */
-  private static final long BUDGET = 4000 * ReplayCost.STATEMENTS_PER_START;
-
   /** The attempts of {@link #shrinkFinding} at each job. */
   private static final int ATTEMPT_COUNT = 4;
 
@@ -64,10 +59,13 @@ public final class Shrinker {
   public Optional<ReducedFinding> reduceFinding(Counterexample finding, int effort)
       throws InterruptedException {
     progress.recordStored(finding);
-    Optional<Recording> reduced = reduceInMode(finding, effort, ReplayMode.ACCELERATED);
-    if (reduced.isEmpty() && effort > 0) {
-      reduced = reduceInMode(finding, effort, ReplayMode.FRESH);
-    }
+    Optional<Recording> reduced =
+        reduceInModes(
+            finding,
+            effort,
+            effort == 0
+                ? List.of(ReplayMode.ACCELERATED)
+                : List.of(ReplayMode.ACCELERATED, ReplayMode.FRESH));
     return reduced.isEmpty()
         ? Optional.empty()
         : Optional.of(
@@ -100,14 +98,14 @@ public final class Shrinker {
       candidate = publisher.findCandidate(own);
     }
     if (candidate.isEmpty()) {
-      Optional<Recording> fresh = reduceInMode(finding, effort + 1, ReplayMode.FRESH);
+      Optional<Recording> fresh = reduceInModes(finding, effort + 1, List.of(ReplayMode.FRESH));
       if (fresh.isEmpty()) {
         return Optional.empty();
       }
       own = fresh.get();
       candidate = publisher.findCandidate(own);
     }
-    runner.setBudget(BUDGET * context.getEffortFactor());
+    context.startBudget(ReplayMode.FRESH);
     try {
       return publisher.publishCase(candidate.orElse(own), own);
     } catch (BudgetExceededException e) {
@@ -134,17 +132,11 @@ public final class Shrinker {
     return result;
   }
 
-  private Optional<Recording> reduceInMode(Counterexample finding, int effort, ReplayMode mode)
-      throws InterruptedException {
-    SearchContext context = new SearchContext(runner, model, target, effort);
+  private Optional<Recording> reduceInModes(
+      Counterexample finding, int effort, List<ReplayMode> modes) throws InterruptedException {
     progress.enterStage(ShrinkProgress.Stage.REDUCING);
-    runner.setBudget(effort == 0 ? FIRST_REDUCTION_BUDGET : BUDGET * context.getEffortFactor() / 2);
-    try {
-      return new Reducer(context, finding, progress::saveCheckpoint).reduceFinding(mode);
-    } catch (BudgetExceededException e) {
-      return Optional.empty();
-    } finally {
-      runner.clearBudget();
-    }
+    return new Reducer(
+            new SearchContext(runner, model, target, effort), finding, progress::saveCheckpoint)
+        .reduceFinding(modes);
   }
 }

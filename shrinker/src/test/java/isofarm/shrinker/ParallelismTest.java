@@ -12,6 +12,8 @@ import isofarm.history.step.Verb;
 import isofarm.standin.engine.Bug;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Counts the sequential rounds of fresh replays in a shrink, as if each took one unit of time. */
@@ -62,6 +64,32 @@ class ParallelismTest {
     counter.shrinkScript(LOST_UPDATE);
 
     assertThat(counter.roundCount).isEqualTo(3);
+  }
+
+  @Test
+  void bugThatNeedsManyKeysGetsFillerWithDistinctKeys() throws Exception {
+    InMemoryBuild faulty = InMemoryBuild.withBugs(Bug.LOST_UPDATE).setDrift(0.04);
+    InMemoryBuild correct = faulty.withoutBugs().setDrift(0.04);
+    Replayer replayer =
+        new SynchronousReplayer(
+            (schedule, mode) -> {
+              long keyCount =
+                  schedule.stream()
+                      .filter(step -> step.hasVerb(Verb.PUT))
+                      .map(step -> step.request().first())
+                      .distinct()
+                      .count();
+              return (keyCount > 100 ? faulty : correct).replaySchedule(schedule, mode).join();
+            });
+    String script =
+        IntStream.range(0, 30)
+            .mapToObj(index -> createFiller("key" + index + "-", 7))
+            .collect(Collectors.joining());
+
+    Shrunk result = Shrunk.shrinkFinding(faulty.recordFinding(script + LOST_UPDATE), replayer);
+
+    assertThat(result.counterexample().countOperations()).isEqualTo(104);
+    assertThat(result.cost().freshReplayCount()).isLessThan(500);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package isofarm.shrinker.publication;
 
+import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
 import isofarm.shrinker.reduction.Reduction;
 import isofarm.shrinker.reduction.SearchContext;
@@ -78,7 +79,8 @@ final class CandidateSearch {
 
   private boolean isEquivalent(Recording variant, Recording start, double rate)
       throws InterruptedException {
-    if (variant.equals(start)) {
+    // Each reproduction of a crash costs a start, and its signature already names its cause.
+    if (variant.equals(start) || start.failure() instanceof TargetFailure.Crash) {
       return true;
     }
     boolean isLessReliable = rate == 1 && !isReliable(variant) && isReliable(start);

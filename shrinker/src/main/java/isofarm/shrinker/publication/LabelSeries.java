@@ -6,7 +6,6 @@ import isofarm.execution.replay.Replayer;
 import isofarm.execution.replay.Traces;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.Label;
-import isofarm.history.finding.ReplayCounts;
 import isofarm.shrinker.LabeledSchedule;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.statistics.SequentialTest;
@@ -31,7 +30,7 @@ public final class LabelSeries {
   private static final SequentialTest HANG_TEST = new SequentialTest(0.5, 0.95, 0.05, 0.05);
 
   /** At this length an undecided series is judged by its share of hits. */
-  private static final int MAXIMUM_RUN_COUNT = 100;
+  private static final int MAXIMUM_RUN_COUNT = 60;
 
   private static final double PROMISED_RATE = 0.9;
   private static final int FINDING_RUN_COUNT = 10;
@@ -43,7 +42,12 @@ public final class LabelSeries {
   private int typicalCount;
   private String targetLog = "";
   private int runCount;
-  private int hitCount;
+
+  /**
+   * The hits without a retried transaction. A plain client retries none, so only these earn a
+   * label.
+   */
+  private int plainHitCount;
 
   private LabelSeries(ConsistencyModel model, Recording recording) {
     test = recording.isHang() ? HANG_TEST : LABEL_TEST;
@@ -78,30 +82,27 @@ public final class LabelSeries {
     return series.toLabeledSchedule();
   }
 
-  /**
-   * A series without a hit continues, because a published case must have failed as it is written.
-   */
+  /** A series without a hit continues, because a published case must have failed. */
   private int countNextRuns() {
-    int missCount = runCount - hitCount;
-    if (hitCount > 0 && test.decide(hitCount, missCount) != Decision.UNDECIDED) {
+    int missCount = runCount - plainHitCount;
+    boolean canPass = MAXIMUM_RUN_COUNT - missCount >= PROMISED_RATE * MAXIMUM_RUN_COUNT;
+    if (hasHit() && (!canPass || test.decide(plainHitCount, missCount) != Decision.UNDECIDED)) {
       return 0;
     }
-    int count = Math.min(test.countHitsToHigh(hitCount, missCount), test.countHitsToHigh(0, 0));
+    int count =
+        Math.min(test.countHitsToHigh(plainHitCount, missCount), test.countHitsToHigh(0, 0));
     return Math.min(count, MAXIMUM_RUN_COUNT - runCount);
   }
 
   private void addReplay(Replay replay) {
     runCount++;
-    // A plain client retries no transaction, so a run that needed a retry is a miss.
-    Optional<Recording> hit =
-        trial
-            .addReplay(replay)
-            .filter(each -> each.schedule().countSteps() == replay.steps().size());
+    Optional<Recording> hit = trial.addReplay(replay);
     if (hit.isEmpty()) {
       return;
     }
-    hitCount++;
-    int traceCount = hitCountsByTrace.merge(Traces.hashTrace(replay.steps()), 1, Integer::sum);
+    plainHitCount += hit.get().schedule().countSteps() == replay.steps().size() ? 1 : 0;
+    int traceCount =
+        hitCountsByTrace.merge(Traces.hashTrace(hit.get().schedule().getSteps()), 1, Integer::sum);
     if (traceCount > typicalCount) {
       typicalCount = traceCount;
       typicalRecording = hit.get();
@@ -110,11 +111,11 @@ public final class LabelSeries {
   }
 
   boolean hasHit() {
-    return hitCount > 0;
+    return trial.getCounts().hits() > 0;
   }
 
   boolean isPassed() {
-    return hitCount >= PROMISED_RATE * runCount;
+    return plainHitCount >= PROMISED_RATE * runCount;
   }
 
   /** Returns the reproduction rate without the misses that chance explains; 1 if it is reliable. */
@@ -136,7 +137,7 @@ public final class LabelSeries {
     return new LabeledSchedule(
         typicalRecording.toCounterexample(),
         isPassed() ? passedLabel : Label.FLAKY,
-        new ReplayCounts(runCount, hitCount),
+        trial.getCounts(),
         targetLog);
   }
 }

@@ -21,6 +21,11 @@ import java.util.Optional;
 
 /** Turns a reduced schedule into a labeled, 1-minimal case. */
 public final class Publisher {
+  /**
+   * The search cannot tell a higher rate from a reliable one, and would remove what it inserted.
+   */
+  private static final double HIGHEST_STABILIZED_RATE = 0.8;
+
   private final SearchContext context;
   private final CauseCache causes;
   private final ProgressTracker progress;
@@ -105,7 +110,9 @@ public final class Publisher {
   private LabelSeries labelAndStabilize(Recording recording) throws InterruptedException {
     progress.saveCheckpoint(recording);
     LabelSeries series = labelRecording(recording);
-    if (series.isPassed() || series.getUndisturbedRate() == 1 || isStabilizationTried) {
+    if (series.isPassed()
+        || series.getUndisturbedRate() > HIGHEST_STABILIZED_RATE
+        || isStabilizationTried) {
       return series;
     }
     isStabilizationTried = true;

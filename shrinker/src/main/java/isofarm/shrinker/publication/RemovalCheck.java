@@ -10,6 +10,7 @@ import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.shrinker.trial.Trial;
+import isofarm.target.Feature;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Comparator;
@@ -42,7 +43,8 @@ final class RemovalCheck {
 
   /**
    * The removals that leave the proof's operations intact are those that an intermittent bug can
-   * still fail. They share this many fresh replays, as many as a label takes.
+   * still fail. They share this many fresh replays, as many as a label takes, or half of them if
+   * screening could use their exact keys.
    */
   private static final double UNCITED_RUN_COUNT = 20;
 
@@ -89,7 +91,11 @@ final class RemovalCheck {
   /** Returns the trial of a removal that fails on a fresh instance, or that stayed undecided. */
   Optional<Trial> findUnrejectedRemoval() throws InterruptedException {
     double floor = getMinimality().reproductionFloor();
-    double sharedFloor = 1 - Math.pow(ERROR_PROBABILITY, uncitedCount / UNCITED_RUN_COUNT);
+    double sharedRunCount =
+        context.target().features().contains(Feature.RESET)
+            ? UNCITED_RUN_COUNT / 2
+            : UNCITED_RUN_COUNT;
+    double sharedFloor = 1 - Math.pow(ERROR_PROBABILITY, uncitedCount / sharedRunCount);
     double uncitedFloor = Math.min(floor, Math.max(RACE_RATE, sharedFloor));
     return context
         .runner()

@@ -82,30 +82,44 @@ public final class DeltaDebugger {
     }
   }
 
+  /**
+   * Once a long schedule can lose neither a chunk nor a single unit, it has the count that the bug
+   * needs, and the sizes in between are skipped.
+   */
   private void removeInChunks(Selector selector) throws InterruptedException {
     int unitCount = listUnits(selector).size();
     for (int size = Integer.highestOneBit(Math.max(0, 2 * unitCount - 1)); size >= 1; size /= 2) {
-      removeChunks(selector, size);
+      boolean isStuck = !removeChunks(selector, size) && 2 * size <= listUnits(selector).size() + 1;
+      if (isStuck && !reduction.getSchedule().isShort() && removeChunk(selector, 1, 0).isEmpty()) {
+        return;
+      }
     }
   }
 
-  private void removeChunks(Selector selector, int size) throws InterruptedException {
-    int firstStart = 0;
-    while (true) {
-      List<Unit> units = listUnits(selector);
-      Schedule schedule = reduction.getSchedule();
-      List<Integer> starts = listChunkStarts(units, firstStart, size);
-      boolean isSampled = starts.size() > 4 * SAMPLE_SIZE;
-      Optional<Integer> removedStart =
-          reduction.adoptFirstCandidate(
-              isSampled ? sampleEvenly(starts) : starts,
-              start ->
-                  schedule.removeUnits(units.subList(start, Math.min(units.size(), start + size))));
-      if (removedStart.isEmpty() || listUnits(selector).size() >= units.size()) {
-        return;
-      }
-      firstStart = isSampled ? firstStart : removedStart.get();
+  /** Tries each chunk of {@code size} units, and returns whether one was removed. */
+  private boolean removeChunks(Selector selector, int size) throws InterruptedException {
+    Optional<Integer> nextStart = removeChunk(selector, size, 0);
+    boolean isReduced = nextStart.isPresent();
+    while (nextStart.isPresent()) {
+      nextStart = removeChunk(selector, size, nextStart.get());
     }
+    return isReduced;
+  }
+
+  /** Removes one chunk from unit {@code firstStart} on, and returns the first untried unit. */
+  private Optional<Integer> removeChunk(Selector selector, int size, int firstStart)
+      throws InterruptedException {
+    List<Unit> units = listUnits(selector);
+    Schedule schedule = reduction.getSchedule();
+    List<Integer> starts = listChunkStarts(units, firstStart, size);
+    boolean isSampled = starts.size() > 4 * SAMPLE_SIZE;
+    return reduction
+        .adoptFirstCandidate(
+            isSampled ? sampleEvenly(starts) : starts,
+            start ->
+                schedule.removeUnits(units.subList(start, Math.min(units.size(), start + size))))
+        .filter(start -> listUnits(selector).size() < units.size())
+        .map(start -> isSampled ? firstStart : start);
   }
 
   /** Omits a chunk that lies in the same block of identical transactions as its predecessor. */

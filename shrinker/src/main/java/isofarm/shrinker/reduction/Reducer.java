@@ -7,17 +7,18 @@ import isofarm.shrinker.schedule.Cuts;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.statistics.SequentialTest;
+import isofarm.shrinker.trial.BudgetExceededException;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.shrinker.trial.Trial;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Finds the narrowest cut of a finding that reproduces, and removes what its proof does not need.
@@ -42,11 +43,34 @@ public final class Reducer {
     cuts = new Cuts(this.finding);
   }
 
-  /** Returns a reduced recording, or nothing if no cut reproduces repeatably in {@code mode}. */
-  public Optional<Recording> reduceFinding(ReplayMode mode) throws InterruptedException {
+  /**
+   * Returns a reduced recording, or nothing if no cut reproduces repeatably in one of {@code
+   * modes}. The reduction of a dense cut takes hundreds of replays, so the cheap cuts come first in
+   * all modes.
+   */
+  public Optional<Recording> reduceFinding(List<ReplayMode> modes) throws InterruptedException {
+    Optional<Recording> reduced = Optional.empty();
+    for (boolean isCostly : List.of(false, true)) {
+      for (int index = 0; index < modes.size() && reduced.isEmpty(); index++) {
+        ReplayMode mode = modes.get(index);
+        context.startBudget(mode);
+        try {
+          reduced = reduceFirstCut(isCostly ? listCostlyCuts(mode) : listCheapCuts(), mode);
+        } catch (BudgetExceededException e) {
+          // The next mode or the next effort continues the search.
+        } finally {
+          context.runner().clearBudget();
+        }
+      }
+    }
+    return reduced;
+  }
+
+  private Optional<Recording> reduceFirstCut(List<Supplier<Schedule>> suppliers, ReplayMode mode)
+      throws InterruptedException {
     LongSet triedHashes = new LongOpenHashSet();
     double stepLimit = FIRST_CUT_STEP_LIMIT * Math.pow(16, context.effort());
-    for (Supplier<Schedule> supplier : listCuts(mode)) {
+    for (Supplier<Schedule> supplier : suppliers) {
       Schedule cut = supplier.get();
       if (cut.countSteps() > stepLimit || !triedHashes.add(cut.hashActions())) {
         continue;
@@ -60,23 +84,36 @@ public final class Reducer {
     return Optional.empty();
   }
 
-  /**
-   * Steps that the history lacks can trigger another bug, so they follow the cuts of similar cost.
-   */
-  private List<Supplier<Schedule>> listCuts(ReplayMode mode) {
-    int sleepCount =
-        context.effort() < (mode == ReplayMode.FRESH ? 2 : 1) ? 0 : context.countSleepDurations();
-    List<Supplier<Schedule>> suppliers = new ArrayList<>(cuts.listSparseCuts());
-    suppliers.addAll(cuts.listFillerCuts());
-    for (UnaryOperator<Schedule> edit : Stabilizer.listTimedEdits(context.target(), sleepCount)) {
-      suppliers.add(
-          () -> {
-            Schedule cut = cuts.cutToWriters();
-            return cut.isShort() ? edit.apply(cut) : cut;
-          });
-    }
-    suppliers.addAll(cuts.listDenseCuts());
-    return suppliers;
+  /** Inserted background steps can trigger another bug, so they follow the cuts of similar cost. */
+  private List<Supplier<Schedule>> listCheapCuts() {
+    return Stream.of(
+            cuts.listSparseCuts(),
+            cuts.listFillerCuts(),
+            editShortCut(Stabilizer.listMaintenanceEdits(context.target())))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private List<Supplier<Schedule>> listCostlyCuts(ReplayMode mode) {
+    boolean allowsSleeps = context.effort() > (mode == ReplayMode.FRESH ? 1 : 0);
+    return Stream.of(
+            List.<Supplier<Schedule>>of(cuts::cutWithDistinctFiller),
+            editShortCut(
+                Stabilizer.listSleepEdits(allowsSleeps ? context.countSleepDurations() : 0)),
+            cuts.listDenseCuts())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private List<Supplier<Schedule>> editShortCut(List<UnaryOperator<Schedule>> edits) {
+    return edits.stream()
+        .<Supplier<Schedule>>map(
+            edit ->
+                () -> {
+                  Schedule cut = cuts.cutToWriters();
+                  return cut.isShort() ? edit.apply(cut) : cut;
+                })
+        .toList();
   }
 
   /**

@@ -1,5 +1,6 @@
 package isofarm.shrinker.reduction;
 
+import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
@@ -12,11 +13,13 @@ import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.shrinker.trial.Trial;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -42,16 +45,21 @@ public final class Reduction {
   private final SearchContext context;
   private final ReplayMode mode;
   private final LongSet rejectedHashes = new LongOpenHashSet();
+  private final Set<Map<Integer, String>> usualErrors = new HashSet<>();
   private Consumer<Recording> gainListener = unused -> {};
   private SequentialTest test = SequentialTest.forAbsence(RELIABLE_RATE, MISS_PROBABILITY);
   private Recording current;
   private @Nullable List<Unit> roots;
   private double rate = 1;
+  private final boolean needsDeterminism;
+  private int firstRunHitCount;
+  private int laterRunHitCount;
 
   public Reduction(SearchContext context, Recording start, ReplayMode mode) {
     this.context = context;
     this.current = start;
     this.mode = mode;
+    needsDeterminism = mode == ReplayMode.ACCELERATED && !start.schedule().isShort();
   }
 
   public Recording getCurrent() {
@@ -81,28 +89,45 @@ public final class Reduction {
   /**
    * Replays the current schedule until it has {@code hitTarget} hits, and gives later candidates as
    * many attempts as its rate needs.
-   *
-   * <p>A long schedule that fails only at times on a reused process is not repeatable. It depends
-   * on elapsed time or on state that survives a reset, which another cut or a fresh instance makes
-   * certain.
    */
   public boolean isRepeatable(int hitTarget) throws InterruptedException {
     if (current.isHang()) {
       return true;
     }
     SequentialTest presence = SequentialTest.forAbsence(context.getLowestRate(), MISS_PROBABILITY);
+    boolean isCrash = current.failure() instanceof TargetFailure.Crash;
     int hitCount = 0;
     int missCount = 0;
-    for (boolean isHit = true; isHit && hitCount < hitTarget; hitCount += isHit ? 1 : 0) {
+    for (boolean isHit = true;
+        isHit && hitCount < (isCrash ? 1 : hitTarget);
+        hitCount += isHit ? 1 : 0) {
       Trial trial = createTrial(getSchedule(), presence);
       isHit = context.runner().runTrial(trial, mode).isPresent();
       missCount += trial.getMissCount();
+      countHit(trial);
     }
     if (hitCount > 0 && missCount > 0) {
       rate = Math.min(rate, hitCount / (hitCount + missCount + 1.0));
       setTest(SequentialTest.forAbsence(rate, MISS_PROBABILITY));
     }
-    return hitCount > 0 && (rate == 1 || getSchedule().isShort() || mode == ReplayMode.FRESH);
+    return hitCount > 0 && !isMisled();
+  }
+
+  /**
+   * A long schedule that fails only at times on a reused process depends on elapsed time or on
+   * state that survives a reset. Its reduction would only lower its rate, so it ends once a quarter
+   * of the hits needed several runs.
+   */
+  private boolean isMisled() {
+    return needsDeterminism && laterRunHitCount > Math.max(1, firstRunHitCount / 3);
+  }
+
+  private void countHit(Trial trial) {
+    if (trial.getCounts().runs() == trial.getCounts().hits()) {
+      firstRunHitCount++;
+    } else {
+      laterRunHitCount++;
+    }
   }
 
   /** Returns whether the current schedule fails nearly always. */
@@ -140,6 +165,9 @@ public final class Reduction {
    */
   <T> Optional<T> adoptFirstCandidate(List<T> edits, Function<T, Schedule> applyEdit)
       throws InterruptedException {
+    if (isMisled()) {
+      return Optional.empty();
+    }
     Map<Trial, T> editsByTrial = new LinkedHashMap<>();
     LongSet hashes = new LongOpenHashSet(new long[] {getSchedule().hashActions()});
     Iterator<Trial> trials =
@@ -150,6 +178,7 @@ public final class Reduction {
                   long hash = candidate.hashActions();
                   if (!rejectedHashes.contains(hash) && hashes.add(hash)) {
                     Trial trial = createTrial(candidate, test);
+                    trial.shareUsualErrors(usualErrors);
                     editsByTrial.put(trial, edit);
                     sink.accept(trial);
                   }
@@ -159,6 +188,7 @@ public final class Reduction {
     editsByTrial.keySet().stream()
         .filter(trial -> trial.getDecision() == Decision.LOW)
         .forEach(trial -> rejectedHashes.add(trial.getSchedule().hashActions()));
+    accepted.ifPresent(this::countHit);
     accepted.flatMap(Trial::findAcceptedHit).ifPresent(this::setCurrent);
     return accepted.map(editsByTrial::get);
   }

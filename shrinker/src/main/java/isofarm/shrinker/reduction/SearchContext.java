@@ -6,6 +6,7 @@ import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
+import isofarm.shrinker.trial.ReplayCost;
 import isofarm.shrinker.trial.Trial;
 import isofarm.shrinker.trial.TrialRunner;
 import isofarm.target.TargetInfo;
@@ -22,6 +23,19 @@ public record SearchContext(
   private static final int MAXIMUM_EFFORT = 6;
 
   private static final double FIRST_LOWEST_RATE = 0.3;
+
+  /** The statements of one search on a reused process: a few seconds on a fast target. */
+  private static final long ACCELERATED_BUDGET = 100_000;
+
+  /** Allows one replay of each removal from a case of 500 different transactions. */
+  private static final long FRESH_BUDGET = 4000 * ReplayCost.STATEMENTS_PER_START;
+
+  /** Limits the replays from now on to the budget of one search in {@code mode}. */
+  public void startBudget(ReplayMode mode) {
+    runner.setBudget(
+        getEffortFactor()
+            * (mode == ReplayMode.FRESH ? FRESH_BUDGET : ACCELERATED_BUDGET * getEffortFactor()));
+  }
 
   /** Returns the factor by which attempts and budgets exceed those of effort 0. */
   public int getEffortFactor() {

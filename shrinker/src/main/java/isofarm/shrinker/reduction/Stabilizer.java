@@ -8,6 +8,7 @@ import isofarm.target.TargetInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Makes an intermittent schedule certain, by a step that supplies what a timer or a race supplied.
@@ -41,7 +42,8 @@ public final class Stabilizer {
     if (target.features().contains(Feature.YIELD)) {
       candidates.addAll(listPausedVariants(schedule));
     }
-    listTimedEdits(target, sleepCount).forEach(edit -> candidates.add(edit.apply(schedule)));
+    listMaintenanceEdits(target).forEach(edit -> candidates.add(edit.apply(schedule)));
+    listSleepEdits(sleepCount).forEach(edit -> candidates.add(edit.apply(schedule)));
     if (!reduction.adoptReliableCandidate(candidates)) {
       return false;
     }
@@ -49,20 +51,27 @@ public final class Stabilizer {
     return true;
   }
 
-  /** Returns edits that let background work run at every context switch, cheapest first. */
-  static List<UnaryOperator<Schedule>> listTimedEdits(TargetInfo target, int sleepCount) {
+  /** Returns edits that run maintenance tasks at every context switch, cheapest first. */
+  static List<UnaryOperator<Schedule>> listMaintenanceEdits(TargetInfo target) {
     List<UnaryOperator<Schedule>> edits = new ArrayList<>();
     // One task can undo what another exposes, so each is also tried alone.
     for (String task : target.tasks()) {
       edits.add(schedule -> Insertions.insertMaintenance(schedule, List.of(task)));
     }
     if (target.tasks().size() > 1) {
-      edits.add(schedule -> Insertions.insertMaintenance(schedule, target.tasks()));
+      // Two passes contain both orders of each pair.
+      List<String> twice = Stream.concat(target.tasks().stream(), target.tasks().stream()).toList();
+      edits.add(schedule -> Insertions.insertMaintenance(schedule, twice));
     }
-    SLEEP_MILLIS.stream()
-        .limit(sleepCount)
-        .forEach(millis -> edits.add(schedule -> Insertions.insertSleeps(schedule, millis)));
     return edits;
+  }
+
+  static List<UnaryOperator<Schedule>> listSleepEdits(int sleepCount) {
+    return SLEEP_MILLIS.stream()
+        .limit(sleepCount)
+        .<UnaryOperator<Schedule>>map(
+            millis -> schedule -> Insertions.insertSleeps(schedule, millis))
+        .toList();
   }
 
   private static List<Schedule> listPausedVariants(Schedule schedule) {

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -91,7 +92,13 @@ public final class Cuts {
 
   /** Returns sparse cuts that keep the number of commits: in the window, and since the start. */
   public List<Supplier<Schedule>> listFillerCuts() {
-    return List.of(() -> cutWithFiller(windowStart), () -> cutWithFiller(0));
+    return List.of(
+        () -> cutWithFiller(windowStart, number -> ""), () -> cutWithFiller(0, number -> ""));
+  }
+
+  /** Returns a cut whose filler fills tables and caches, by writing a new key in each commit. */
+  public Schedule cutWithDistinctFiller() {
+    return cutWithFiller(0, Integer::toString);
   }
 
   /** Returns ever longer windows with all their traffic. The last is the whole history. */
@@ -231,11 +238,10 @@ public final class Cuts {
   }
 
   /**
-   * Returns a sparse cut in which each other commit from {@code startIndex} on is replaced by one
-   * and the same filler transaction. The target's commit count is as in the history at each kept
-   * step.
+   * Returns a sparse cut in which each other commit from {@code startIndex} on is replaced by a
+   * filler transaction. The target's commit count is as in the history at each kept step.
    */
-  private Schedule cutWithFiller(int startIndex) {
+  private Schedule cutWithFiller(int startIndex, IntFunction<String> formatKeySuffix) {
     BitSet indexes = collectSparseSteps(writesInWindow());
     int[] keptIndexes = history.addSetUpIndexes(indexes);
     int[] fillerCounts = new int[keptIndexes.length + 1];
@@ -247,6 +253,7 @@ public final class Cuts {
         fillerCounts[position < 0 ? ~position : position + 1]++;
       }
     }
-    return Insertions.insertFiller(history.selectSteps(keptIndexes), index -> fillerCounts[index]);
+    return Insertions.insertFiller(
+        history.selectSteps(keptIndexes), index -> fillerCounts[index], formatKeySuffix);
   }
 }

@@ -7,6 +7,7 @@ import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -55,10 +56,11 @@ public final class Insertions {
   }
 
   /**
-   * Inserts {@code countAtIndex} identical transactions before each step. They write a key that no
-   * step of {@code schedule} accesses.
+   * Inserts {@code countAtIndex} transactions before each step. Each writes one key that no step of
+   * {@code schedule} accesses.
    */
-  static Schedule insertFiller(Schedule schedule, IntUnaryOperator countAtIndex) {
+  static Schedule insertFiller(
+      Schedule schedule, IntUnaryOperator countAtIndex, IntFunction<String> formatKeySuffix) {
     Optional<Step> begin =
         schedule.getSteps().stream().filter(step -> step.hasVerb(Verb.BEGIN)).findFirst();
     List<String> keys = Renaming.listKeys(schedule);
@@ -68,15 +70,19 @@ public final class Insertions {
     int session = schedule.findUnusedSession();
     String lastKey = keys.get(keys.size() - 1);
     String key = lastKey.compareTo("~") < 0 ? "~" : lastKey + "~";
-    List<Step> filler =
-        Stream.of(begin.get().action(), new Request(Verb.PUT, key, "0"), Request.COMMIT)
-            .map(action -> createStep(session, action))
-            .toList();
-    return insertSteps(schedule, filler, countAtIndex);
+    IntFunction<List<Step>> createFiller =
+        number ->
+            Stream.of(
+                    begin.get().action(),
+                    new Request(Verb.PUT, key + formatKeySuffix.apply(number), "0"),
+                    Request.COMMIT)
+                .map(action -> createStep(session, action))
+                .toList();
+    return insertSteps(schedule, createFiller, countAtIndex);
   }
 
   private static Schedule insertAtSwitches(Schedule schedule, List<Step> inserted) {
-    return insertSteps(schedule, inserted, index -> isSwitch(schedule, index) ? 1 : 0);
+    return insertSteps(schedule, number -> inserted, index -> isSwitch(schedule, index) ? 1 : 0);
   }
 
   /** Returns whether the step at {@code index} follows a step of another transaction. */
@@ -88,11 +94,12 @@ public final class Insertions {
   }
 
   private static Schedule insertSteps(
-      Schedule schedule, List<Step> inserted, IntUnaryOperator countAtIndex) {
+      Schedule schedule, IntFunction<List<Step>> createSteps, IntUnaryOperator countAtIndex) {
+    int number = 0;
     Schedule.Builder builder = schedule.createBuilder();
     for (int index = 0; index < schedule.countSteps(); index++) {
       for (int count = countAtIndex.applyAsInt(index); count > 0; count--) {
-        inserted.forEach(builder::addStep);
+        createSteps.apply(number++).forEach(builder::addStep);
       }
       builder.copyStep(index);
     }

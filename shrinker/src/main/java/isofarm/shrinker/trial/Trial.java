@@ -10,6 +10,7 @@ import isofarm.shrinker.statistics.SequentialTest.Decision;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ public final class Trial {
   private final SequentialTest test;
   private final int uncountedRunLimit;
   private final Map<Map<Integer, String>, Integer> disturbanceCounts = new HashMap<>();
+  private @Nullable Set<Map<Integer, String>> usualErrors;
   private @Nullable Recording firstHit;
   private int runCount;
   private int hitCount;
@@ -47,6 +49,14 @@ public final class Trial {
     this.matcher = matcher;
     this.test = test;
     this.uncountedRunLimit = uncountedRunLimit;
+  }
+
+  /**
+   * Shares {@code errors} with the trials of related schedules: a disturbance that repeated in one
+   * counts at once in all. This suits a search, but not a claim.
+   */
+  public void shareUsualErrors(Set<Map<Integer, String>> errors) {
+    usualErrors = errors;
   }
 
   /** Counts {@code replay}, and returns its recording if it is a hit. */
@@ -69,10 +79,11 @@ public final class Trial {
 
   private void countMiss(Replay replay) {
     Map<Integer, String> errors = collectNewErrors(replay);
-    if (errors.isEmpty() && replay.isComplete()) {
+    if ((errors.isEmpty() && replay.isComplete())
+        || (usualErrors != null && usualErrors.contains(errors))) {
       undisturbedMissCount++;
-    } else {
-      disturbanceCounts.merge(errors, 1, Integer::sum);
+    } else if (disturbanceCounts.merge(errors, 1, Integer::sum) > 1 && usualErrors != null) {
+      usualErrors.add(errors);
     }
     int[] counts = disturbanceCounts.values().stream().mapToInt(Integer::intValue).toArray();
     int chanceCount = Math.max(1, IntStream.of(counts).sum() / 3);
@@ -81,8 +92,8 @@ public final class Trial {
   }
 
   /**
-   * Returns the error class of each newly failed step, by index. A retried step is judged by its
-   * last release.
+   * Returns the error class of each newly failed step, by identifier. A retried step is judged by
+   * its last release.
    */
   private Map<Integer, String> collectNewErrors(Replay replay) {
     Map<Integer, String> errors = new HashMap<>();
@@ -90,9 +101,9 @@ public final class Trial {
       int sourceIndex = replay.sourceIndexes()[index];
       if (sourceIndex >= 0 && !(schedule.getStep(sourceIndex).reply() instanceof Reply.Failure)) {
         if (replay.steps().get(index).reply() instanceof Reply.Failure error) {
-          errors.put(sourceIndex, error.text().split(" ", 2)[0]);
+          errors.put(schedule.getId(sourceIndex), error.text().split(" ", 2)[0]);
         } else {
-          errors.remove(sourceIndex);
+          errors.remove(schedule.getId(sourceIndex));
         }
       }
     }
