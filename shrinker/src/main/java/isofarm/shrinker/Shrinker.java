@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * replays; an exception of the replayer passes through. Not thread-safe.
  */
 public final class Shrinker {
+  /** Allows one replay of each removal from a case of 400 different transactions. */
+  private static final long PUBLICATION_BUDGET = 2000 * ReplayCost.STATEMENTS_PER_START;
+
   /** The attempts of {@link #shrinkFinding} at each job. */
   private static final int ATTEMPT_COUNT = 4;
 
@@ -105,7 +108,7 @@ public final class Shrinker {
       own = fresh.get();
       candidate = publisher.findCandidate(own);
     }
-    context.startBudget(ReplayMode.FRESH);
+    context.startBudget(PUBLICATION_BUDGET * context.getEffortFactor());
     try {
       return publisher.publishCase(candidate.orElse(own), own);
     } catch (BudgetExceededException e) {

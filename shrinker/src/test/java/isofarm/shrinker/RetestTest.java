@@ -178,7 +178,7 @@ class RetestTest {
   @Test
   void correctBuildWithDriftIsFixed() throws Exception {
     for (int seed = 0; seed < 20; seed++) {
-      Replayer noisy = oldBuild.withoutBugs().setDrift(0.1).setSeed(seed);
+      Replayer noisy = oldBuild.withoutBugs().setDrift(0.7).setSeed(seed);
 
       assertThat(Retest.retestCase(storedCase, noisy, oldBuild).verdict()).isEqualTo(Verdict.FIXED);
     }

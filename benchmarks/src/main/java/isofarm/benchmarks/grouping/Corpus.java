@@ -14,7 +14,6 @@ import isofarm.search.SeedRunner;
 import isofarm.search.Sighting;
 import isofarm.shrinker.reduction.Reducer;
 import isofarm.shrinker.reduction.SearchContext;
-import isofarm.shrinker.trial.BudgetExceededException;
 import isofarm.shrinker.trial.TrialRunner;
 import isofarm.target.Instance;
 import isofarm.target.TargetInfo;
@@ -30,8 +29,6 @@ import java.util.TreeMap;
 /** Fuzzes a build, and reduces a sample that has equally many sightings of each fingerprint key. */
 final class Corpus implements RunListener {
   private static final Duration START_TIME = Duration.ofMillis(100);
-
-  private static final long STATEMENT_BUDGET = 30_000;
 
   private final Map<String, List<Counterexample>> sightingsByKey = new TreeMap<>();
   private final long deadlineNanos;
@@ -67,15 +64,11 @@ final class Corpus implements RunListener {
       Counterexample sighting, Campaign campaign, LocalTarget target, TargetInfo info)
       throws InterruptedException {
     TrialRunner runner = new TrialRunner(target.getReplayer(), unusedCost -> {});
-    runner.setBudget(STATEMENT_BUDGET);
-    try {
-      return new Reducer(
-              new SearchContext(runner, campaign.model(), info, 0), sighting, unusedRecording -> {})
-          .reduceFinding(ReplayMode.ACCELERATED)
-          .map(recording -> recording.toCounterexample());
-    } catch (BudgetExceededException e) {
-      return Optional.empty();
-    }
+
+    return new Reducer(
+            new SearchContext(runner, campaign.model(), info, 0), sighting, unusedRecording -> {})
+        .reduceFinding(List.of(ReplayMode.ACCELERATED))
+        .map(recording -> recording.toCounterexample());
   }
 
   private void fuzzTarget(Campaign campaign, LocalTarget target, long firstSeed)

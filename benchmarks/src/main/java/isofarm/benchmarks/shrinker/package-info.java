@@ -1,4 +1,4 @@
-/** Measures shrinking, triage and grouping on stand-in processes. */
+/** Measures and audits shrinking. */
 @NullMarked
 package isofarm.benchmarks.shrinker;
 

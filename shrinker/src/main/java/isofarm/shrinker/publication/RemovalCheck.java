@@ -81,7 +81,9 @@ final class RemovalCheck {
   /** Returns a removal that fails on a reused process. This saves starts, and supports no claim. */
   Optional<Recording> screenRemovals() throws InterruptedException {
     SequentialTest test =
-        SequentialTest.forAbsence(Math.min(RACE_RATE, rate), SCREENING_ERROR_PROBABILITY);
+        SequentialTest.forAbsence(
+            Math.min(context.areReplaysSlow() ? LONG_FLOOR : RACE_RATE, rate),
+            SCREENING_ERROR_PROBABILITY);
     return context
         .runner()
         .searchTrials(createTrials(unit -> test), ReplayMode.ACCELERATED)
@@ -92,7 +94,7 @@ final class RemovalCheck {
   Optional<Trial> findUnrejectedRemoval() throws InterruptedException {
     double floor = getMinimality().reproductionFloor();
     double sharedRunCount =
-        context.target().features().contains(Feature.RESET)
+        context.target().features().contains(Feature.RESET) && !context.areReplaysSlow()
             ? UNCITED_RUN_COUNT / 2
             : UNCITED_RUN_COUNT;
     double sharedFloor = 1 - Math.pow(ERROR_PROBABILITY, uncitedCount / sharedRunCount);

@@ -88,10 +88,14 @@ public final class DeltaDebugger {
    */
   private void removeInChunks(Selector selector) throws InterruptedException {
     int unitCount = listUnits(selector).size();
+    boolean hasSurplus = false;
     for (int size = Integer.highestOneBit(Math.max(0, 2 * unitCount - 1)); size >= 1; size /= 2) {
       boolean isStuck = !removeChunks(selector, size) && 2 * size <= listUnits(selector).size() + 1;
-      if (isStuck && !reduction.getSchedule().isShort() && removeChunk(selector, 1, 0).isEmpty()) {
-        return;
+      if (isStuck && !hasSurplus && !reduction.getSchedule().isShort()) {
+        hasSurplus = removeChunk(selector, 1, 0).isPresent();
+        if (!hasSurplus) {
+          return;
+        }
       }
     }
   }

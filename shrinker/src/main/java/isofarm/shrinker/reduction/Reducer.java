@@ -24,8 +24,14 @@ import java.util.stream.Stream;
  * Finds the narrowest cut of a finding that reproduces, and removes what its proof does not need.
  */
 public final class Reducer {
-  /** At effort 0, a cut has at most this many steps. Each further effort allows 16 times more. */
+  /** At effort 0, a cut has at most this many steps. */
   private static final long FIRST_CUT_STEP_LIMIT = 5000;
+
+  /** The statements for the cheap cuts at effort 0: enough to bisect 300 commits. */
+  private static final long FIRST_CHEAP_BUDGET = 150_000;
+
+  /** The statements for the costly cuts at effort 0: enough to reduce a window of 200 steps. */
+  private static final long FIRST_COSTLY_BUDGET = 8000;
 
   /** Three hits in a row expose a coin toss seven times in eight. */
   private static final int FINAL_HIT_COUNT = 3;
@@ -53,7 +59,7 @@ public final class Reducer {
     for (boolean isCostly : List.of(false, true)) {
       for (int index = 0; index < modes.size() && reduced.isEmpty(); index++) {
         ReplayMode mode = modes.get(index);
-        context.startBudget(mode);
+        context.startBudget(scaleByEffort(isCostly ? FIRST_COSTLY_BUDGET : FIRST_CHEAP_BUDGET));
         try {
           reduced = reduceFirstCut(isCostly ? listCostlyCuts(mode) : listCheapCuts(), mode);
         } catch (BudgetExceededException e) {
@@ -66,10 +72,15 @@ public final class Reducer {
     return reduced;
   }
 
+  /** Each effort allows eight times more, so that a few efforts span all history lengths. */
+  private long scaleByEffort(long limit) {
+    return limit * (long) Math.pow(context.getEffortFactor(), 3);
+  }
+
   private Optional<Recording> reduceFirstCut(List<Supplier<Schedule>> suppliers, ReplayMode mode)
       throws InterruptedException {
     LongSet triedHashes = new LongOpenHashSet();
-    double stepLimit = FIRST_CUT_STEP_LIMIT * Math.pow(16, context.effort());
+    long stepLimit = scaleByEffort(FIRST_CUT_STEP_LIMIT);
     for (Supplier<Schedule> supplier : suppliers) {
       Schedule cut = supplier.get();
       if (cut.countSteps() > stepLimit || !triedHashes.add(cut.hashActions())) {

@@ -33,6 +33,11 @@ public final class Reduction {
   private static final SequentialTest STRICT_RELIABILITY_TEST =
       new SequentialTest(0.5, 0.95, 0.001, 0.02);
 
+  /** Accepts at three hits in a row, and rejects at a first miss. */
+  private static final SequentialTest DETERMINISM_TEST = new SequentialTest(0.5, 0.99, 0.15, 0.1);
+
+  private static final int MANY_TRANSACTIONS = 12;
+
   /** The accepted probability of missing a candidate. The check of 1-minimality finds it later. */
   static final double MISS_PROBABILITY = 0.05;
 
@@ -47,19 +52,31 @@ public final class Reduction {
   private final LongSet rejectedHashes = new LongOpenHashSet();
   private final Set<Map<Integer, String>> usualErrors = new HashSet<>();
   private Consumer<Recording> gainListener = unused -> {};
-  private SequentialTest test = SequentialTest.forAbsence(RELIABLE_RATE, MISS_PROBABILITY);
+  private SequentialTest test;
   private Recording current;
   private @Nullable List<Unit> roots;
   private double rate = 1;
+
+  /**
+   * If a schedule of many transactions fails only at times on a reused process, it depends on
+   * elapsed time or on state that survives a reset, and each removal would only lower its rate.
+   */
   private final boolean needsDeterminism;
-  private int firstRunHitCount;
-  private int laterRunHitCount;
 
   public Reduction(SearchContext context, Recording start, ReplayMode mode) {
     this.context = context;
     this.current = start;
     this.mode = mode;
-    needsDeterminism = mode == ReplayMode.ACCELERATED && !start.schedule().isShort();
+    needsDeterminism =
+        mode == ReplayMode.ACCELERATED
+            && listRoots().stream()
+                    .filter(root -> root.kind() == Unit.Kind.TRANSACTION && !root.isCited())
+                    .count()
+                > MANY_TRANSACTIONS;
+    test =
+        needsDeterminism
+            ? DETERMINISM_TEST
+            : SequentialTest.forAbsence(RELIABLE_RATE, MISS_PROBABILITY);
   }
 
   public Recording getCurrent() {
@@ -94,6 +111,12 @@ public final class Reduction {
     if (current.isHang()) {
       return true;
     }
+    if (needsDeterminism) {
+      return context
+          .runner()
+          .runTrial(createTrial(getSchedule(), DETERMINISM_TEST), mode)
+          .isPresent();
+    }
     SequentialTest presence = SequentialTest.forAbsence(context.getLowestRate(), MISS_PROBABILITY);
     boolean isCrash = current.failure() instanceof TargetFailure.Crash;
     int hitCount = 0;
@@ -104,30 +127,12 @@ public final class Reduction {
       Trial trial = createTrial(getSchedule(), presence);
       isHit = context.runner().runTrial(trial, mode).isPresent();
       missCount += trial.getMissCount();
-      countHit(trial);
     }
     if (hitCount > 0 && missCount > 0) {
       rate = Math.min(rate, hitCount / (hitCount + missCount + 1.0));
       setTest(SequentialTest.forAbsence(rate, MISS_PROBABILITY));
     }
-    return hitCount > 0 && !isMisled();
-  }
-
-  /**
-   * A long schedule that fails only at times on a reused process depends on elapsed time or on
-   * state that survives a reset. Its reduction would only lower its rate, so it ends once a quarter
-   * of the hits needed several runs.
-   */
-  private boolean isMisled() {
-    return needsDeterminism && laterRunHitCount > Math.max(1, firstRunHitCount / 3);
-  }
-
-  private void countHit(Trial trial) {
-    if (trial.getCounts().runs() == trial.getCounts().hits()) {
-      firstRunHitCount++;
-    } else {
-      laterRunHitCount++;
-    }
+    return hitCount > 0;
   }
 
   /** Returns whether the current schedule fails nearly always. */
@@ -165,9 +170,7 @@ public final class Reduction {
    */
   <T> Optional<T> adoptFirstCandidate(List<T> edits, Function<T, Schedule> applyEdit)
       throws InterruptedException {
-    if (isMisled()) {
-      return Optional.empty();
-    }
+
     Map<Trial, T> editsByTrial = new LinkedHashMap<>();
     LongSet hashes = new LongOpenHashSet(new long[] {getSchedule().hashActions()});
     Iterator<Trial> trials =
@@ -188,7 +191,7 @@ public final class Reduction {
     editsByTrial.keySet().stream()
         .filter(trial -> trial.getDecision() == Decision.LOW)
         .forEach(trial -> rejectedHashes.add(trial.getSchedule().hashActions()));
-    accepted.ifPresent(this::countHit);
+
     accepted.flatMap(Trial::findAcceptedHit).ifPresent(this::setCurrent);
     return accepted.map(editsByTrial::get);
   }

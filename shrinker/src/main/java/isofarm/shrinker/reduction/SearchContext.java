@@ -9,6 +9,7 @@ import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.shrinker.trial.ReplayCost;
 import isofarm.shrinker.trial.Trial;
 import isofarm.shrinker.trial.TrialRunner;
+import isofarm.target.Feature;
 import isofarm.target.TargetInfo;
 import java.util.Optional;
 
@@ -24,17 +25,25 @@ public record SearchContext(
 
   private static final double FIRST_LOWEST_RATE = 0.3;
 
-  /** The statements of one search on a reused process: a few seconds on a fast target. */
-  private static final long ACCELERATED_BUDGET = 100_000;
+  /** Three starts at effort 0. A miss only makes the search continue on fresh instances. */
+  private static final double VERIFICATION_MISS_PROBABILITY = 0.35;
 
-  /** Allows one replay of each removal from a case of 500 different transactions. */
-  private static final long FRESH_BUDGET = 4000 * ReplayCost.STATEMENTS_PER_START;
+  /**
+   * Without WAITS, a lock wait is detected by a timeout that is as long as this many statements.
+   */
+  private static final int STATEMENTS_PER_TIMEOUT = 500;
 
-  /** Limits the replays from now on to the budget of one search in {@code mode}. */
-  public void startBudget(ReplayMode mode) {
+  /** Limits the replays from now on to the cost of {@code statementCount} statements. */
+  public void startBudget(long statementCount) {
     runner.setBudget(
-        getEffortFactor()
-            * (mode == ReplayMode.FRESH ? FRESH_BUDGET : ACCELERATED_BUDGET * getEffortFactor()));
+        statementCount, target.features().contains(Feature.WAITS) ? 0 : STATEMENTS_PER_TIMEOUT);
+  }
+
+  /** Returns whether most replays so far have waited for the timeout that detects a lock wait. */
+  public boolean areReplaysSlow() {
+    ReplayCost cost = runner.getCost();
+    return !target.features().contains(Feature.WAITS)
+        && 2 * cost.lockWaitCount() > cost.replayCount();
   }
 
   /** Returns the factor by which attempts and budgets exceed those of effort 0. */
@@ -58,7 +67,7 @@ public record SearchContext(
         new Trial(
             recording.schedule(),
             new FailureMatcher(model, recording, Criterion.OWN_PROOF),
-            SequentialTest.forAbsence(getLowestRate(), Reduction.MISS_PROBABILITY),
+            SequentialTest.forAbsence(getLowestRate(), VERIFICATION_MISS_PROBABILITY),
             Reduction.UNCOUNTED_RUN_LIMIT * 2 * getEffortFactor()),
         ReplayMode.FRESH);
   }

@@ -50,8 +50,9 @@ public final class ReplaySeries {
   /** The floor is at most this share of the stored rate, which is only an estimate. */
   private static final double RATE_MARGIN = 0.75;
 
-  /** A serial run that chance disturbs half of the time fails all attempts once in 1,000 series. */
-  private static final SequentialTest SERIAL_TEST = SequentialTest.forAbsence(0.5, 1e-3);
+  /** Gives up on a transaction that has not committed in 20 serial runs. */
+  private static final SequentialTest SERIAL_TEST =
+      SequentialTest.forAbsence(HIGHEST_FLOOR, ERROR_PROBABILITY);
 
   private final ConsistencyModel model;
   private final Recording stored;
@@ -128,30 +129,33 @@ public final class ReplaySeries {
   /** Returns why the runs are no evidence of absence although none failed, or else null. */
   private @Nullable String findDoubt(int firstRunCount) throws InterruptedException {
     addRuns(firstRunCount);
-    while (!hasFailed() && absenceTest.decide(0, countAbsentRuns()) != Decision.LOW) {
-      if (runs.size() - countAbsentRuns() >= absenceTest.countMissesToLow(0, 0)) {
+    String doubt = addAbsentRuns(1);
+    SerialRun serial = new SerialRun(stored.schedule());
+    for (int attemptCount = 1; doubt == null && !hasFailed(); attemptCount++) {
+      Replay replay = runner.collectFreshReplays(serial.getSchedule(), 1).get(0);
+      recordFailures(serial.getSchedule(), replay);
+      String serialDoubt = serial.addReplay(replay);
+      if (serialDoubt == null) {
+        // The chance aborts that a short serial run met also hide the failure in as many runs.
+        return addAbsentRuns(stored.schedule().isShort() ? attemptCount : 1);
+      }
+      doubt = SERIAL_TEST.decide(0, attemptCount) == Decision.LOW ? serialDoubt : null;
+    }
+    return doubt;
+  }
+
+  /** Replays until {@code factor} times the absent runs that the test needs; returns any doubt. */
+  private @Nullable String addAbsentRuns(int factor) throws InterruptedException {
+    int requiredCount = factor * absenceTest.countMissesToLow(0, 0);
+    while (!hasFailed() && countAbsentRuns() < requiredCount) {
+      if (runs.size() - countAbsentRuns() >= requiredCount) {
         return "most runs diverged: " + unsettledStatement;
       }
       addRuns(
           Math.min(
-              absenceTest.countMissesToLow(0, countAbsentRuns()),
-              Math.max(runs.size(), runner.getParallelism())));
+              requiredCount - countAbsentRuns(), Math.max(runs.size(), runner.getParallelism())));
     }
-    return hasFailed() ? null : findSerialDoubt();
-  }
-
-  private @Nullable String findSerialDoubt() throws InterruptedException {
-    Schedule serial = SerialRun.createSchedule(stored.schedule());
-    String doubt = null;
-    for (int missCount = 0; SERIAL_TEST.decide(0, missCount) != Decision.LOW; missCount++) {
-      Replay replay = runner.collectFreshReplays(serial, 1).get(0);
-      recordFailures(serial, replay);
-      doubt = SerialRun.findDefect(serial.mapReplay(replay));
-      if (doubt == null || hasFailed()) {
-        return null;
-      }
-    }
-    return doubt;
+    return null;
   }
 
   private boolean hasFailed() {

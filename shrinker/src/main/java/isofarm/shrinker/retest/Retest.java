@@ -128,7 +128,10 @@ public final class Retest {
       throws InterruptedException {
     SequentialTest test = SequentialTest.forAbsence(floor, NEIGHBOR_MISS_PROBABILITY);
     Optional<Recording> failing = Optional.empty();
-    for (Schedule neighbor : Reordering.listNeighbors(stored.schedule(), MAXIMUM_NEIGHBOR_COUNT)) {
+    // The context switches of an unreduced history mostly have nothing to do with its failure.
+    boolean isReduced = stored.schedule().isShort() || storedCase.minimality() != null;
+    for (Schedule neighbor :
+        Reordering.listNeighbors(stored.schedule(), isReduced ? MAXIMUM_NEIGHBOR_COUNT : 0)) {
       // A long case needs accumulated state, which a reset may not clear.
       if (failing.isEmpty()
           && (!neighbor.isShort()

@@ -1,8 +1,8 @@
 package isofarm.shrinker.retest;
 
-import isofarm.checker.CheckResult;
 import isofarm.checker.Checker;
 import isofarm.config.ConsistencyModel;
+import isofarm.execution.replay.Replay;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Statement;
@@ -12,6 +12,7 @@ import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.schedule.Schedule;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,16 +24,22 @@ import org.jspecify.annotations.Nullable;
 final class SerialRun {
   private static final int SESSION = 1;
 
-  /** In a long history, chance may abort one transaction of this many. */
-  private static final int TRANSACTIONS_PER_TOLERATED_ABORT = 10;
-
   /** The final transaction reads no more keys than this, so that chance seldom aborts it. */
   private static final int FINAL_READ_LIMIT = 8;
 
-  private SerialRun() {}
+  private final Schedule serial;
+  private final BitSet committedIds = new BitSet();
+
+  SerialRun(Schedule schedule) {
+    serial = createSchedule(schedule);
+  }
+
+  Schedule getSchedule() {
+    return serial;
+  }
 
   /** Every transaction commits, and a last one reads the written keys. */
-  static Schedule createSchedule(Schedule schedule) {
+  private static Schedule createSchedule(Schedule schedule) {
     List<Step> steps = schedule.getSteps();
     List<List<Request>> bodies = new ArrayList<>();
     for (Transaction transaction : Transactions.splitSteps(steps).listTransactions()) {
@@ -58,20 +65,30 @@ final class SerialRun {
   }
 
   /**
-   * Describes why {@code recorded}, the recording of a serial run, does not pass; null if it does.
+   * Adds a replay of {@link #getSchedule}. Returns null once each transaction has committed in a
+   * replay with correct reads, and otherwise what is missing.
    */
-  static @Nullable String findDefect(Schedule recorded) {
-    List<Step> steps = recorded.getSteps();
-    List<Step> failed =
-        steps.stream().filter(step -> step.reply() instanceof Reply.Failure).toList();
-    CheckResult result = Checker.checkSteps(steps, ConsistencyModel.STRICT_SERIALIZABLE);
-    if (failed.size()
-        > (recorded.isShort() ? 0 : result.transactionCount() / TRANSACTIONS_PER_TOLERATED_ABORT)) {
-      return "without concurrency, " + describeFailedStep(failed.get(0));
+  @Nullable String addReplay(Replay replay) {
+    Schedule recorded = serial.mapReplay(replay);
+    if (!Checker.checkSteps(recorded.getSteps(), ConsistencyModel.STRICT_SERIALIZABLE)
+        .anomalies()
+        .isEmpty()) {
+      return "without concurrency, a read missed an earlier commit";
     }
-    return result.anomalies().isEmpty()
-        ? null
-        : "without concurrency, a read missed an earlier commit";
+    String doubt = null;
+    for (Transaction transaction :
+        Transactions.splitSteps(recorded.getSteps()).listTransactions()) {
+      int id = recorded.getId(transaction.id());
+      if (transaction.isCommitted()) {
+        committedIds.set(id);
+      }
+      for (int index : transaction.stepIndexes()) {
+        if (!committedIds.get(id) && recorded.getStep(index).reply() instanceof Reply.Failure) {
+          doubt = "without concurrency, " + describeFailedStep(recorded.getStep(index));
+        }
+      }
+    }
+    return doubt;
   }
 
   static String describeFailedStep(Step step) {

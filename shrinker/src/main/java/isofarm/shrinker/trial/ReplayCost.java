@@ -9,8 +9,9 @@ import isofarm.history.run.ReplayMode;
  * @param replayCount all replays, including the fresh ones
  * @param freshReplayCount the replays that required a process start, or ended their process
  */
-public record ReplayCost(long replayCount, long freshReplayCount, long statementCount) {
-  static final ReplayCost ZERO = new ReplayCost(0, 0, 0);
+public record ReplayCost(
+    long replayCount, long freshReplayCount, long statementCount, long lockWaitCount) {
+  static final ReplayCost ZERO = new ReplayCost(0, 0, 0, 0);
 
   /** A start takes as long as 300 statements on a slow target and 5,000 on a fast one. */
   public static final long STATEMENTS_PER_START = 1000;
@@ -20,10 +21,14 @@ public record ReplayCost(long replayCount, long freshReplayCount, long statement
     return new ReplayCost(
         replayCount + 1,
         freshReplayCount + (needsStart ? 1 : 0),
-        statementCount + replay.steps().size());
+        statementCount + replay.steps().size(),
+        lockWaitCount
+            + replay.steps().stream().filter(step -> step.isBlocked() && !step.raced()).count());
   }
 
-  long countStatementEquivalents() {
-    return statementCount + STATEMENTS_PER_START * freshReplayCount;
+  long countStatementEquivalents(int statementsPerLockWait) {
+    return statementCount
+        + STATEMENTS_PER_START * freshReplayCount
+        + statementsPerLockWait * lockWaitCount;
   }
 }

@@ -9,6 +9,7 @@ import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.statistics.SequentialTest.Decision;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +34,7 @@ public final class TrialRunner {
   private final Replayer replayer;
   private final Consumer<ReplayCost> costListener;
   private ReplayCost cost = ReplayCost.ZERO;
+  private int statementsPerLockWait;
   private long costLimit = Long.MAX_VALUE;
 
   /** {@code costListener} is called after each replay. */
@@ -55,10 +57,11 @@ public final class TrialRunner {
 
   /**
    * Makes trials throw {@link BudgetExceededException} after {@code statementCount} further
-   * statements, or their equivalent in process starts.
+   * statements, or their equivalent in process starts and lock waits.
    */
-  public void setBudget(long statementCount) {
-    costLimit = cost.countStatementEquivalents() + statementCount;
+  public void setBudget(long statementCount, int newStatementsPerLockWait) {
+    statementsPerLockWait = newStatementsPerLockWait;
+    costLimit = cost.countStatementEquivalents(statementsPerLockWait) + statementCount;
   }
 
   public void clearBudget() {
@@ -163,7 +166,7 @@ public final class TrialRunner {
 
   /** Replays in flight, each with its owner. Closing cancels them. */
   private final class ReplayQueue<T> implements AutoCloseable {
-    final Map<CompletableFuture<Replay>, T> owners = new LinkedHashMap<>();
+    final IdentityHashMap<CompletableFuture<Replay>, T> owners = new IdentityHashMap<>();
     private final BlockingQueue<CompletableFuture<Replay>> completed = new LinkedBlockingQueue<>();
     private final ReplayMode mode;
 
@@ -172,7 +175,7 @@ public final class TrialRunner {
     }
 
     void submitReplay(Schedule schedule, T owner) {
-      if (cost.countStatementEquivalents() >= costLimit) {
+      if (cost.countStatementEquivalents(statementsPerLockWait) >= costLimit) {
         throw new BudgetExceededException();
       }
       CompletableFuture<Replay> future = replayer.replaySchedule(schedule.getSteps(), mode);
