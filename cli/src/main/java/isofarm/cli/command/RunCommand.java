@@ -3,6 +3,7 @@ package isofarm.cli.command;
 import isofarm.api.CoordinatorClient;
 import isofarm.api.campaign.Submission;
 import isofarm.api.report.CampaignSummary;
+import isofarm.api.status.WorkerSummary;
 import isofarm.cli.campaign.BundleUpload;
 import isofarm.cli.campaign.CampaignFollower;
 import isofarm.cli.campaign.Demonstration;
@@ -100,6 +101,11 @@ public final class RunCommand implements Callable<Integer> {
     for (CampaignSummary earlier : client.listCampaigns()) {
       if (!earlier.state().hasEnded()) {
         client.cancelCampaign(earlier.id());
+        // A killed run's workers would count toward the budgets until their leases expire. Live
+        // ones register again.
+        for (WorkerSummary worker : client.getStatus().workers()) {
+          client.deregisterWorker(worker.id());
+        }
       }
     }
     return new Submission(
