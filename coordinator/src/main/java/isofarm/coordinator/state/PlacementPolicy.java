@@ -53,7 +53,10 @@ final class PlacementPolicy {
         && (usableCount == 1 ? campaign.seeds.issuedCount == 0 : slot.index() >= usableCount / 2);
   }
 
-  /** A slot keeps its instance between tasks, so it counts until its worker is lost. */
+  /**
+   * A slot keeps its instance between tasks, so it counts until its worker is lost. Campaigns with
+   * equal limits share them, since they may use one server.
+   */
   private boolean mayStartInstance(Slot slot, CampaignRecord campaign) {
     Integer limit = campaign.getCampaign().target().maxInstances();
     if (limit == null) {
@@ -64,14 +67,21 @@ final class PlacementPolicy {
     }
     String host = slot.worker().host();
     Set<Map.Entry<String, Integer>> used = new HashSet<>();
-    campaign
-        .usedSlots
-        .getOrDefault(host, Collections.emptyNavigableMap())
-        .forEach(
-            (workerId, indexes) -> indexes.forEach(index -> used.add(Map.entry(workerId, index))));
+    Set<String> sharingIds = new HashSet<>();
+    for (CampaignRecord other : state.listActiveCampaigns()) {
+      if (limit.equals(other.getCampaign().target().maxInstances())) {
+        sharingIds.add(other.getId());
+        other
+            .usedSlots
+            .getOrDefault(host, Collections.emptyNavigableMap())
+            .forEach(
+                (workerId, indexes) ->
+                    indexes.forEach(index -> used.add(Map.entry(workerId, index))));
+      }
+    }
     for (Command.GrantLease grant : pendingGrants) {
       if (grant.slot().worker().host().equals(host)
-          && grant.task().campaignId().equals(campaign.getId())) {
+          && sharingIds.contains(grant.task().campaignId())) {
         used.add(Map.entry(grant.slot().worker().id(), grant.slot().index()));
       }
     }

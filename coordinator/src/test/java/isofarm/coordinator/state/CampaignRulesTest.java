@@ -42,6 +42,7 @@ class CampaignRulesTest {
   @Test
   void workersOfOneHostShareMaxInstancesUntilOneIsLost() {
     submitOneInstanceCampaign();
+    submitOneInstanceCampaign();
     farm.host = "shared";
     farm.reportOutcome("a", farm.leaseTask("a"), SEED_OUTCOME);
     assertThat(farm.leaseTask("b")).isNull();
