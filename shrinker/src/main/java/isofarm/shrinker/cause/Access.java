@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param value the value read or written; null for an absent key or a delete
  * @param replyIndex the index of the last step that was released before the reply arrived
- * @param snapshotIndex the {@code replyIndex} of the transaction's first operation
+ * @param firstReplyIndex the {@code replyIndex} of the transaction's first operation
  * @param commitIndex the index of the step that sent the transaction's COMMIT or ROLLBACK, or that
  *     the target aborted; the step count if the transaction stayed open
  */
@@ -20,7 +20,7 @@ record Access(
     @Nullable String value,
     int stepIndex,
     int replyIndex,
-    int snapshotIndex,
+    int firstReplyIndex,
     int commitIndex) {
 
   boolean isCommitted() {

@@ -9,51 +9,21 @@ import isofarm.shrinker.cause.Minimizer.CandidateTest;
 import isofarm.shrinker.cause.Need.Kind;
 import isofarm.shrinker.statistics.SequentialTest;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 
 /** Finds what one occurrence needs, and keeps its simplifications from reaching another bug. */
 final class Analysis {
-  /** A minimal occurrence and its needs. */
-  record Result(Occurrence occurrence, List<Need> needs) {
-    /** Without experiments, only a fault, a race or a large volume counts as a need. */
-    static Result forRareOccurrence(Occurrence occurrence) {
-      Stream<Need> states =
-          NeedExtractor.listNeeds(occurrence).stream()
-              .filter(
-                  need -> need.kind().compareTo(Kind.RACE) <= 0 || Minimizer.isLong(occurrence));
-      return new Result(
-          occurrence, Stream.concat(states, Stream.of(new Need(Kind.CHANCE))).toList());
-    }
-
-    /** Returns whether {@code other} still needs what distinguishes this result from other bugs. */
-    boolean sharesTrigger(Result other) {
-      return needs.stream()
-          .map(Need::kind)
-          .filter(kind -> kind == Kind.SCAN || kind == Kind.ABORT || RETAINED_KINDS.contains(kind))
-          .allMatch(collectKinds(other.occurrence)::contains);
-    }
-  }
 
   /** The keys are irrelevant if they can have each of these prefixes instead of their own bytes. */
   private static final List<String> KEY_PREFIXES = List.of("q", "key-", "m");
 
-  /** A plainer read that makes one of these unnecessary has reached another bug. */
-  private static final Set<Kind> RETAINED_KINDS =
-      Set.of(
-          Kind.KILL,
-          Kind.UNREACHABLE_NODE,
-          Kind.PAUSE_POINT,
-          Kind.LARGE_TRANSACTION,
-          Kind.MANY_OPERATIONS,
-          Kind.TASK,
-          Kind.SLEEP);
+  /** Brings a key close to the limit of the protocol, 256 bytes. */
+  private static final String LONG_KEY_PADDING = "x".repeat(230);
 
   private final Experiments experiments;
   private final Experiments freshExperiments;
@@ -76,16 +46,16 @@ final class Analysis {
   }
 
   /** Returns nothing if the occurrence reproduces too rarely for experiments. */
-  Optional<Result> findNeeds() throws InterruptedException {
+  Optional<Explanation> findNeeds() throws InterruptedException {
     Trace recorded = current.trace();
     boolean wasLong = Minimizer.isLong(current);
     if (!minimizeOccurrence()) {
       return Optional.empty();
     }
-    Optional<String> missingPrefix = findMissingPrefix();
+    Optional<String> missingPrefix = findMissingPrefix("");
     needsUsedProcess =
         wasLong && !Minimizer.isLong(current) && freshExperiments.findHit(getSteps(), 2).isEmpty();
-    Result result = createResult(missingPrefix.isPresent());
+    Explanation result = createExplanation(missingPrefix.isPresent());
     if (missingPrefix.isPresent()) {
       // If the recording does not need its keys, a simplification has reached a bug that does.
       Optional<Occurrence> renamed =
@@ -93,7 +63,7 @@ final class Analysis {
       if (renamed.isPresent()) {
         current = renamed.get();
         if (minimizeOccurrence()) {
-          result = createResult(findMissingPrefix().isPresent());
+          result = createExplanation(findMissingPrefix("").isPresent());
         }
       }
     }
@@ -106,7 +76,7 @@ final class Analysis {
       current = Minimizer.minimizeStructure(current, test);
       confirmMinimality();
     }
-    if (isIntermittent() && !adoptReliableSchedule(List.of(recorded))) {
+    if (isIntermittent() && !adoptReliableSchedule(List.of(recorded)) && mayNeedTimer(recorded)) {
       insertTasks();
     }
     if (rate == 0) {
@@ -138,6 +108,15 @@ final class Analysis {
     } while (!current.equals(measured));
   }
 
+  /** A short replay rarely meets a timer, on any process. */
+  private boolean mayNeedTimer(List<Step> recorded) throws InterruptedException {
+    return rate == 0
+        && !tasks.isEmpty()
+        && effort.mode() == ReplayMode.ACCELERATED
+        && collectKinds(current).stream().noneMatch(kind -> kind.rank == Need.Rank.STATE)
+        && freshExperiments.findHit(recorded, 1).isEmpty();
+  }
+
   /** Time can trigger a task, and so can filler that mostly precedes the core transactions. */
   private boolean mayTriggerTask() throws InterruptedException {
     Set<Kind> kinds = collectKinds(current);
@@ -153,7 +132,7 @@ final class Analysis {
     CandidateTest reliableTest = schedule -> experiments.findReliableHit(unusedIndex -> schedule);
     for (List<Step> schedule : schedules) {
       Optional<Occurrence> hit = reliableTest.testCandidate(schedule);
-      if (hit.isPresent()) {
+      if (hit.isPresent() && !Minimizer.isLong(hit.get())) {
         test = reliableTest;
         rate = 1;
         current = Minimizer.minimizeStructure(hit.get(), test);
@@ -182,13 +161,13 @@ final class Analysis {
                     .filter(hit -> !isPhantom || collectKinds(hit).contains(Kind.SCAN)));
     Set<Kind> lostKinds = collectKinds(current);
     lostKinds.removeAll(collectKinds(plain));
-    areReadsMinimal = Collections.disjoint(lostKinds, RETAINED_KINDS);
+    areReadsMinimal = lostKinds.stream().noneMatch(Kind::isTrigger);
     if (areReadsMinimal) {
       current = plain;
     }
   }
 
-  private Result createResult(boolean dependsOnKeys) throws InterruptedException {
+  private Explanation createExplanation(boolean dependsOnKeys) throws InterruptedException {
     List<Need> needs = new ArrayList<>(NeedExtractor.listNeeds(current));
     if (!areReadsMinimal) {
       needs.removeIf(need -> need.kind() == Kind.SCAN || need.kind() == Kind.LOCKING_READ);
@@ -201,9 +180,13 @@ final class Analysis {
     } else if (isIntermittent()) {
       needs.add(new Need(Kind.CHANCE));
     } else if (dependsOnKeys) {
-      needs.add(new Need(Kind.PARTICULAR_KEYS));
+      needs.add(
+          new Need(
+              findMissingPrefix(LONG_KEY_PADDING).isEmpty()
+                  ? Kind.LONG_KEYS
+                  : Kind.PARTICULAR_KEYS));
     }
-    return new Result(current, needs);
+    return new Explanation(current, needs);
   }
 
   /** Names every task that can replace the last MAINTAIN step, since one may include another. */
@@ -229,12 +212,12 @@ final class Analysis {
   }
 
   /** Returns a key prefix with which the occurrence does not reproduce. */
-  private Optional<String> findMissingPrefix() throws InterruptedException {
+  private Optional<String> findMissingPrefix(String padding) throws InterruptedException {
     if (isIntermittent() || Minimizer.isLong(current)) {
       return Optional.empty();
     }
     for (String prefix : KEY_PREFIXES) {
-      if (!isHit(KeyEdits.renameKeys(current.trace(), prefix))) {
+      if (!isHit(KeyEdits.renameKeys(current.trace(), prefix + padding))) {
         return Optional.of(prefix);
       }
     }

@@ -6,6 +6,7 @@ import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
+import isofarm.shrinker.cause.PhenomenonDetector.SnapshotTime;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -32,9 +33,9 @@ final class Baseline {
           "r1y r2z w1x c1 w2x c2",
           Phenomenon.READ_AFTER_SNAPSHOT,
           "r1y r2z w1x c1 r2x c2",
-          Phenomenon.UNVALIDATED_READ,
+          Phenomenon.UNVALIDATED_READ_OF_WRITER,
           "r1x w2x c2 w1y c1",
-          Phenomenon.UNVALIDATED_READ_ONLY,
+          Phenomenon.UNVALIDATED_READ,
           "r1x w2x c2 c1");
 
   private static final List<String> PLAIN_CYCLES =
@@ -57,10 +58,17 @@ final class Baseline {
     return notation != null && runProbe(new Probe(phenomenon, notation, begin), replayer);
   }
 
-  /** Returns whether a commit between BEGIN and the first operation is invisible or conflicts. */
-  boolean takesSnapshotsAtBegin(Request begin, Replayer replayer) throws InterruptedException {
-    return runProbe(new Probe(Phenomenon.SNAPSHOT_READ, "b1 w2x c2 r1x c1", begin), replayer)
-        || !runProbe(new Probe(Phenomenon.CONCURRENT_WRITES, "b1 w2x c2 w1x c1", begin), replayer);
+  /** Returns the time from which on a commit is invisible to a transaction or conflicts with it. */
+  SnapshotTime findSnapshotTime(Request begin, Replayer replayer) throws InterruptedException {
+    if (runProbe(new Probe(Phenomenon.SNAPSHOT_READ, "b1 w2x c2 r1x c1", begin), replayer)
+        || !runProbe(
+            new Probe(Phenomenon.CONCURRENT_WRITES, "b1 w2x c2 w1x c1", begin), replayer)) {
+      return SnapshotTime.BEGIN;
+    }
+    return runProbe(
+            new Probe(Phenomenon.READ_AFTER_SNAPSHOT, "w1x w1y w2x c1 r2y c2", begin), replayer)
+        ? SnapshotTime.FIRST_REPLY
+        : SnapshotTime.FIRST_REQUEST;
   }
 
   /** Returns whether write skews of two and of three transactions commit. */
@@ -82,7 +90,7 @@ final class Baseline {
         new Experiments(
             replayer,
             ReplayMode.ACCELERATED,
-            new PhenomenonDetector(true).createOracle(probe.phenomenon()));
+            new PhenomenonDetector(SnapshotTime.BEGIN).createOracle(probe.phenomenon()));
     boolean isUsual = experiments.findReliableHit(index -> buildSchedule(probe, index)).isPresent();
     results.put(probe, isUsual);
     return isUsual;

@@ -9,7 +9,6 @@ import isofarm.history.proof.Failure;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
-import isofarm.shrinker.cause.Analysis.Result;
 import isofarm.shrinker.cause.DeviationFinder.Deviation;
 import java.util.EnumSet;
 import java.util.List;
@@ -42,7 +41,7 @@ public final class CauseClassifier {
     if (cause.isPresent()) {
       return cause.get();
     }
-    Optional<Result> result =
+    Optional<Explanation> result =
         analyzeOccurrence(
             new Occurrence(trace, List.of()),
             Oracle.forFailure(failure, model),
@@ -68,7 +67,7 @@ public final class CauseClassifier {
       return Optional.empty();
     }
     PhenomenonDetector detector =
-        new PhenomenonDetector(baseline.takesSnapshotsAtBegin(begin.get(), replayer));
+        new PhenomenonDetector(baseline.findSnapshotTime(begin.get(), replayer));
     DeviationFinder finder = new DeviationFinder(model, baseline, detector, begin.get(), replayer);
     Optional<Deviation> first = finder.findDeviation(trace);
     return first.isEmpty() ? Optional.empty() : Optional.of(explainDeviation(first.get(), finder));
@@ -81,12 +80,12 @@ public final class CauseClassifier {
         && baseline.ignoresAntiDependencies(finder.begin(), finder.replayer())) {
       return CauseFormatter.formatUnprotectedReads(first.occurrence());
     }
-    Optional<Result> analyzed = analyzeDeviation(first, finder);
+    Optional<Explanation> analyzed = analyzeDeviation(first, finder);
     if (analyzed.isEmpty()) {
       return CauseFormatter.formatCause(
-          phenomenon, Result.forRareOccurrence(first.occurrence()), first.occurrence());
+          phenomenon, Explanation.forRareOccurrence(first.occurrence()), first.occurrence());
     }
-    Result result = analyzed.get();
+    Explanation result = analyzed.get();
     Set<Phenomenon> visited = EnumSet.of(phenomenon);
     while (true) {
       Optional<Deviation> basic =
@@ -103,7 +102,7 @@ public final class CauseClassifier {
     }
   }
 
-  private Optional<Result> analyzeDeviation(Deviation deviation, DeviationFinder finder)
+  private Optional<Explanation> analyzeDeviation(Deviation deviation, DeviationFinder finder)
       throws InterruptedException {
     return analyzeOccurrence(
         deviation.occurrence(),
@@ -112,11 +111,12 @@ public final class CauseClassifier {
         Effort.REUSED_PROCESS);
   }
 
-  private Optional<Result> analyzeOccurrence(
+  private Optional<Explanation> analyzeOccurrence(
       Occurrence recorded, Oracle oracle, Replayer replayer, Effort firstEffort)
       throws InterruptedException {
     for (Effort effort : List.of(firstEffort, Effort.FRESH_PROCESSES)) {
-      Optional<Result> result = new Analysis(recorded, oracle, replayer, effort, tasks).findNeeds();
+      Optional<Explanation> result =
+          new Analysis(recorded, oracle, replayer, effort, tasks).findNeeds();
       if (result.isPresent()) {
         return result;
       }

@@ -22,7 +22,7 @@ final class CauseFormatter {
   private CauseFormatter() {}
 
   /** {@code recorded} is the occurrence before the analysis. */
-  static Cause formatCause(Phenomenon phenomenon, Analysis.Result result, Occurrence recorded) {
+  static Cause formatCause(Phenomenon phenomenon, Explanation result, Occurrence recorded) {
     List<Need> needs = result.needs();
     String title =
         phenomenon == Phenomenon.CYCLE ? nameCycle(result.occurrence().core()) : phenomenon.title;

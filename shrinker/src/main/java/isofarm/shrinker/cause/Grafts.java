@@ -33,8 +33,7 @@ final class Grafts {
         && blocker != null
         && blocker.id() != peer.transaction().id()
         && peer.replyIndex() < write.stepIndex()) {
-      // A read that waited may have kept its earlier position, and then misses the blocker's write
-      // too.
+      // A read that waited may keep its earlier position, and miss the blocker's write too.
       return createGraft(
           editor
               .removeStatement(write.stepIndex())
@@ -65,7 +64,7 @@ final class Grafts {
       // A write in the position of the read may be unprotected too.
       case UNBLOCKED_READ, UNBLOCKED_WRITE ->
           createGraft(editor.replaceRequest(peer.stepIndex(), put), Phenomenon.UNBLOCKED_OVERWRITE);
-      case UNVALIDATED_READ, UNVALIDATED_READ_ONLY ->
+      case UNVALIDATED_READ_OF_WRITER, UNVALIDATED_READ ->
           createGraft(editor.replaceRequest(peer.stepIndex(), put), Phenomenon.CONCURRENT_WRITES);
       default -> Optional.empty();
     };

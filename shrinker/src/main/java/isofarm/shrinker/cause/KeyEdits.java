@@ -71,6 +71,7 @@ final class KeyEdits {
 
   private static boolean isConcurrentInsert(Access write, Access scan) {
     return write.verb().isWrite()
+        && write.value() != null
         && write.key().equals(scan.key())
         && !write.sharesTransaction(scan)
         && !write.isCommittedBefore(scan.transaction().id());

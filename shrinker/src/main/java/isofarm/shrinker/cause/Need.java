@@ -28,6 +28,7 @@ record Need(Kind kind, String qualifier, String phrase) {
     RACE(Rank.STATE, "statements that run simultaneously"),
     PAUSE_POINT(Rank.STATE, "a pause at"),
     REUSED_SESSION(Rank.STATE, "an earlier transaction of the same session"),
+    MANY_WRITES(Rank.STATE, "a transaction with many writes"),
     LARGE_TRANSACTION(Rank.STATE, "a transaction with many operations"),
     DEADLOCK(Rank.STATE, "an abort during a lock wait"),
     MANY_OPERATIONS(Rank.STATE, "many operations of other transactions"),
@@ -43,8 +44,13 @@ record Need(Kind kind, String qualifier, String phrase) {
     SCAN(Rank.EVENT, "a scan"),
     LOCKING_READ(Rank.EVENT, "a locking read"),
     APPEND(Rank.EVENT, "an append"),
-    THIRD_TRANSACTION(Rank.CONTEXT, "a further transaction"),
-    READ_MODIFY_WRITE(Rank.CONTEXT, "a further append or locking read"),
+    LONG_KEYS(Rank.EVENT, "long keys"),
+    THIRD_READER(Rank.CONTEXT, "a further transaction that reads the key"),
+    THIRD_WRITER(Rank.CONTEXT, "a further transaction that writes the key"),
+    OPEN_TRANSACTION(Rank.CONTEXT, "a further open transaction"),
+    THIRD_TRANSACTION(Rank.CONTEXT, "a further commit"),
+    EXISTING_KEY(Rank.CONTEXT, "an earlier version of the key"),
+
     WRITE_OF_KEY(Rank.CONTEXT, "a further write of the key"),
     READ_OF_KEY(Rank.CONTEXT, "a further read of the key"),
     OTHER_KEY(Rank.CONTEXT, "an operation on another key"),
@@ -59,6 +65,22 @@ record Need(Kind kind, String qualifier, String phrase) {
     Kind(Rank rank, String phrase) {
       this.rank = rank;
       this.phrase = phrase;
+    }
+
+    /** Returns whether a replacement that makes this need unnecessary has reached another bug. */
+    boolean isTrigger() {
+      return switch (this) {
+        case KILL,
+            UNREACHABLE_NODE,
+            PAUSE_POINT,
+            MANY_WRITES,
+            LARGE_TRANSACTION,
+            MANY_OPERATIONS,
+            TASK,
+            SLEEP ->
+            true;
+        default -> false;
+      };
     }
   }
 

@@ -9,6 +9,7 @@ import isofarm.history.step.Transaction;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.cause.Need.Kind;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** Lists how a minimal occurrence differs from plain reads and writes of its core transactions. */
@@ -59,7 +60,13 @@ final class NeedExtractor {
     Step step = trace.getStep(index);
     Action action = step.action();
     if (action instanceof Request request) {
-      addRequestNeeds(request, occurrence.core().isEmpty() || occurrence.isCoreStep(index));
+      Transaction transaction = trace.findTransaction(index);
+      boolean isUndone =
+          transaction != null
+              && !transaction.isCommitted()
+              && !occurrence.core().isEmpty()
+              && !occurrence.isCoreStep(index);
+      addRequestNeeds(request, isUndone);
     } else if (action instanceof Action.Kill) {
       addNeed(Kind.KILL);
     } else if (action instanceof Action.Pause || action instanceof Action.LinkAction) {
@@ -84,13 +91,14 @@ final class NeedExtractor {
     }
   }
 
-  private void addRequestNeeds(Request request, boolean isCore) {
+  /** In a transaction that is undone, an append or a locking read only prepares the undo. */
+  private void addRequestNeeds(Request request, boolean isUndone) {
     switch (request.verb()) {
-      case GETFORUPDATE -> addNeed(isCore ? Kind.LOCKING_READ : Kind.READ_MODIFY_WRITE);
+      case GETFORUPDATE -> addNeed(isUndone ? Kind.READ_OF_KEY : Kind.LOCKING_READ);
       case MAINTAIN -> addNeed(Kind.TASK);
       case SCAN -> addNeed(Kind.SCAN);
       case DELETE -> addNeed(Kind.DELETE);
-      case APPEND -> addNeed(isCore ? Kind.APPEND : Kind.READ_MODIFY_WRITE);
+      case APPEND -> addNeed(isUndone ? Kind.READ_OF_KEY : Kind.APPEND);
       default -> {}
     }
     if (OperationEdits.hasLongValue(request)) {
@@ -122,11 +130,11 @@ final class NeedExtractor {
       addNeed(Kind.REUSED_SESSION);
     }
     if (!occurrence.isCoreTransaction(transaction)) {
-      addNeed(Kind.THIRD_TRANSACTION);
+      addNeed(classifyThirdTransaction(transaction));
       return;
     }
     for (Request request : listFurtherOperations(transaction)) {
-      if (occurrence.core().stream().anyMatch(access -> request.coversKey(access.key()))) {
+      if (coversCoreKey(request)) {
         addNeed(request.verb().isRead() ? Kind.READ_OF_KEY : Kind.WRITE_OF_KEY);
       } else {
         addNeed(Kind.OTHER_KEY);
@@ -134,20 +142,54 @@ final class NeedExtractor {
     }
   }
 
+  private Kind classifyThirdTransaction(Transaction transaction) {
+    List<Request> related =
+        transaction.operations().stream()
+            .map(Statement::request)
+            .filter(this::coversCoreKey)
+            .toList();
+    if (related.isEmpty()) {
+      return Trace.isSerial(transaction)
+              || transaction.operations().stream().anyMatch(each -> each.request().verb().isWrite())
+          ? Kind.THIRD_TRANSACTION
+          : Kind.OPEN_TRANSACTION;
+    }
+    if (related.stream().anyMatch(request -> request.verb().isRead())) {
+      return Kind.THIRD_READER;
+    }
+    return occurrence.core().stream()
+            .allMatch(access -> transaction.endIndex() < access.transaction().id())
+        ? Kind.EXISTING_KEY
+        : Kind.THIRD_WRITER;
+  }
+
+  private boolean coversCoreKey(Request request) {
+    return occurrence.core().stream().anyMatch(access -> request.coversKey(access.key()));
+  }
+
   private void addVolumeNeed() {
-    int coreCount = 0;
-    int otherCount = 0;
-    for (Transaction transaction : trace.listTransactions()) {
-      if (occurrence.isCoreTransaction(transaction)) {
-        coreCount = Math.max(coreCount, listFurtherOperations(transaction).size());
-      } else {
-        otherCount += Math.max(1, transaction.operations().size());
-      }
-    }
+    List<Request> largest =
+        trace.listTransactions().stream()
+            .filter(occurrence::isCoreTransaction)
+            .map(this::listFurtherOperations)
+            .max(Comparator.comparingInt(List::size))
+            .orElse(List.of());
+    int otherCount =
+        trace.listTransactions().stream()
+            .filter(transaction -> !occurrence.isCoreTransaction(transaction))
+            .mapToInt(transaction -> Math.max(1, transaction.operations().size()))
+            .sum();
     // Without core accesses, the operations of the failure itself are counted too.
-    if (Math.max(coreCount, otherCount) >= MINIMUM_VOLUME * (occurrence.core().isEmpty() ? 3 : 1)) {
-      addNeed(coreCount > otherCount ? Kind.LARGE_TRANSACTION : Kind.MANY_OPERATIONS);
+    if (Math.max(largest.size(), otherCount)
+        < MINIMUM_VOLUME * (occurrence.core().isEmpty() ? 3 : 1)) {
+      return;
     }
+    if (otherCount >= largest.size()) {
+      addNeed(Kind.MANY_OPERATIONS);
+      return;
+    }
+    long writeCount = largest.stream().filter(request -> request.verb().isWrite()).count();
+    addNeed(2 * writeCount > largest.size() ? Kind.MANY_WRITES : Kind.LARGE_TRANSACTION);
   }
 
   /** A first read of a private key is not listed, because it only takes the snapshot. */

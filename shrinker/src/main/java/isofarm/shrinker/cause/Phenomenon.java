@@ -39,18 +39,18 @@ enum Phenomenon {
   UNVALIDATED_READ(
       Family.MISSED_CONFLICT,
       "missed read conflict",
-      "A writing transaction commits although a key that it read was overwritten"),
-  UNVALIDATED_READ_ONLY(
+      "A transaction commits although a key that it read was overwritten"),
+  UNVALIDATED_READ_OF_WRITER(
       Family.MISSED_CONFLICT,
       "missed read conflict",
-      "A transaction commits although a key that it read was overwritten"),
+      "A writing transaction commits although a key that it read was overwritten"),
   CYCLE(Family.CYCLE, "dependency cycle", "Transactions that have no serial order all commit"),
   FRACTURED_READ(
       Family.WRONG_VERSION,
       "read skew",
       "A transaction reads one write of a commit and misses another");
 
-  /** The phenomena that one faulty mechanism can produce. A group key starts with one of these. */
+  /** The phenomena that one faulty mechanism can produce. */
   enum Family {
     MISSED_CONFLICT,
     DIRTY_READ,

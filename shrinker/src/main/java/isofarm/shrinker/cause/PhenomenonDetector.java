@@ -8,13 +8,15 @@ import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
-/**
- * Finds a {@link Phenomenon} in a trace.
- *
- * @param snapshotsAtBegin whether the build takes snapshots at BEGIN, and not at the first
- *     operation
- */
-record PhenomenonDetector(boolean snapshotsAtBegin) {
+/** Finds a {@link Phenomenon} in a trace. */
+record PhenomenonDetector(SnapshotTime snapshotTime) {
+  /** When a build takes the snapshot of a transaction. The protocol permits each. */
+  enum SnapshotTime {
+    BEGIN,
+    FIRST_REQUEST,
+    FIRST_REPLY
+  }
+
   private static final Comparator<Access> GRANT_ORDER =
       Comparator.comparingInt(Access::replyIndex).thenComparingInt(Access::stepIndex);
 
@@ -76,9 +78,9 @@ record PhenomenonDetector(boolean snapshotsAtBegin) {
               history,
               (write, read) ->
                   read.isCommitted() && write.isCommittedBefore(read.replyIndex() + 1));
-      case UNVALIDATED_READ ->
+      case UNVALIDATED_READ_OF_WRITER ->
           joinMissed(history, (write, read) -> commitsDuring(write, read) && !read.isReadOnly());
-      case UNVALIDATED_READ_ONLY -> joinMissed(history, this::commitsDuring);
+      case UNVALIDATED_READ -> joinMissed(history, this::commitsDuring);
       case CYCLE, FRACTURED_READ -> Stream.empty();
     };
   }
@@ -90,9 +92,16 @@ record PhenomenonDetector(boolean snapshotsAtBegin) {
     return write.isCommitted()
         && peer.isCommitted()
         && !write.sharesTransaction(peer)
-        && (snapshotsAtBegin ? peer.transaction().id() : peer.snapshotIndex())
-            < write.transaction().endIndex()
+        && getSnapshotIndex(peer) < write.transaction().endIndex()
         && write.transaction().endIndex() <= peer.transaction().endIndex();
+  }
+
+  private int getSnapshotIndex(Access access) {
+    return switch (snapshotTime) {
+      case BEGIN -> access.transaction().id();
+      case FIRST_REQUEST -> access.transaction().operations().get(0).stepIndex();
+      case FIRST_REPLY -> access.firstReplyIndex();
+    };
   }
 
   /** A holder that the target aborts may have lost its locks earlier, as under wound-wait. */

@@ -169,7 +169,7 @@ final class Trace {
       values.put(
           request.first(), operation.reply() instanceof Reply.Value value ? value.text() : null);
     }
-    int snapshotIndex = getReplyIndex(transaction.operations().get(0));
+    int firstReplyIndex = getReplyIndex(transaction.operations().get(0));
     int commitIndex = findCommitIndex(transaction);
     values.forEach(
         (key, value) ->
@@ -182,7 +182,7 @@ final class Trace {
                         value,
                         operation.stepIndex(),
                         getReplyIndex(operation),
-                        snapshotIndex,
+                        firstReplyIndex,
                         commitIndex)));
   }
 
