@@ -14,6 +14,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,10 +30,10 @@ public final class LocalCluster implements AutoCloseable {
   private static final int REPLICA_COUNT = 3;
 
   /**
-   * These replicas serve few workers and share their cores, so CPU time matters more than peak
-   * speed.
+   * With less work than this for a worker's slots together, the optimizing compiler costs more CPU
+   * time than it saves; see journal/run-start-time.md.
    */
-  private static final String REPLICA_JAVA_OPTIONS = "-XX:TieredStopAtLevel=1";
+  private static final Duration MIN_OPTIMIZED_SLOT_TIME = Duration.ofMinutes(6);
 
   private final Path directory;
   private final FileChannel directoryLock;
@@ -58,9 +59,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts the replicas and returns a client with the admin token. */
   public synchronized CoordinatorClient startReplicas(@Nullable String webhook) throws IOException {
-    Map<String, String> environment = new HashMap<>(System.getenv());
-    environment.merge(
-        "ISOFARM_JAVA_OPTS", REPLICA_JAVA_OPTIONS, (inherited, own) -> own + " " + inherited);
+    Map<String, String> environment = createUnoptimizedEnvironment();
     if (webhook != null) {
       environment.put(Submission.WEBHOOK_VARIABLE, webhook);
     }
@@ -75,10 +74,15 @@ public final class LocalCluster implements AutoCloseable {
     return cluster.openClient(Role.ADMIN);
   }
 
-  public synchronized void startWorkers(WorkerLayout layout) throws IOException {
+  public synchronized void startWorkers(WorkerLayout layout, Duration duration) throws IOException {
+    boolean isShort =
+        duration.compareTo(
+                MIN_OPTIMIZED_SLOT_TIME.dividedBy(layout.slotCount() / layout.workerCount()))
+            < 0;
+    Map<String, String> environment = isShort ? createUnoptimizedEnvironment() : Map.of();
     for (int index = 0; index < layout.workerCount(); index++) {
       workers.add(
-          startChild("worker", "w" + (index + 1), layout.listWorkerOptions(index), Map.of()));
+          startChild("worker", "w" + (index + 1), layout.listWorkerOptions(index), environment));
     }
   }
 
@@ -96,6 +100,14 @@ public final class LocalCluster implements AutoCloseable {
     for (ChildProcess child : Stream.concat(replicas.stream(), workers.stream()).toList()) {
       child.restartIfExited();
     }
+  }
+
+  /** Returns a child's environment that turns off the JVM's optimizing compiler. */
+  private static Map<String, String> createUnoptimizedEnvironment() {
+    Map<String, String> environment = new HashMap<>(System.getenv());
+    environment.merge(
+        "ISOFARM_JAVA_OPTS", "-XX:TieredStopAtLevel=1", (inherited, own) -> own + " " + inherited);
+    return environment;
   }
 
   private ChildProcess startChild(

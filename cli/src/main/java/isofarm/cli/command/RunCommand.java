@@ -83,7 +83,8 @@ public final class RunCommand implements Callable<Integer> {
               cluster.startReplicas(campaign.webhook()), cluster::superviseProcesses);
       cluster.startWorkers(
           WorkerLayout.chooseLayout(
-              workerCount, slotCount, coreCount, campaign.target().maxInstances() != null));
+              workerCount, slotCount, coreCount, campaign.target().maxInstances() != null),
+          campaign.duration());
       System.err.println("cluster: --config " + cluster.getConfigDirectory());
       Submission submission = follower.awaitReply(client -> prepareSubmission(client, campaign));
       String campaignId = follower.awaitReply(client -> client.submitCampaign(submission));
