@@ -96,6 +96,13 @@ final class ReportFiles {
               summary,
               () -> CaseFormat.encodeCase(source.getConfirmedCase(id))));
     }
+    if (summary.retainedSize() != null) {
+      files.add(
+          new ReportFile(
+              ReportPaths.getRetainedFile(id),
+              summary,
+              () -> CaseFormat.encodeCase(source.getRetestCase(id, /* retained= */ true))));
+    }
     for (ExportFormat format : ExportFormat.listFormats(protocol)) {
       files.add(
           ReportFile.ofText(

@@ -66,6 +66,9 @@ final class ReportJson {
     ObjectNode node = convertRecord(summary).remove(List.of("size", "version"));
     node.setAll(convertRecord(summary.size()));
     node.put("file", ReportPaths.getCaseFile(summary.id()));
+    if (summary.retainedSize() != null) {
+      node.put("retained_file", ReportPaths.getRetainedFile(summary.id()));
+    }
     if (summary.confirmedSize() != null) {
       node.put("confirmed_file", ReportPaths.getConfirmedCaseFile(summary.id()));
     }

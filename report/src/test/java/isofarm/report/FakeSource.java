@@ -157,6 +157,7 @@ public final class FakeSource implements ReportSource {
         stored.publishedAfterSeconds(),
         new ScheduleSize(900, 200, 1300),
         null,
+        null,
         null);
   }
 
@@ -273,6 +274,11 @@ public final class FakeSource implements ReportSource {
     caseFetchCount++;
     downloadCount++;
     return cases.get(caseId);
+  }
+
+  @Override
+  public Case getRetestCase(String findingId, boolean retained) {
+    return getCase(findingId);
   }
 
   @Override

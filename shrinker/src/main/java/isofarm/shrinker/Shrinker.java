@@ -28,7 +28,7 @@ public final class Shrinker {
   private static final long PUBLICATION_BUDGET = 2000 * ReplayCost.STATEMENTS_PER_START;
 
   /** The attempts of {@link #shrinkFinding} at each job. */
-  private static final int ATTEMPT_COUNT = 4;
+  private static final int ATTEMPT_COUNT = 3;
 
   private final ConsistencyModel model;
   private final TargetInfo target;

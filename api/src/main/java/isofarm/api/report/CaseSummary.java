@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param findingSize the size of the finding's full history
  * @param findingConfirmation the replays of the full history; null until they are done
  * @param confirmedSize the size of the smallest confirmed schedule, if the case itself is flaky
+ * @param retainedSize the size of a larger schedule with another cause, if there is one
  */
 public record CaseSummary(
     String id,
@@ -31,4 +32,5 @@ public record CaseSummary(
     double publishedAfterSeconds,
     ScheduleSize findingSize,
     TaskResult.@Nullable Replayed findingConfirmation,
-    @Nullable ScheduleSize confirmedSize) {}
+    @Nullable ScheduleSize confirmedSize,
+    @Nullable ScheduleSize retainedSize) {}

@@ -14,6 +14,8 @@ public interface ReportSource {
 
   Case getConfirmedCase(String caseId) throws InterruptedException;
 
+  Case getRetestCase(String findingId, boolean retained) throws InterruptedException;
+
   Counterexample getBestSchedule(String findingId) throws InterruptedException;
 
   byte[] downloadFinding(String findingId) throws InterruptedException;

@@ -157,7 +157,13 @@ public final class CaseBenchmark implements Callable<Integer> {
 
   private static boolean passesAudit(Case published, StandinBuild quiet) throws IOException {
     CaseAudit audit = new CaseAudit(published);
-    return audit.failsOn(quiet.buildCommand()) && audit.isMinimalOn(quiet.buildCommand());
+    boolean fails = false;
+    for (int count = published.label() == Label.FLAKY ? published.replays().runs() : 1;
+        count > 0 && !fails;
+        count--) {
+      fails = audit.failsOn(quiet.buildCommand());
+    }
+    return fails && audit.isMinimalOn(quiet.buildCommand());
   }
 
   private static String describeCase(Case published) {

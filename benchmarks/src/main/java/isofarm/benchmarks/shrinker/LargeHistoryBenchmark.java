@@ -38,11 +38,7 @@ public final class LargeHistoryBenchmark implements Callable<Integer> {
     System.out.println("| seed | reducer | operations left | seconds | statements | starts |");
     System.out.println("| --- ".repeat(6) + "|");
     for (long seed = firstSeed; seed < firstSeed + repeatCount; seed++) {
-      Finding finding;
-      try (LocalTarget target = build.openTarget(1)) {
-        finding =
-            SyntheticHistories.recordFinding(build, target.getReplayer(), seed, operationCount);
-      }
+      Finding finding = SyntheticHistories.createFinding(build, seed, operationCount);
       measureShrinker("shrinker", build, finding);
       measureShrinker(
           "shrinker, 100 ms statements",

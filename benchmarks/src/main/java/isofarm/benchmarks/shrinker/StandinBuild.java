@@ -3,7 +3,6 @@ package isofarm.benchmarks.shrinker;
 import static java.util.stream.Collectors.joining;
 
 import isofarm.base.Json;
-import isofarm.cli.replay.LocalTarget;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.IsolationLevel;
@@ -69,11 +68,6 @@ record StandinBuild(EngineKind engine, List<Bug> bugs, List<String> noise) {
     settings.put("target", Map.of("command", buildCommand()));
     settings.put("isolation", engine.getStrongestLevel().getProtocolName());
     return Files.write(directory.resolve("campaign.yaml"), Json.MAPPER.writeValueAsBytes(settings));
-  }
-
-  /** Starts no instance in advance, so that {@code slotCount} slots use that many cores. */
-  LocalTarget openTarget(int slotCount) throws IOException {
-    return LocalTarget.openTemporary(TargetSpec.forCommand(buildCommand()), slotCount, 0);
   }
 
   Finding createFinding(long seed, Counterexample counterexample) {

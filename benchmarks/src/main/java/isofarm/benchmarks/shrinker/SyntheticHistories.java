@@ -2,11 +2,9 @@ package isofarm.benchmarks.shrinker;
 
 import isofarm.checker.Checker;
 import isofarm.config.IsolationLevel;
-import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.proof.Anomaly;
-import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
@@ -37,11 +35,9 @@ final class SyntheticHistories {
     }
   }
 
-  /** Records the history on {@code replayer}, a replayer of {@code build}, which loses updates. */
-  static Finding recordFinding(
-      StandinBuild build, Replayer replayer, long seed, int operationCount) {
-    List<Step> schedule = new SyntheticHistories(seed).createSchedule(operationCount);
-    List<Step> history = replayer.replaySchedule(schedule, ReplayMode.FRESH).join().steps();
+  /** Returns a history of {@code build}, which loses updates. Every read finds its key absent. */
+  static Finding createFinding(StandinBuild build, long seed, int operationCount) {
+    List<Step> history = new SyntheticHistories(seed).createSchedule(operationCount);
     List<Anomaly> anomalies =
         Checker.checkSteps(history, build.createCampaign().model()).anomalies();
     Anomaly lostUpdate =
@@ -70,7 +66,7 @@ final class SyntheticHistories {
       for (int count = random.nextInt(2 * SESSION_COUNT); count > 0; count--) {
         addBackgroundStep();
       }
-      steps.add(new Step(SESSION_COUNT + participant, request, Reply.OK, 0));
+      addStep(SESSION_COUNT + participant, request);
     }
   }
 
@@ -84,14 +80,18 @@ final class SyntheticHistories {
       }
       program.add(Request.COMMIT);
     }
-    steps.add(new Step(session, program.remove(), Reply.OK, 0));
+    addStep(session, program.remove());
   }
 
-  /** A session reads every session's keys and writes only its own, so no update is lost. */
+  private void addStep(int session, Request request) {
+    steps.add(new Step(session, request, request.verb().isRead() ? Reply.NIL : Reply.OK, 0));
+  }
+
+  /** A session writes only its own keys and reads unwritten ones, so no update is lost. */
   private Request createOperation(int session) {
     boolean isWrite = random.nextBoolean();
     int owner = isWrite ? session : 1 + random.nextInt(SESSION_COUNT);
-    String key = "s" + owner + "k" + random.nextInt(KEYS_PER_SESSION);
+    String key = "s" + owner + (isWrite ? "k" : "u") + random.nextInt(KEYS_PER_SESSION);
     operationCount++;
     return isWrite
         ? new Request(Verb.PUT, key, "v" + operationCount)

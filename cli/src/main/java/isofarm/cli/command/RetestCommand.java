@@ -77,7 +77,7 @@ public final class RetestCommand implements Callable<Integer> {
             "retesting case " + (entries.size() + 1) + " of " + report.cases().size());
         entries.add(new RetestOutput.Entry(each, retestCase(each, newBuild, controlSpec)));
       }
-      output = new RetestOutput(build, entries, report.pendingCount());
+      output = new RetestOutput(build, entries, report.pendingCount(), report.skippedCount());
     } finally {
       statusLine.eraseStatus();
     }

@@ -28,32 +28,32 @@ public final class ReportCases {
   private ReportCases() {}
 
   /**
-   * The cases of a report.
+   * The cases, retained schedules and pending findings of a report.
    *
-   * @param pendingCount how many of {@code cases} are findings that were still being shrunk
+   * @param pendingCount the findings that were still being shrunk
+   * @param skippedCount those of them without a file, as in the report of a running campaign
    */
-  public record Content(List<Case> cases, int pendingCount) {}
+  public record Content(List<Case> cases, int pendingCount, int skippedCount) {}
 
   public static Content readDirectory(Path directory) {
     Path reportFile = directory.resolve(ReportPaths.JSON);
     ObjectNode report = readReport(reportFile);
     List<Case> cases = new ArrayList<>();
-    for (JsonNode entry : listCaseEntries(report)) {
-
-      cases.add(CaseFormat.readCase(resolveFile(directory, entry)));
+    for (JsonNode file : listCaseFiles(report)) {
+      if (!file.isTextual()) {
+        throw new InvalidInputException(reportFile + ": a case has no 'file'");
+      }
+      cases.add(CaseFormat.readCase(directory.resolve(file.asText())));
     }
+    int skippedCount = 0;
     for (JsonNode entry : report.path("pending")) {
-      cases.add(readPending(entry, resolveFile(directory, entry)));
+      if (entry.path("file").isTextual()) {
+        cases.add(readPending(entry, directory.resolve(entry.path("file").asText())));
+      } else {
+        skippedCount++;
+      }
     }
-    return new Content(cases, report.path("pending").size());
-  }
-
-  private static Path resolveFile(Path directory, JsonNode entry) {
-    if (!entry.path("file").isTextual()) {
-      throw new InvalidInputException(
-          directory.resolve(ReportPaths.JSON) + ": a case has no 'file'");
-    }
-    return directory.resolve(entry.path("file").asText());
+    return new Content(cases, report.path("pending").size(), skippedCount);
   }
 
   /** Returns a pending finding as a case without a series. One without a group forms its own. */
@@ -73,17 +73,25 @@ public final class ReportCases {
   }
 
   /** Returns the earlier campaigns' cases that may fail on the report's build, then its own. */
-  private static List<JsonNode> listCaseEntries(ObjectNode report) {
-    List<JsonNode> entries = new ArrayList<>();
+  private static List<JsonNode> listCaseFiles(ObjectNode report) {
+    List<JsonNode> files = new ArrayList<>();
     for (JsonNode group : report.path("groups")) {
       for (JsonNode retest : group.path("retests")) {
         if (!PASSING_VERDICTS.contains(retest.at("/result/verdict").asText())) {
-          entries.add(retest.path("case"));
+          files.add(
+              retest
+                  .path("case")
+                  .path(retest.path("retained").asBoolean() ? "retained_file" : "file"));
         }
       }
     }
-    report.path("cases").forEach(entries::add);
-    return entries;
+    for (JsonNode entry : report.path("cases")) {
+      files.add(entry.path("file"));
+      if (entry.has("retained_file")) {
+        files.add(entry.path("retained_file"));
+      }
+    }
+    return files;
   }
 
   static ObjectNode readReport(Path reportFile) {

@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** The verdicts of {@code retest} by case and by group. */
-public record RetestOutput(String build, List<Entry> entries, int pendingCount) {
+public record RetestOutput(String build, List<Entry> entries, int pendingCount, int skippedCount) {
   /** One retested case. */
   public record Entry(Case retestedCase, RetestResult result) {}
 
@@ -31,7 +31,9 @@ public record RetestOutput(String build, List<Entry> entries, int pendingCount) 
     if (entries.stream().anyMatch(entry -> entry.result().reproduction() != null)) {
       return ExitCodes.ANOMALY;
     }
-    return verdicts.contains(Verdict.INCONCLUSIVE) ? ExitCodes.INCONCLUSIVE : ExitCodes.NO_ANOMALY;
+    return verdicts.contains(Verdict.INCONCLUSIVE) || skippedCount > 0
+        ? ExitCodes.INCONCLUSIVE
+        : ExitCodes.NO_ANOMALY;
   }
 
   public String renderJson() {
@@ -77,8 +79,10 @@ public record RetestOutput(String build, List<Entry> entries, int pendingCount) 
     if (entries.isEmpty()) {
       text.append("The report has no failing case.\n");
     }
-    if (pendingCount > 0) {
-      text.append("Pending findings among these:  ").append(pendingCount).append('\n');
+    if (skippedCount > 0) {
+      text.append("Pending findings that have no file and were not retested: ")
+          .append(skippedCount)
+          .append('\n');
     }
     return text.toString();
   }

@@ -54,7 +54,7 @@ public final class ShrinkDirectory {
 
   /** Writes the larger schedule whose cause differs from the case's, and returns its file. */
   public Path writeRetained(Case retained) throws IOException {
-    Path file = directory.resolve("retained").resolve(caseId + ".json");
+    Path file = directory.resolve(ReportPaths.getRetainedFile(caseId));
     CaseFormat.writeCase(file, retained);
     return file;
   }

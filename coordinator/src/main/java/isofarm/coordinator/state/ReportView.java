@@ -135,7 +135,8 @@ public final class ReportView {
         finding.publishedAfterSeconds,
         finding.upload.history().size(),
         finding.confirmation,
-        confirmed == null ? null : confirmed.schedule().size());
+        confirmed == null ? null : confirmed.schedule().size(),
+        finding.retained == null ? null : finding.retained.schedule().size());
   }
 
   private FindingSummary summarizeFinding(FindingRecord finding) {

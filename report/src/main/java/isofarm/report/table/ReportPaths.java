@@ -31,6 +31,10 @@ public final class ReportPaths {
     return "confirmed/" + caseId + ".json";
   }
 
+  public static String getRetainedFile(String caseId) {
+    return "retained/" + caseId + ".json";
+  }
+
   public static String getExportFile(String caseId, String extension) {
     return "exports/" + caseId + "." + extension;
   }

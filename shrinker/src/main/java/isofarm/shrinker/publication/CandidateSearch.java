@@ -40,7 +40,10 @@ final class CandidateSearch {
     }
     List<Recording> variants = Simplifier.listSimplifications(reduction);
     if (!start.schedule().isShort()) {
-      return Optional.of(variants.get(0));
+      // A counter that survives a reset can have been in the right phase by chance.
+      return mode == ReplayMode.FRESH || reduction.isRepeatable(1)
+          ? Optional.of(variants.get(0))
+          : Optional.empty();
     }
     double rate = reduction.getRate();
     Optional<Recording> removal = Optional.empty();
