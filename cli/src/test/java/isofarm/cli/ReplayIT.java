@@ -152,12 +152,12 @@ class ReplayIT {
   }
 
   @Test
-  void replayOnACrashingBuildIsInconclusive() throws Exception {
+  void replayOnACrashingBuildFails() throws Exception {
     Path campaign = writeStandinCampaign(directory, FAULTY + " --crashes 100", ISOLATION);
 
     Result result = runIsofarm(directory, "replay", caseFile, "--campaign", campaign);
 
-    assertThat(result.exitCode()).isEqualTo(ExitCodes.INCONCLUSIVE);
+    assertThat(result.exitCode()).isEqualTo(ExitCodes.ANOMALY);
     assertThat(result.stdout()).contains("diverged", "the target failed");
   }
 
@@ -236,6 +236,26 @@ class ReplayIT {
             .formatted(verdict));
 
     assertThat(ReportCases.readDirectory(laterReport).cases()).hasSize(expectedCaseCount);
+  }
+
+  @Test
+  void retestIncludesPendingFindingsAndRetainedSchedules(@TempDir Path laterReport)
+      throws Exception {
+    Files.copy(caseFile, laterReport.resolve("case.json"));
+    Files.copy(findingFile, laterReport.resolve("p1.finding"));
+    Files.writeString(
+        laterReport.resolve("report.json"),
+        """
+        {"format": 1, "cases": [{"file": "case.json", "retained_file": "case.json"}],
+         "pending": [{"id": "p1", "file": "p1.finding"}]}
+        """);
+
+    Result result =
+        runIsofarm(directory, "retest", laterReport, "--json", "--campaign", faultyCampaign);
+
+    assertThat(result.exitCode()).as(result.stderr()).isEqualTo(ExitCodes.ANOMALY);
+    assertThat(result.parseJson().path("cases").findValuesAsText("verdict"))
+        .containsExactly("still-failing", "still-failing", "still-failing");
   }
 
   private static void assertVerdict(String verdict, int exitCode, Object... options)

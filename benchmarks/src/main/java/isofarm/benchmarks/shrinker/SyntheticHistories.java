@@ -91,7 +91,8 @@ final class SyntheticHistories {
   private Request createOperation(int session) {
     boolean isWrite = random.nextBoolean();
     int owner = isWrite ? session : 1 + random.nextInt(SESSION_COUNT);
-    String key = "s" + owner + (isWrite ? "k" : "u") + random.nextInt(KEYS_PER_SESSION);
+    // A recorded or decoded history also holds each key once.
+    String key = ("s" + owner + (isWrite ? "k" : "u") + random.nextInt(KEYS_PER_SESSION)).intern();
     operationCount++;
     return isWrite
         ? new Request(Verb.PUT, key, "v" + operationCount)

@@ -146,6 +146,10 @@ public final class Reducer {
 
   private Optional<Recording> reduceCut(Recording cut, ReplayMode mode)
       throws InterruptedException {
+    if (cut.schedule().isShort()) {
+      // To abandon a short reduction would cost more, since the next effort repeats it.
+      context.startBudget(scaleByEffort(FIRST_CHEAP_BUDGET));
+    }
     Reduction reduction = new Reduction(context, cut, mode);
     if (mode == ReplayMode.FRESH) {
       reduction.setGainListener(freshListener);

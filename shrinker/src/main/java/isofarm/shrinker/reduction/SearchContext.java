@@ -31,7 +31,7 @@ public record SearchContext(
   /**
    * Without WAITS, a lock wait is detected by a timeout that is as long as this many statements.
    */
-  private static final int STATEMENTS_PER_TIMEOUT = 500;
+  private static final int STATEMENTS_PER_TIMEOUT = 200;
 
   /** Limits the replays from now on to the cost of {@code statementCount} statements. */
   public void startBudget(long statementCount) {
