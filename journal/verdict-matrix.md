@@ -33,7 +33,13 @@ In a third of the seeds all bugs share one type, fingerprint and cause. Its firs
 
 3,000 seeds then passed.
 
+## Cost
+
+With 220 findings and 20 retests a night, one report took 13 ms after 30 nights and 25 ms after 365, or 141 ms with the
+caches invalidated (single measurements on a loaded machine).
+
 ## Limits
 
 Bugs of one anomaly type that are never reduced share one provisional group, so only the first is `new`. A group that is
-new has no last good build: its case is not replayed on earlier bundles.
+new has no last good build: its case is not replayed on earlier bundles. A campaign that ends before it reduces a known
+bug's finding with an unseen fingerprint key reports a provisional `new` group.

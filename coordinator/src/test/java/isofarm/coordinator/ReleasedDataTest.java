@@ -50,6 +50,13 @@ class ReleasedDataTest {
 
     try (TestCluster cluster = new TestCluster(root, replicaCount, false)) {
       assertReleasedReplies(cluster.admin, name);
+
+      // The next leader has converted its own state, or has restarted on the converted one.
+      cluster.awaitOpenReplicas();
+      String leaderId = cluster.findLeaderId();
+      cluster.stopReplica(leaderId);
+      cluster.startReplica(leaderId);
+      assertReleasedReplies(cluster.admin, name);
     }
   }
 
