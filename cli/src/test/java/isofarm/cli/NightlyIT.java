@@ -149,16 +149,18 @@ class NightlyIT {
     assertThat(readReport().at("/groups/0/note").asText()).isEqualTo("ticket 42");
     assertThat(findGroup("g4").retests().get(0).result().controlReplays().hits()).isPositive();
 
-    runNight(3, "--crashes 100");
+    runNight(1, "--crashes 100");
     assertThat(listStatuses())
-        .containsExactlyInAnyOrder(keptGroup + " inconclusive", "g4 inconclusive");
+        .containsExactlyInAnyOrder(keptGroup + " inconclusive", "g4 inconclusive", "g5 new");
+    assertThat(findGroup("g5").anomaly()).isEqualTo("crash");
 
     // No seed ran, so even a night on which everything is fixed is inconclusive.
     runNight(3, "");
-    assertThat(listStatuses()).containsExactlyInAnyOrder(keptGroup + " fixed", "g4 fixed");
+    assertThat(listStatuses())
+        .containsExactlyInAnyOrder(keptGroup + " fixed", "g4 fixed", "g5 fixed");
 
     String lastNight = runNight(1, "--bug lost-update");
-    assertThat(listStatuses()).containsExactly("g4 regressed", keptGroup + " fixed");
+    assertThat(listStatuses()).containsExactly("g4 regressed", "g5 fixed", keptGroup + " fixed");
     runCommand(0, "group", "mute", "g4");
     runCommand(3, "submit", "--attach", lastNight, "--out", "out");
     assertThat(findGroup("g4").muted()).isTrue();
