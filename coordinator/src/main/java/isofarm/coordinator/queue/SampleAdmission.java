@@ -18,7 +18,7 @@ public final class SampleAdmission {
   private static final int WINDOW_SIZE = 1024;
 
   /** Below this pressure every sighting is admitted, so that similarity never excludes one. */
-  private static final double LOW_PRESSURE = 0.25;
+  private static final double LOW_PRESSURE = 0.5;
 
   /** The backlog limit is one reduction per slot, and at least this. */
   private static final int MIN_BACKLOG_LIMIT = 16;

@@ -130,7 +130,11 @@ final class CampaignRules {
 
   private static void endCampaign(
       FarmState state, CampaignRecord campaign, CampaignState endState) {
-    state.listLeases(campaign).forEach(lease -> LeaseRules.revokeLease(state, lease, null));
+    for (Lease lease : state.listLeases(campaign)) {
+      campaign.getJob(lease.getTask().getJobId()).interruptedMillis =
+          state.getNow() - lease.startMillis;
+      LeaseRules.revokeLease(state, lease, null);
+    }
     if (campaign.state == CampaignState.FUZZING) {
       campaign.fuzzEndMillis = state.getNow();
     }

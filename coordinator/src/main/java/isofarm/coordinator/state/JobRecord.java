@@ -22,6 +22,9 @@ final class JobRecord {
   /** Whether the last such attempt reproduced the finding. */
   boolean wasReproduced;
 
+  /** The age of the lease that the campaign's end revoked, or 0. */
+  long interruptedMillis;
+
   String describeFailures() {
     return failureCount + " attempts failed; the last: " + lastFailureCause;
   }

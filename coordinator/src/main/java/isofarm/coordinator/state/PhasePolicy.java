@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.work.TaskResult;
 import isofarm.coordinator.command.Command;
+import isofarm.coordinator.queue.Priority;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,11 @@ final class PhasePolicy {
   private static final double DRAIN_SHARE = 0.1;
 
   private static final long OFFSET_WINDOW_MILLIS = 30_000;
+
+  /** A crash or a history with hundreds of necessary commits takes up to 50 times the mean. */
+  private static final int STRAGGLER_FACTOR = 50;
+
+  private static final long MIN_STRAGGLER_MILLIS = 60_000;
 
   /** A drain waits this long for the spool of a silent worker. A later upload reopens it. */
   private static final long SPOOL_TIMEOUT_MILLIS = 10_000;
@@ -65,7 +71,26 @@ final class PhasePolicy {
   static boolean hasRequiredWork(FarmState state, CampaignRecord campaign) {
     return !campaign.seeds.pending.isEmpty()
         || campaign.seeds.countLeased() > 0
-        || state.getBacklog(campaign).countRequiredJobs() > 0;
+        || state.getBacklog(campaign).listEntries().stream()
+            .anyMatch(
+                entry -> entry.priority().isRequired() && !isStraggler(state, campaign, entry));
+  }
+
+  /** Returns whether a further sample of a key with a cause has run far longer than is usual. */
+  private static boolean isStraggler(
+      FarmState state, CampaignRecord campaign, Backlog.Entry entry) {
+    if (entry.priority() != Priority.SAMPLE || campaign.resumed) {
+      return false;
+    }
+    long meanMillis =
+        campaign.sightings.reduceMillis.values().stream().mapToLong(millis -> millis).sum()
+            / campaign.findingIds.size();
+    long runMillis =
+        entry.job().taskIds.stream()
+            .mapToLong(taskId -> state.getNow() - state.getLease(taskId).startMillis)
+            .min()
+            .orElse(entry.job().interruptedMillis);
+    return runMillis > Math.max(MIN_STRAGGLER_MILLIS, STRAGGLER_FACTOR * meanMillis);
   }
 
   private CampaignState choosePhase(FarmState state, CampaignRecord campaign) {

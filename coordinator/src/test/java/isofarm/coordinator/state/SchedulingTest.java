@@ -288,6 +288,22 @@ class SchedulingTest {
     assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.FINISHED);
   }
 
+  @Test
+  void drainStopsWaitingForAFurtherSampleThatTakesFarTooLong() {
+    farm.publishCase(campaignId, "key", "g");
+    farm.advanceSeconds(599, "a");
+    farm.addFinding(campaignId, "key");
+    farm.leaseTask("a");
+
+    farm.advanceSeconds(60, "a");
+    assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.DRAINING);
+    for (int second = 0; second < 3; second++) {
+      farm.advanceSeconds(1, "a");
+      assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.FINISHED);
+    }
+    assertThat(farm.getSummary(campaignId).unfinishedTaskCount()).isEqualTo(1);
+  }
+
   private Task leasePublishTask() {
     farm.addReducedFinding(campaignId, "v", "g");
     return farm.leaseTask("a");
