@@ -132,7 +132,12 @@ public final class Worker implements AutoCloseable {
       cores = List.of(config.cores().get(index));
       CpuAffinity.pinCurrentThread(cores.get(0));
     }
-    try (Slot slot = new Slot(index, context, StartConcurrency.forCores(cores))) {
+    // Added slots exist to overlap waits, and batches in each would multiply their memory.
+    StartConcurrency starts =
+        index < config.slotCount()
+            ? StartConcurrency.forCores(cores)
+            : StartConcurrency.createSerial();
+    try (Slot slot = new Slot(index, context, starts)) {
       while (!state.isStopping()) {
         Thread.sleep(slot.runNextTask().toMillis());
       }

@@ -177,7 +177,7 @@ final class SimulatedFarm implements WorkerClock, AutoCloseable {
                 (spec, unused) -> new Target(spec, this::startInstance, () -> {})));
     List<Slot> slots =
         IntStream.range(0, SLOT_COUNT)
-            .mapToObj(index -> new Slot(index, context, new StartConcurrency(() -> 1, () -> 1)))
+            .mapToObj(index -> new Slot(index, context, StartConcurrency.createSerial()))
             .toList();
     return new SimulatedWorker(workerDirectory, context, slots);
   }

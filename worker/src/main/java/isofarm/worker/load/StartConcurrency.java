@@ -31,6 +31,10 @@ public final class StartConcurrency {
     this.memoryShare = memoryShare;
   }
 
+  public static StartConcurrency createSerial() {
+    return new StartConcurrency(() -> 1, () -> 1);
+  }
+
   public static StartConcurrency forCores(List<Integer> cores) {
     return new StartConcurrency(
         new CoreLoad(cores)::measureBusyShare, MachineLoad::measureMemoryShare);

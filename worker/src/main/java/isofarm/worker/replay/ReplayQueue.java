@@ -31,7 +31,7 @@ final class ReplayQueue {
   private static final int OVERDUE_FACTOR = 2;
 
   /** The number of local durations that are kept; it spans two batches of instance starts. */
-  private static final int DURATION_COUNT = 8;
+  private static final int DURATION_COUNT = 16;
 
   /** The second replay spares a helper the round trip through the owner. */
   private static final int POSTED_PER_HELPER = 2;
