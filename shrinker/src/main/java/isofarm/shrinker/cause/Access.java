@@ -40,10 +40,12 @@ record Access(
     return isCommitted() && transaction.endIndex() < index;
   }
 
-  /** Concurrent writes may take effect in either order, as under timestamp ordering. */
+  /** Concurrent writes may take effect in either order, unless one waited for the other. */
   boolean mayFollow(Access other) {
-    return sharesTransaction(other)
-        ? stepIndex > other.stepIndex
-        : !isCommittedBefore(other.transaction.id());
+    if (sharesTransaction(other)) {
+      return stepIndex > other.stepIndex;
+    }
+    boolean hasOtherWaited = other.replyIndex > other.stepIndex;
+    return !isCommittedBefore(hasOtherWaited ? other.replyIndex + 1 : other.transaction.id());
   }
 }

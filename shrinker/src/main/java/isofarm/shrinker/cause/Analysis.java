@@ -7,7 +7,6 @@ import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.cause.Minimizer.CandidateTest;
 import isofarm.shrinker.cause.Need.Kind;
-import isofarm.shrinker.statistics.SequentialTest;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -100,8 +99,7 @@ final class Analysis {
       measured = current;
       rate = experiments.measureRate(getSteps(), effort.hitCount(), effort.missLimit());
       if (rate > 0) {
-        int missLimit =
-            SequentialTest.forAbsence(rate, effort.errorProbability()).countMissesToLow(0, 0);
+        int missLimit = effort.countSignificantMisses(rate);
         test = schedule -> experiments.findHit(schedule, missLimit);
         current = Minimizer.minimizeStructure(current, test);
       }
@@ -132,7 +130,10 @@ final class Analysis {
     CandidateTest reliableTest = schedule -> experiments.findReliableHit(unusedIndex -> schedule);
     for (List<Step> schedule : schedules) {
       Optional<Occurrence> hit = reliableTest.testCandidate(schedule);
-      if (hit.isPresent() && !Minimizer.isLong(hit.get())) {
+      // Tested twice: after a false positive, every step would seem necessary.
+      if (hit.isPresent()
+          && !Minimizer.isLong(hit.get())
+          && reliableTest.testCandidate(schedule).isPresent()) {
         test = reliableTest;
         rate = 1;
         current = Minimizer.minimizeStructure(hit.get(), test);

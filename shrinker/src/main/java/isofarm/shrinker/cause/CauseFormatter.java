@@ -50,7 +50,8 @@ final class CauseFormatter {
     return new Cause(
         failure instanceof TargetFailure.ErrorReply error
             ? error.anomaly() + ":" + Integer.toHexString(error.cause().hashCode())
-            : failure.anomaly() + joinNames(firstKind),
+            : (failure.proof().cycle().isEmpty() ? failure.anomaly() : "cycle")
+                + joinNames(firstKind),
         failure.anomaly() + joinNames(selectKeyNeeds(needs)),
         formatTitle(failure.anomaly().replace('-', ' '), needs),
         sentence + ". " + describeNeeds(needs));

@@ -1,6 +1,7 @@
 package isofarm.shrinker.cause;
 
 import isofarm.history.run.ReplayMode;
+import isofarm.shrinker.statistics.SequentialTest;
 
 /**
  * The repetitions of one analysis.
@@ -18,4 +19,12 @@ record Effort(ReplayMode mode, int hitCount, int missLimit, double errorProbabil
 
   /** Each hit costs a process start, and for a hang a statement timeout. */
   static final Effort FAILING_PROCESSES = new Effort(ReplayMode.ACCELERATED, 3, 24, 0.01);
+
+  /** Returns the misses that rule out a candidate, if the unedited schedule has {@code rate}. */
+  int countSignificantMisses(double rate) {
+    // After a miss in the series, the estimate is lowered by its relative standard error.
+    boolean hasMiss = rate < (hitCount + 1.0) / (hitCount + 2);
+    double floorRate = hasMiss ? rate * (1 - 1 / Math.sqrt(hitCount)) : rate;
+    return SequentialTest.forAbsence(floorRate, errorProbability).countMissesToLow(0, 0);
+  }
 }

@@ -4,6 +4,7 @@ import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.statistics.SequentialTest.Decision;
@@ -45,7 +46,10 @@ final class Experiments {
     while (missCounts.getOrDefault(releases, 0) < missLimit) {
       Optional<Occurrence> hit = replaySchedule(schedule);
       if (hit.isPresent()) {
-        return hit;
+        // A random abort must not become part of the schedule, so such a hit is repeated once.
+        return countFailures(hit.get().trace().getSteps()) > countFailures(schedule)
+            ? replaySchedule(schedule).or(() -> hit)
+            : hit;
       }
       missCounts.merge(releases, 1, Integer::sum);
     }
@@ -82,6 +86,10 @@ final class Experiments {
       }
     }
     return (hitCount + 1.0) / (runCount + 2);
+  }
+
+  private static long countFailures(List<Step> steps) {
+    return steps.stream().filter(step -> step.reply() instanceof Reply.Failure).count();
   }
 
   private Optional<Occurrence> replaySchedule(List<Step> schedule) throws InterruptedException {

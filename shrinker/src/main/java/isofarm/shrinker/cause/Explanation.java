@@ -7,23 +7,27 @@ import java.util.stream.Stream;
 
 /** A minimal occurrence and its needs. */
 record Explanation(Occurrence occurrence, List<Need> needs) {
-  private static final Set<Kind> FAULTS_AND_RACES =
-      Set.of(Kind.KILL, Kind.UNREACHABLE_NODE, Kind.RACE);
+  private static final Set<Kind> TIMING_DEPENDENT_KINDS =
+      Set.of(Kind.KILL, Kind.UNREACHABLE_NODE, Kind.RACE, Kind.DEADLOCK);
 
-  /** Without experiments, only a fault, a race or a large volume counts as a need. */
+  /** Without experiments, only a fault, a race, a deadlock or a large volume counts as a need. */
   static Explanation forRareOccurrence(Occurrence occurrence) {
     Stream<Need> evident =
         NeedExtractor.listNeeds(occurrence).stream()
-            .filter(need -> FAULTS_AND_RACES.contains(need.kind()) || Minimizer.isLong(occurrence));
+            .filter(
+                need ->
+                    TIMING_DEPENDENT_KINDS.contains(need.kind()) || Minimizer.isLong(occurrence));
     return new Explanation(
         occurrence, Stream.concat(evident, Stream.of(new Need(Kind.CHANCE))).toList());
   }
 
   /** Returns whether {@code other} still needs what distinguishes this one from other bugs. */
   boolean sharesTrigger(Explanation other) {
+    boolean hasState = needs.stream().anyMatch(need -> need.kind().rank == Need.Rank.STATE);
     return needs.stream()
         .map(Need::kind)
-        .filter(kind -> kind.isTrigger() || kind == Kind.SCAN || kind == Kind.ABORT)
+        .filter(
+            kind -> kind.isTrigger() || (!hasState && (kind == Kind.SCAN || kind == Kind.ABORT)))
         .allMatch(kind -> other.needs.stream().anyMatch(need -> need.kind() == kind));
   }
 }

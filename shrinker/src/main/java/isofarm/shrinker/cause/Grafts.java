@@ -8,66 +8,82 @@ import java.util.List;
 import java.util.Optional;
 
 /** Edits that test whether a phenomenon is only a special case of a more basic one. */
-final class Grafts {
+record Grafts(Trace trace, Access write, Access peer) {
   /** A schedule, and the phenomenon that it shows if the hypothesis is true. */
   record Graft(List<Step> schedule, Phenomenon phenomenon) {}
 
-  private Grafts() {}
-
   static Optional<Graft> findGraft(Phenomenon phenomenon, Occurrence occurrence) {
-    if (occurrence.core().size() != 2) {
-      return Optional.empty();
-    }
-    Access write = occurrence.core().get(0);
-    Access peer = occurrence.core().get(1);
-    ScheduleEditor editor = new ScheduleEditor(occurrence.trace());
-    Request put = new Request(Verb.PUT, peer.key(), "graft" + Request.ELEMENT_TERMINATOR);
-    Optional<Graft> withoutDelete =
-        write.verb() == Verb.DELETE
-            ? createGraft(
-                new ScheduleEditor(occurrence.trace()).replaceRequest(write.stepIndex(), put),
-                Phenomenon.STALE_READ)
-            : Optional.empty();
-    Transaction blocker = occurrence.trace().findTransaction(peer.replyIndex());
-    if (phenomenon == Phenomenon.UNBLOCKED_WRITE
-        && blocker != null
-        && blocker.id() != peer.transaction().id()
-        && peer.replyIndex() < write.stepIndex()) {
-      // A read that waited may keep its earlier position, and miss the blocker's write too.
-      return createGraft(
-          editor
-              .removeStatement(write.stepIndex())
-              .insertBefore(peer.replyIndex(), ScheduleEditor.createStep(blocker.session(), put)),
-          Phenomenon.SNAPSHOT_READ);
-    }
+    List<Access> core = occurrence.core();
+    return core.size() == 2
+        ? new Grafts(occurrence.trace(), core.get(0), core.get(1)).chooseGraft(phenomenon)
+        : Optional.empty();
+  }
+
+  private Optional<Graft> chooseGraft(Phenomenon phenomenon) {
     return switch (phenomenon) {
-      // The key may be absent for another reason than the delete.
-      case DIRTY_READ -> withoutDelete;
-      // The read may return the write even before its commit.
-      case READ_AFTER_SNAPSHOT ->
-          withoutDelete.or(
-              () ->
-                  createGraft(
-                      editor.moveStep(write.commitIndex(), peer.replyIndex()),
-                      Phenomenon.DIRTY_READ));
-      // Other transactions may miss the write too, after its commit.
-      case MISSED_OWN_WRITE ->
-          createGraft(
-              editor.moveToNewTransaction(
-                  peer.transaction(), peer.stepIndex(), peer.transaction().endIndex()),
-              Phenomenon.STALE_READ);
-      // A new transaction may miss the write too.
-      case SNAPSHOT_READ ->
-          createGraft(
-              editor.moveToNewTransaction(peer.transaction(), peer.stepIndex(), peer.stepIndex()),
-              Phenomenon.STALE_READ);
-      // A write in the position of the read may be unprotected too.
+      case DIRTY_READ -> replaceDelete();
+      case READ_AFTER_SNAPSHOT -> replaceDelete().or(this::delayCommit);
+      case MISSED_OWN_WRITE -> readInNewTransaction(peer.transaction().endIndex());
+      case SNAPSHOT_READ -> readInNewTransaction(peer.stepIndex());
       case UNBLOCKED_READ, UNBLOCKED_WRITE ->
-          createGraft(editor.replaceRequest(peer.stepIndex(), put), Phenomenon.UNBLOCKED_OVERWRITE);
-      case UNVALIDATED_READ_OF_WRITER, UNVALIDATED_READ ->
-          createGraft(editor.replaceRequest(peer.stepIndex(), put), Phenomenon.CONCURRENT_WRITES);
+          moveWriteToBlocker().or(() -> replaceRead(Phenomenon.UNBLOCKED_OVERWRITE));
+      case UNVALIDATED_READ, UNVALIDATED_READ_OF_WRITER ->
+          replaceRead(Phenomenon.CONCURRENT_WRITES);
       default -> Optional.empty();
     };
+  }
+
+  /** The key may be absent for another reason than the delete. */
+  private Optional<Graft> replaceDelete() {
+    return write.verb() == Verb.DELETE
+        ? createGraft(
+            new ScheduleEditor(trace).replaceRequest(write.stepIndex(), createPut()),
+            Phenomenon.STALE_READ)
+        : Optional.empty();
+  }
+
+  /** The read may return the write even before its commit. */
+  private Optional<Graft> delayCommit() {
+    return createGraft(
+        new ScheduleEditor(trace).moveStep(write.commitIndex(), peer.replyIndex()),
+        Phenomenon.DIRTY_READ);
+  }
+
+  /** A new transaction after {@code index} may miss the write too. */
+  private Optional<Graft> readInNewTransaction(int index) {
+    return createGraft(
+        new ScheduleEditor(trace).moveToNewTransaction(peer.transaction(), peer.stepIndex(), index),
+        Phenomenon.STALE_READ);
+  }
+
+  /** A write in the position of the read may be unprotected too. */
+  private Optional<Graft> replaceRead(Phenomenon phenomenon) {
+    return createGraft(
+        new ScheduleEditor(trace).replaceRequest(peer.stepIndex(), createPut()), phenomenon);
+  }
+
+  /** A read that waited may keep its earlier position, and miss its blocker's write too. */
+  private Optional<Graft> moveWriteToBlocker() {
+    int wakeIndex = peer.replyIndex();
+    Transaction blocker = trace.findTransaction(wakeIndex);
+    boolean isQueuedBehindRead =
+        peer.stepIndex() < write.stepIndex() && write.stepIndex() <= wakeIndex;
+    if (blocker == null
+        || blocker.id() == peer.transaction().id()
+        || trace.findCommitIndex(blocker) != wakeIndex
+        || isQueuedBehindRead) {
+      return Optional.empty();
+    }
+    return createGraft(
+        new ScheduleEditor(trace)
+            .removeStatement(write.stepIndex())
+            .replaceRequest(wakeIndex, Request.COMMIT)
+            .insertBefore(wakeIndex, ScheduleEditor.createStep(blocker.session(), createPut())),
+        Phenomenon.SNAPSHOT_READ);
+  }
+
+  private Request createPut() {
+    return new Request(Verb.PUT, peer.key(), trace.findUnusedName() + Request.ELEMENT_TERMINATOR);
   }
 
   private static Optional<Graft> createGraft(ScheduleEditor editor, Phenomenon phenomenon) {

@@ -8,6 +8,7 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
 import isofarm.history.step.Verb;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.stream.IntStream;
 
@@ -46,6 +47,7 @@ final class InterleavingEdits {
     }
     if (step.isBlocked()) {
       removeWait(transaction, index);
+      removeWaiter(transaction, index);
     }
     if (index == transaction.id()) {
       simplifyTransaction(transaction);
@@ -74,7 +76,7 @@ final class InterleavingEdits {
             .toArray();
     if (earlierIndexes.length > 0 && earlierIndexes[earlierIndexes.length - 1] < index - 1) {
       addCandidate().moveStep(index, earlierIndexes[earlierIndexes.length - 1]);
-      moveSteps(IntList.of(earlierIndexes), index - 1);
+      addCandidate().moveSteps(IntList.of(earlierIndexes), index - 1);
       addCandidate().moveStep(earlierIndexes[earlierIndexes.length - 1], index - 1);
     }
   }
@@ -89,6 +91,19 @@ final class InterleavingEdits {
     }
   }
 
+  /** Removes a waiting transaction, and delays the statements that were queued behind it. */
+  private void removeWaiter(Transaction transaction, int index) {
+    int replyIndex = Math.min(index + trace.getStep(index).delay(), trace.countSteps() - 1);
+    IntList queued =
+        IntArrayList.toList(
+            IntStream.range(index + 1, replyIndex)
+                .filter(
+                    later ->
+                        trace.getStep(later).isBlocked()
+                            && later + trace.getStep(later).delay() > replyIndex));
+    addCandidate().removeTransaction(transaction).moveSteps(queued, replyIndex);
+  }
+
   private void simplifyTransaction(Transaction transaction) {
     IntList indexes = transaction.stepIndexes();
     if (trace.reusesSession(transaction)) {
@@ -99,8 +114,8 @@ final class InterleavingEdits {
           .insertAfter(trace.countSteps(), createStep(transaction.session(), Request.COMMIT));
     }
     if (!Trace.isSerial(transaction)) {
-      moveSteps(indexes, transaction.id());
-      moveSteps(indexes, indexes.getInt(indexes.size() - 1));
+      addCandidate().moveSteps(indexes, transaction.id());
+      addCandidate().moveSteps(indexes, indexes.getInt(indexes.size() - 1));
       boolean skipsStatement =
           IntStream.range(transaction.id(), indexes.getInt(1))
               .anyMatch(index -> !trace.getStep(index).hasVerb(Verb.BEGIN));
@@ -108,11 +123,6 @@ final class InterleavingEdits {
         addCandidate().moveStep(transaction.id(), indexes.getInt(1) - 1);
       }
     }
-  }
-
-  private void moveSteps(IntList indexes, int destinationIndex) {
-    ScheduleEditor editor = addCandidate();
-    indexes.forEach(index -> editor.moveStep(index, destinationIndex));
   }
 
   private void moveToNewSession(Transaction transaction) {

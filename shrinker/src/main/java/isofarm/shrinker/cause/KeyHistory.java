@@ -117,7 +117,7 @@ final class KeyHistory {
             .thenComparing(each -> !each.sharesTransaction(read))
             .thenComparing(Access::commitIndex);
     for (Access write : erasures.isEmpty() ? List.<Access>of() : writes) {
-      if (write.isCommittedBefore(read.transaction().id())) {
+      if (write.value() != null && write.isCommittedBefore(read.transaction().id())) {
         streamExplanations(read, write)
             .min(plausibility)
             .filter(each -> splitValue(each).isEmpty())

@@ -5,6 +5,7 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
 import isofarm.history.step.Verb;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -99,8 +100,12 @@ final class ScheduleEditor {
 
   /** Releases the step at {@code index} after the steps at {@code destinationIndex}. */
   ScheduleEditor moveStep(int index, int destinationIndex) {
-    List<Step> moved = List.copyOf(slots.get(index));
-    removeStep(index);
+    return moveSteps(IntList.of(index), destinationIndex);
+  }
+
+  ScheduleEditor moveSteps(IntList indexes, int destinationIndex) {
+    List<Step> moved = indexes.intStream().mapToObj(slots::get).flatMap(List::stream).toList();
+    indexes.forEach(this::removeStep);
     for (Step step : moved) {
       insertAfter(destinationIndex, removeDelay(step));
     }

@@ -187,6 +187,7 @@ final class Trace {
   }
 
   private int getReplyIndex(Statement statement) {
-    return statement.replyStepIndex() + getStep(statement.replyStepIndex()).delay();
+    int index = statement.replyStepIndex();
+    return Math.min(index + getStep(index).delay(), countSteps() - 1);
   }
 }
