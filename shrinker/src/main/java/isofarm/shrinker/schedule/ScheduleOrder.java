@@ -14,12 +14,12 @@ public final class ScheduleOrder {
   private static final Comparator<List<Step>> ORDER =
       Comparator.comparing(ScheduleOrder::measureSize, Arrays::compare)
           .thenComparing(ScheduleOrder::measureReadability, Arrays::compare)
-          .thenComparing(ScheduleOrder::formatActions);
+          .thenComparing(ScheduleOrder::compareActions);
 
   private ScheduleOrder() {}
 
   public static boolean isSmaller(List<Step> candidate, List<Step> current) {
-    return ORDER.compare(candidate, current) < 0;
+    return !candidate.equals(current) && ORDER.compare(candidate, current) < 0;
   }
 
   private static long[] measureSize(List<Step> steps) {
@@ -53,10 +53,17 @@ public final class ScheduleOrder {
     return steps.stream().filter(predicate).count();
   }
 
-  /** The session is one character, so that session numbers compare numerically. */
-  private static String formatActions(List<Step> steps) {
-    StringBuilder text = new StringBuilder();
-    steps.forEach(step -> text.append((char) step.session()).append(step.action()));
-    return text.toString();
+  /** Compares the first steps that differ in two schedules of equal length. */
+  private static int compareActions(List<Step> first, List<Step> second) {
+    for (int index = 0; index < first.size(); index++) {
+      Step one = first.get(index);
+      Step other = second.get(index);
+      if (one.session() != other.session()) {
+        return Integer.compare(one.session(), other.session());
+      } else if (!one.action().equals(other.action())) {
+        return one.action().toString().compareTo(other.action().toString());
+      }
+    }
+    return 0;
   }
 }
