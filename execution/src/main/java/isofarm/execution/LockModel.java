@@ -47,8 +47,11 @@ final class LockModel {
     }
     int strongestMode = -1;
     for (Map.Entry<Integer, List<Request>> holder : accesses.entrySet()) {
+      if (holder.getKey() == session) {
+        continue;
+      }
       for (Request held : holder.getValue()) {
-        if (holder.getKey() != session && haveCommonKey(request, held)) {
+        if (haveCommonKey(request, held)) {
           strongestMode = Math.max(strongestMode, getLockMode(held));
         }
       }

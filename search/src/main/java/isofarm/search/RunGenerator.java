@@ -14,24 +14,28 @@ import isofarm.search.dispatch.Plan;
 import isofarm.search.feedback.PatternCoverage;
 import isofarm.search.feedback.RoundLog;
 import isofarm.search.plan.ContinuousPlan;
+import isofarm.search.plan.PlanListener;
 import isofarm.search.plan.RoundPlan;
 import isofarm.search.proxy.ProxySource;
 import isofarm.search.strategy.StrategyName;
 import isofarm.search.swarm.SeededRandom;
+import isofarm.search.swarm.Settings;
 import isofarm.search.swarm.SettingsSampler;
 import isofarm.search.workload.Workload;
 import isofarm.target.Feature;
 import isofarm.target.TargetInfo;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The statements of one run, and the statistics and feedback of their replies. Does no I/O. */
-final class RunGenerator {
+final class RunGenerator implements PlanListener {
   private final PatternCoverage coverage = new PatternCoverage();
   private final RoundLog rounds = new RoundLog();
+  private final List<Integer> clearingSteps = new ArrayList<>();
   private final @Nullable Dispatcher dispatcher;
   private final RunTally tally;
 
@@ -40,7 +44,9 @@ final class RunGenerator {
     TargetInfo target = selectUsableFeatures(campaign, info, strategy);
     SeededRandom random = new SeededRandom(seed);
     Workload workload = new Workload(target, campaign.isolation(), campaign.model(), random);
-    SettingsSampler sampler = new SettingsSampler(parameters.weights(), target.features(), random);
+    SettingsSampler sampler =
+        new SettingsSampler(
+            parameters.weights(), target.features(), new SeededRandom(random.drawSeed()));
     DispatchLimits limits =
         new DispatchLimits(
             parameters.sessionCount(),
@@ -49,7 +55,8 @@ final class RunGenerator {
             parameters.spanLimit());
     Plan plan =
         strategy.usesRounds()
-            ? new RoundPlan(workload, sampler, strategy, limits.operationCount(), rounds::addRound)
+            ? new RoundPlan(
+                workload, sampler::drawRoundSpec, strategy, limits.operationCount(), this)
             : new ContinuousPlan(workload, sampler, strategy, limits);
     dispatcher = new Dispatcher(plan, limits, random);
     tally = new RunTally(new ContentionGuard(dispatcher), coverage);
@@ -59,6 +66,26 @@ final class RunGenerator {
   RunGenerator(ProxySource proxy) {
     dispatcher = null;
     tally = new RunTally(proxy, coverage);
+  }
+
+  @Override
+  public void acceptRound(Settings settings, int stepIndex) {
+    rounds.addRound(settings, stepIndex);
+  }
+
+  @Override
+  public void acceptClearing(int stepIndex) {
+    clearingSteps.add(stepIndex);
+  }
+
+  /**
+   * Returns the steps, since the last call, at which all keys were deleted. The prefix before each
+   * needs its own check, because the deletes could explain its nil reads.
+   */
+  List<Integer> takeClearingSteps() {
+    List<Integer> stepIndexes = List.copyOf(clearingSteps);
+    clearingSteps.clear();
+    return stepIndexes;
   }
 
   StatementSource getSource() {

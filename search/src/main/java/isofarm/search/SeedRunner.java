@@ -150,6 +150,9 @@ public final class SeedRunner {
   }
 
   private List<Anomaly> checkPrefix(List<Step> steps) {
+    for (int stepIndex : generator.takeClearingSteps()) {
+      checkPrefix(steps.subList(0, Math.min(stepIndex, steps.size())));
+    }
     List<Anomaly> anomalies = Checker.checkSteps(steps, model).anomalies();
     List<Failure> newFailures = new ArrayList<>();
     for (Anomaly anomaly : anomalies) {

@@ -4,10 +4,21 @@ import static isofarm.search.SearchFixtures.FULL_TARGET;
 import static isofarm.search.SearchFixtures.createCampaign;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import isofarm.base.Json;
+import isofarm.config.Campaign;
 import isofarm.execution.Release;
 import isofarm.history.run.RunParameters;
+import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
+import isofarm.search.dispatch.Progress;
+import isofarm.search.dispatch.Stage;
+import isofarm.search.plan.RoundPlan;
+import isofarm.search.strategy.StrategyName;
 import isofarm.search.swarm.Parameter;
+import isofarm.search.swarm.RoundSpec;
+import isofarm.search.swarm.SeededRandom;
+import isofarm.search.swarm.SettingsSampler;
+import isofarm.search.workload.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Tests the effect of single swarm parameters on the released statements. */
@@ -113,6 +125,7 @@ class RoundShapeTest {
             Parameter.STRATEGY,
             Parameter.CYCLE_LENGTH,
             Parameter.DENSE,
+            Parameter.BUILD_UP,
             Parameter.FAN_OUT,
             Parameter.OVERLAP,
             Parameter.BYSTANDERS,
@@ -128,5 +141,77 @@ class RoundShapeTest {
     assertThat(countPeakOpenTransactions(weights)).isEqualTo(2);
     weights.put("star", List.of(0, 1));
     assertThat(countPeakOpenTransactions(weights)).isGreaterThanOrEqualTo(5);
+  }
+
+  @Test
+  void buildUpsDeleteThousandsOfRowsWithinABoundedShare() {
+    RunParameters parameters =
+        new RunParameters(
+            RunParameters.FORMAT,
+            "portfolio",
+            24,
+            300_000,
+            Duration.ofHours(1),
+            1,
+            0,
+            Map.of("build-up", List.of(0, 0, 1, 0, 0, 0)));
+    List<Release> releases =
+        new ScriptedTarget(0, Integer.MAX_VALUE)
+            .executeRun(
+                new RunGenerator(createCampaign("portfolio", 0, null), FULL_TARGET, 1, parameters)
+                    .getSource());
+    List<Request> bulkRequests =
+        releases.stream()
+            .map(Release::request)
+            .filter(request -> request.first().startsWith("|"))
+            .toList();
+    Map<String, Integer> deleteCountsByKeySpace = new HashMap<>();
+    bulkRequests.stream()
+        .filter(request -> request.verb() == Verb.DELETE)
+        .map(Request::first)
+        .forEach(
+            key ->
+                deleteCountsByKeySpace.merge(
+                    key.substring(0, key.lastIndexOf('|')), 1, Integer::sum));
+
+    assertThat(Collections.max(deleteCountsByKeySpace.values())).isGreaterThan(2_048);
+    assertThat(bulkRequests.size()).isLessThan(releases.size() / 4);
+  }
+
+  @Test
+  void serializedSpecFixesARound() throws Exception {
+    RoundSpec spec =
+        new SettingsSampler(Map.of(), FULL_TARGET.features(), new SeededRandom(5)).drawRoundSpec();
+    RoundSpec copy = Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(spec), RoundSpec.class);
+
+    assertThat(listPlannedVerbs(copy, 2))
+        .isEqualTo(listPlannedVerbs(spec, 1))
+        .isNotEqualTo(listPlannedVerbs(new RoundSpec(spec.seed() + 1, spec.settings()), 1));
+  }
+
+  /** Returns the verbs of the first concurrent stage of a run that starts with {@code spec}. */
+  private static List<Verb> listPlannedVerbs(RoundSpec spec, long runSeed) {
+    Campaign campaign = createCampaign("portfolio", 0, null);
+    Workload workload =
+        new Workload(
+            FULL_TARGET, campaign.isolation(), campaign.model(), new SeededRandom(runSeed));
+    RoundPlan plan =
+        new RoundPlan(
+            workload,
+            () -> spec,
+            StrategyName.PORTFOLIO,
+            1,
+            SearchFixtures.createGenerator(campaign, FULL_TARGET, runSeed));
+    Stage stage =
+        Stream.generate(() -> plan.createStage(new Progress(0, 0, 24, 1)))
+            .filter(each -> each.concurrency() > 1)
+            .findFirst()
+            .orElseThrow();
+    List<Verb> verbs = new ArrayList<>();
+    stage
+        .programs()
+        .forEachRemaining(
+            program -> program.statements().forEach(each -> verbs.add(each.request().verb())));
+    return verbs;
   }
 }

@@ -109,7 +109,9 @@ class RunGeneratorTest {
       } else if (request.verb().isWrite()) {
         boolean isList = request.verb() == Verb.APPEND;
         assertThat(request.verb() == Verb.DELETE || values.add(request.second())).isTrue();
-        assertThat(isListByKey.computeIfAbsent(key, unused -> isList)).isEqualTo(isList);
+        if (request.verb() != Verb.DELETE) {
+          assertThat(isListByKey.computeIfAbsent(key, unused -> isList)).isEqualTo(isList);
+        }
         assertThat(
                 listSizes.merge(key, request.second().length(), isList ? Integer::sum : Math::max))
             .isLessThanOrEqualTo(64 * 1024);

@@ -34,33 +34,39 @@ public record Subject(
   /** An in-process run is too fast for the time-based choice of run lengths. */
   private static final int MUTANT_OPERATION_COUNT = 20_000;
 
+  /** Gives the largest threshold about the run length of a campaign on the stand-in. */
+  private static final int OPERATIONS_PER_THRESHOLD = 24;
+
   /** Returns every fault under every one of {@code triggers}. */
   public static List<Subject> listMutants(List<Trigger> triggers) {
     List<Subject> subjects = new ArrayList<>();
     for (Fault fault : Fault.values()) {
-      String level = fault.isSerializable() ? "serializable" : "snapshot-isolation";
-      Campaign campaign =
-          Campaign.forTarget(
-                  "mutant",
-                  TargetSpec.forCommand(List.of("unused")),
-                  IsolationLevel.parseName(level),
-                  ConsistencyModel.parseName(level))
-              .withSearch(
-                  new SearchSettings(
-                      SessionRange.DEFAULT,
-                      "portfolio",
-                      0,
-                      MUTANT_OPERATION_COUNT,
-                      List.of(),
-                      List.of()));
       for (Trigger trigger : triggers) {
         String name = EnumNames.formatName(fault) + "/" + trigger.getName();
         subjects.add(
             new Subject(
-                name, "mutants", false, campaign, () -> new MutantInstance(fault, trigger)));
+                name,
+                "mutants",
+                false,
+                createMutantCampaign(fault, trigger),
+                () -> new MutantInstance(fault, trigger)));
       }
     }
     return subjects;
+  }
+
+  private static Campaign createMutantCampaign(Fault fault, Trigger trigger) {
+    String level = fault.isSerializable() ? "serializable" : "snapshot-isolation";
+    int operationCount =
+        Math.max(MUTANT_OPERATION_COUNT, OPERATIONS_PER_THRESHOLD * trigger.getThreshold());
+    return Campaign.forTarget(
+            "mutant",
+            TargetSpec.forCommand(List.of("unused")),
+            IsolationLevel.parseName(level),
+            ConsistencyModel.parseName(level))
+        .withSearch(
+            new SearchSettings(
+                SessionRange.DEFAULT, "portfolio", 0, operationCount, List.of(), List.of()));
   }
 
   public Target openTarget(Path workDirectory) {

@@ -69,9 +69,23 @@ class MutantSearchTest {
         "commit-misses-write/other-DELETE",
         "reads-newer-version/maintenance-meanwhile",
         "validation-misses-read/own-scanned-rows>100",
-        "ignores-exclusive-lock/other-GETFORUPDATE"
+        "ignores-exclusive-lock/other-GETFORUPDATE",
+        "commit-misses-write/store-emptied"
       })
   void findsBugInOptionalFeature(String name) throws Exception {
     assertThat(runTrial(name, 300_000, List.of()).isMiss()).isFalse();
+  }
+
+  /** Each name needs another kind of build-up. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "validation-misses-read/own-scanned-rows>2048",
+        "commit-misses-write/key-versions>2048",
+        "update-misses-write/commits-after-other>2048",
+        "ignores-exclusive-lock/other-operations>2048"
+      })
+  void findsBugAboveLargeThreshold(String name) throws Exception {
+    assertThat(runTrial(name, 10_000_000, List.of()).isMiss()).isFalse();
   }
 }

@@ -106,7 +106,13 @@ public final class FuzzCommand implements Callable<Integer> {
             throw new InvalidInputException(
                 "expected an object with run parameters under 'parameters'");
           }
-          return Json.MAPPER.treeToValue(stored, RunParameters.class);
+          RunParameters parameters = Json.MAPPER.treeToValue(stored, RunParameters.class);
+          if (parameters.format() != RunParameters.FORMAT) {
+            throw new InvalidInputException(
+                "the run parameters have generator format %d, but this version has format %d and generates other statements from the same seed; use 'isofarm replay' on the case, or the version that wrote the file"
+                    .formatted(parameters.format(), RunParameters.FORMAT));
+          }
+          return parameters;
         });
   }
 }

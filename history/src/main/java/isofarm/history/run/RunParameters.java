@@ -8,7 +8,8 @@ import java.util.Map;
 /**
  * The stored parameters that fix a run together with its seed and the target's features.
  *
- * @param format the version of the generator that interprets these parameters
+ * @param format the version of the generator for which these parameters were chosen; a later one
+ *     accepts them, but generates other statements
  * @param strategy the campaign's strategy name
  * @param operationCount the number of operations after which no transaction begins
  * @param timeLimit truncates a run on a slow target; it never changes the released statements
@@ -26,12 +27,12 @@ public record RunParameters(
     int raceWidth,
     int spanLimit,
     Map<String, List<Integer>> weights) {
-  public static final int FORMAT = 1;
+  public static final int FORMAT = 2;
 
   public RunParameters {
-    if (format != FORMAT) {
+    if (format < 1 || format > FORMAT) {
       throw new InvalidInputException(
-          "run parameters have format " + format + "; this version reads format " + FORMAT);
+          "run parameters have format " + format + "; this version reads formats 1 to " + FORMAT);
     }
   }
 
@@ -45,5 +46,11 @@ public record RunParameters(
         raceWidth,
         spanLimit,
         weights);
+  }
+
+  /** Returns these parameters for a run of this version's generator. */
+  public RunParameters withCurrentFormat() {
+    return new RunParameters(
+        FORMAT, strategy, sessionCount, operationCount, timeLimit, raceWidth, spanLimit, weights);
   }
 }

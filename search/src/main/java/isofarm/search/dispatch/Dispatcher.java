@@ -36,6 +36,11 @@ public final class Dispatcher implements StatementSource {
   /** Ends a run whose transactions fail before their first operation. */
   private static final long STEPS_PER_OPERATION_LIMIT = 20;
 
+  /**
+   * After this many steps with a lock waiter, each of which costs a probe, parked stages go first.
+   */
+  private static final int WAIT_STEP_LIMIT = 200;
+
   private final Plan plan;
   private final DispatchLimits limits;
   private final SeededRandom random;
@@ -53,6 +58,8 @@ public final class Dispatcher implements StatementSource {
   private int operationCount;
   private int racedCount;
   private int blockedCount;
+  private int outstandingCount;
+  private int lastUnblockedStep;
   private @Nullable RunningProgram lastReleased;
 
   public Dispatcher(Plan plan, DispatchLimits limits, SeededRandom random) {
@@ -74,6 +81,9 @@ public final class Dispatcher implements StatementSource {
     if (racedCount == 0 && lastReleased != null && lastReleased.isOutstanding()) {
       blockedCount++;
     }
+    if (outstandingCount == 0) {
+      lastUnblockedStep = stepCount;
+    }
     admitPrograms();
     RunningProgram task = selectTask();
     lastReleased = task;
@@ -88,6 +98,7 @@ public final class Dispatcher implements StatementSource {
     }
     Request request = task.releaseRequest(session);
     tasksBySession.put(session.number, task);
+    outstandingCount++;
     stepCount++;
     operationCount += request.verb().isOperation() ? 1 : 0;
     return new Release(session.number, request, drawRace());
@@ -96,6 +107,7 @@ public final class Dispatcher implements StatementSource {
   @Override
   public void acceptReply(int sessionNumber, Reply reply) {
     RunningProgram task = Objects.requireNonNull(tasksBySession.get(sessionNumber));
+    outstandingCount--;
     Request request = task.getNextStatement().request();
     if (task.isInTransaction()) {
       recordOutcome(task, request.verb(), reply);
@@ -165,7 +177,12 @@ public final class Dispatcher implements StatementSource {
     }
     isProbingLimit = random.drawChance(LIMIT_PROBE_PERCENT);
     Stage stage =
-        plan.createStage(stepCount, blockedCount, sessions.countIdleSessions(), isEnding());
+        plan.createStage(
+            new Progress(
+                stepCount,
+                blockedCount,
+                sessions.countIdleSessions(),
+                isEnding() ? 0 : limits.operationCount() - operationCount));
     return stage == null ? null : new RunningStage(stage);
   }
 
@@ -182,12 +199,13 @@ public final class Dispatcher implements StatementSource {
   }
 
   private @Nullable RunningProgram selectTask() {
-    RunningProgram task = selectTask(current);
+    boolean prefersParked = stepCount - lastUnblockedStep > WAIT_STEP_LIMIT;
+    RunningProgram task = prefersParked ? null : selectTask(current);
     for (Iterator<RunningStage> parked = parkedStages.iterator();
         task == null && parked.hasNext(); ) {
       task = selectTask(parked.next());
     }
-    return task;
+    return task == null && prefersParked ? selectTask(current) : task;
   }
 
   /** Selects among the background programs and those of {@code owner}. */

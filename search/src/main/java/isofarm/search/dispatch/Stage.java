@@ -1,8 +1,10 @@
 package isofarm.search.dispatch;
 
+import isofarm.search.strategy.RankedStrategy;
 import isofarm.search.strategy.Strategy;
 import isofarm.search.workload.Program;
 import java.util.Iterator;
+import java.util.List;
 
 /**
  * Programs that are scheduled together. The next stage starts when they have all finished, or when
@@ -17,4 +19,11 @@ public record Stage(
     Strategy strategy,
     Injector injector,
     boolean reusesSessions,
-    StageObserver observer) {}
+    StageObserver observer) {
+  /** Returns a stage that runs {@code programs} one after another. */
+  public static Stage forSerialPrograms(
+      List<Program> programs, Injector injector, boolean reusesSessions) {
+    return new Stage(
+        programs.iterator(), 1, new RankedStrategy(), injector, reusesSessions, StageObserver.NONE);
+  }
+}

@@ -16,7 +16,7 @@ import java.util.Set;
 record LevelRange(String feature, Parameter parameter, int firstLevel, int endLevel) {
   /** The levels of these parameters are alternatives; those of the others are magnitudes. */
   private static final Set<Parameter> CATEGORICAL =
-      Set.of(Parameter.STRATEGY, Parameter.SPELLING, Parameter.KEY_REUSE);
+      Set.of(Parameter.STRATEGY, Parameter.SPELLING, Parameter.KEY_REUSE, Parameter.BUILD_UP);
 
   /** Omitting a setting that more rounds have would leave little of the search. */
   private static final double MAXIMUM_DEFAULT_SHARE = 0.75;

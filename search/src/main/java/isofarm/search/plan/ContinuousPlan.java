@@ -3,6 +3,7 @@ package isofarm.search.plan;
 import isofarm.search.dispatch.DispatchLimits;
 import isofarm.search.dispatch.Injector;
 import isofarm.search.dispatch.Plan;
+import isofarm.search.dispatch.Progress;
 import isofarm.search.dispatch.Stage;
 import isofarm.search.dispatch.StageObserver;
 import isofarm.search.strategy.PctStrategy;
@@ -54,9 +55,8 @@ public final class ContinuousPlan implements Plan {
   }
 
   @Override
-  public @Nullable Stage createStage(
-      int stepIndex, int blockedCount, int idleSessionCount, boolean isEnding) {
-    if (isEnding) {
+  public @Nullable Stage createStage(Progress progress) {
+    if (progress.isEnding()) {
       return null;
     }
     SeededRandom random = workload.getRandom();

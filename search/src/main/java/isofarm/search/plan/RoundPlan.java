@@ -2,6 +2,7 @@ package isofarm.search.plan;
 
 import isofarm.search.dispatch.Injector;
 import isofarm.search.dispatch.Plan;
+import isofarm.search.dispatch.Progress;
 import isofarm.search.dispatch.Stage;
 import isofarm.search.dispatch.StageObserver;
 import isofarm.search.strategy.DemotionStrategy;
@@ -14,11 +15,12 @@ import isofarm.search.strategy.SurwStrategy;
 import isofarm.search.strategy.UniformStrategy;
 import isofarm.search.swarm.DensePolicy;
 import isofarm.search.swarm.Parameter;
+import isofarm.search.swarm.RoundSpec;
 import isofarm.search.swarm.SeededRandom;
 import isofarm.search.swarm.Settings;
-import isofarm.search.swarm.SettingsSampler;
 import isofarm.search.swarm.SizePolicy;
 import isofarm.search.workload.AuxiliaryPrograms;
+import isofarm.search.workload.BulkPrograms;
 import isofarm.search.workload.CycleShape;
 import isofarm.search.workload.CycleTransactions;
 import isofarm.search.workload.KeyGroup;
@@ -28,12 +30,14 @@ import isofarm.search.workload.RoundContext;
 import isofarm.search.workload.StarShape;
 import isofarm.search.workload.StarTransactions;
 import isofarm.search.workload.Workload;
+import isofarm.target.Feature;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Function;
-import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,98 +49,156 @@ public final class RoundPlan implements Plan {
   private static final int ROUNDS_PER_FINAL_READ = 3;
   private static final int STEPS_PER_PCT_CHANGE_POINT = 6;
 
-  /** These would soon make a hot group too large to reuse. */
-  private static final List<Parameter> GROUP_ENLARGERS =
-      List.of(Parameter.PADDING, Parameter.EXTRA_ROWS, Parameter.VALUE_SIZE);
+  /** The share of runs that begin with a phase in which all keys are deleted every few rounds. */
+  private static final int CLEARING_RUN_PERCENT = 50;
+
+  private static final int CLEARING_ROUND_PERCENT = 60;
+  private static final int RUN_OPERATIONS_PER_CLEARING_STEP = 20;
+
+  /** Each clearing costs a check of the run so far, so the phase's cost is quadratic. */
+  private static final int CLEARING_STEP_LIMIT = 5_000;
 
   private final Workload workload;
-  private final SettingsSampler sampler;
+  private final Supplier<RoundSpec> specs;
   private final SeededRandom random;
   private final StrategyName strategyName;
   private final SizePolicy sizePolicy;
-  private final ObjIntConsumer<Settings> roundConsumer;
+  private final BuildUpPolicy buildUpPolicy;
+  private final PlanListener listener;
+  private final int clearingEndStep;
   private final Queue<Stage> pendingStages = new ArrayDeque<>();
   private final List<KeyGroup> retiredGroups = new ArrayList<>();
 
   /** The finished rounds whose keys have had no final read. */
   private final List<RoundContext> unreadRounds = new ArrayList<>();
 
+  /** The rounds of the clearing phase whose keys have not been deleted. */
+  private final List<RoundContext> unclearedRounds = new ArrayList<>();
+
+  private boolean isClearingDue;
   private int idleSessionCount;
   private int parkSteps;
   private final DensePolicy densePolicy = new DensePolicy();
-  private Epoch epoch = Epoch.FIRST;
+  private Epoch epoch;
+  private @Nullable BuildUp buildUp;
   private @Nullable KeyGroup hotGroup;
 
   public RoundPlan(
       Workload workload,
-      SettingsSampler sampler,
+      Supplier<RoundSpec> specs,
       StrategyName strategyName,
       int operationCount,
-      ObjIntConsumer<Settings> roundConsumer) {
+      PlanListener listener) {
     this.workload = workload;
-    this.sampler = sampler;
+    this.specs = specs;
     this.strategyName = strategyName;
-    this.roundConsumer = roundConsumer;
+    this.listener = listener;
     random = workload.getRandom();
     sizePolicy = new SizePolicy(operationCount);
+    buildUpPolicy = new BuildUpPolicy(workload, operationCount);
+    clearingEndStep =
+        workload.hasFeature(Feature.DELETE) && random.drawChance(CLEARING_RUN_PERCENT)
+            ? Math.min(CLEARING_STEP_LIMIT, operationCount / RUN_OPERATIONS_PER_CLEARING_STEP)
+            : 0;
+    epoch = Epoch.createFirstEpoch(clearingEndStep);
   }
 
   @Override
-  public @Nullable Stage createStage(
-      int stepIndex, int blockedCount, int idleSessionCount, boolean isEnding) {
-    this.idleSessionCount = idleSessionCount;
-    if (pendingStages.isEmpty()) {
-      if (isEnding) {
-        retireUnreadRounds();
+  public @Nullable Stage createStage(Progress progress) {
+    idleSessionCount = progress.idleSessionCount();
+    if (pendingStages.isEmpty() && (progress.isEnding() || isClearingDue)) {
+      retireUnreadRounds();
+    }
+    while (pendingStages.isEmpty() && !progress.isEnding()) {
+      if (isClearingDue) {
+        planClearing(progress.stepIndex());
       } else {
-        planRound(stepIndex, blockedCount);
+        planRound(specs.get(), progress);
       }
     }
     return pendingStages.poll();
   }
 
-  private void planRound(int stepIndex, int blockedCount) {
-    Settings settings = sampler.drawSettings();
+  /** Deletes every key, so that the next round runs on an empty store. */
+  private void planClearing(int stepIndex) {
+    listener.acceptClearing(stepIndex);
+    List<KeyGroup> groups =
+        unclearedRounds.stream().map(RoundContext::getGroup).distinct().toList();
+    pendingStages.add(
+        Stage.forSerialPrograms(
+            BulkPrograms.createDeletion(unclearedRounds.get(0), groups, 100), Injector.NONE, true));
+    unclearedRounds.clear();
+    // A read of a deleted key proves less than a read of a new one.
+    retiredGroups.clear();
+    isClearingDue = false;
+  }
+
+  /** Starts an epoch or a build-up if one is due, and returns the settings of the next round. */
+  private Settings adjustSettings(Settings drawn, Progress progress) {
+    int stepIndex = progress.stepIndex();
     if (stepIndex >= epoch.endStep()) {
-      epoch = Epoch.drawEpoch(settings, stepIndex, random);
+      epoch = Epoch.drawEpoch(drawn, stepIndex, random);
     }
-    settings = densePolicy.adjustSettings(settings, blockedCount, random);
+    Settings settings = densePolicy.adjustSettings(drawn, progress.blockedCount(), random);
+    if (stepIndex < clearingEndStep) {
+      settings = settings.withValue(Parameter.LONG_LIVED, 0);
+    } else if (buildUp == null || buildUp.isFinished()) {
+      buildUp = buildUpPolicy.drawBuildUp(drawn, progress);
+    }
     settings =
         sizePolicy.adjustSettings(
-            epoch.hasHotKeys() ? settings.withFirstLevels(GROUP_ENLARGERS) : settings, stepIndex);
-    roundConsumer.accept(settings, stepIndex);
-    parkSteps = epoch.drawParkSteps(stepIndex, random);
-    KeyGroup group = epoch.hasHotKeys() ? selectHotGroup(settings) : selectGroup(settings);
+            epoch.hasHotKeys() ? settings.withFirstLevels(SizePolicy.GROUP_ENLARGERS) : settings,
+            stepIndex,
+            progress.remainingOperationCount());
+    return buildUp == null
+        ? settings.withValue(Parameter.BUILD_UP, 0)
+        : buildUp.adjustSettings(settings);
+  }
+
+  private void planRound(RoundSpec spec, Progress progress) {
+    random.resetSeed(spec.seed());
+    Settings settings = adjustSettings(spec.settings(), progress);
+    listener.acceptRound(settings, progress.stepIndex());
+    parkSteps =
+        buildUp == null
+            ? epoch.drawParkSteps(progress.stepIndex(), random)
+            : buildUp.getParkSteps();
+    KeyGroup group = selectGroup(settings);
     StrategyName name =
         strategyName == StrategyName.PORTFOLIO
             ? StrategyName.values()[settings.getValue(Parameter.STRATEGY)]
             : strategyName;
-    if (name == StrategyName.CYCLE) {
-      planCycleRound(settings, group);
-    } else {
-      planRandomRound(settings, group, name);
+    RoundContext round =
+        name == StrategyName.CYCLE
+            ? planCycleRound(settings, group)
+            : planRandomRound(settings, group, name);
+    if (buildUp != null) {
+      Optional.ofNullable(buildUp.acceptRound(round, idleSessionCount))
+          .ifPresent(pendingStages::add);
+    } else if (progress.stepIndex() < clearingEndStep) {
+      unclearedRounds.add(round);
+      isClearingDue = random.drawChance(CLEARING_ROUND_PERCENT);
     }
   }
 
-  private void planCycleRound(Settings settings, KeyGroup group) {
+  private RoundContext planCycleRound(Settings settings, KeyGroup group) {
     // Replicas already share the cost of the round's conditions.
     if (settings.isEnabled(Parameter.STAR) && !settings.isEnabled(Parameter.FAN_OUT)) {
       StarShape star = StarShape.drawShape(workload, idleSessionCount - 1);
       if (!star.leaves().isEmpty()) {
-        planRankedRound(
+        return planRankedRound(
             settings,
             group,
             star.countTransactions(),
             star.countKeys(),
             round -> StarTransactions.createPrograms(round, star));
-        return;
       }
     }
     int length = settings.getValue(Parameter.CYCLE_LENGTH);
     CycleShape cycle = CycleShape.drawShape(workload, settings);
     int replicaCount =
         Math.max(0, Math.min(settings.getValue(Parameter.FAN_OUT), idleSessionCount - length));
-    planRankedRound(
+    return planRankedRound(
         settings,
         group,
         length + replicaCount,
@@ -145,7 +207,7 @@ public final class RoundPlan implements Plan {
   }
 
   /** Plans a round whose {@code generator} adds bystanders to {@code memberCount} transactions. */
-  private void planRankedRound(
+  private RoundContext planRankedRound(
       Settings settings,
       KeyGroup group,
       int memberCount,
@@ -154,9 +216,10 @@ public final class RoundPlan implements Plan {
     int transactionCount = memberCount + settings.getValue(Parameter.BYSTANDERS);
     RoundContext round = startRound(settings, group, keyCount, transactionCount);
     addMainStage(round, settings, generator.apply(round), transactionCount, new RankedStrategy());
+    return round;
   }
 
-  private void planRandomRound(Settings settings, KeyGroup group, StrategyName name) {
+  private RoundContext planRandomRound(Settings settings, KeyGroup group, StrategyName name) {
     int transactionCount = settings.getValue(Parameter.TRANSACTIONS);
     int concurrency = Math.min(transactionCount, settings.getValue(Parameter.CONCURRENCY));
     // Many transactions on few keys abort each other and test nothing.
@@ -164,6 +227,7 @@ public final class RoundPlan implements Plan {
     RoundContext round = startRound(settings, group, keyCount, transactionCount);
     List<Program> programs = RandomTransactions.createPrograms(round, transactionCount);
     addMainStage(round, settings, programs, concurrency, createStrategy(name, programs));
+    return round;
   }
 
   private RoundContext startRound(
@@ -199,6 +263,12 @@ public final class RoundPlan implements Plan {
   }
 
   private KeyGroup selectGroup(Settings settings) {
+    if (buildUp != null) {
+      retireUnreadRounds();
+      return buildUp.selectGroup(settings);
+    } else if (epoch.hasHotKeys()) {
+      return selectHotGroup(settings);
+    }
     int reuse = settings.getValue(Parameter.KEY_REUSE);
     int lastIndex = unreadRounds.size() - 1;
     if (reuse == 1 && lastIndex >= 0 && unreadRounds.get(lastIndex).getGroup().isReusable()) {
@@ -248,7 +318,7 @@ public final class RoundPlan implements Plan {
             new StageObserver() {
               @Override
               public void acceptResumption(int stepIndex) {
-                roundConsumer.accept(settings, stepIndex);
+                listener.acceptRound(settings, stepIndex);
               }
 
               @Override
@@ -260,14 +330,7 @@ public final class RoundPlan implements Plan {
 
   private void addSerialStage(@Nullable Program program, Injector injector) {
     if (program != null) {
-      pendingStages.add(
-          new Stage(
-              List.of(program).iterator(),
-              1,
-              new RankedStrategy(),
-              injector,
-              random.drawChance(50),
-              StageObserver.NONE));
+      pendingStages.add(Stage.forSerialPrograms(List.of(program), injector, random.drawChance(50)));
     }
   }
 }

@@ -34,6 +34,8 @@ public enum Parameter {
   OVERLAP(0, 35, 20, 20, 100, 25, 600, 20),
   /** Whether the rounds of an epoch share their keys. */
   HOT_KEYS(0, 85, 1, 15),
+  /** The kind of large build-up that the round belongs to, numbered from 1; 0 for none. */
+  BUILD_UP(0, 90, 1, 2, 2, 2, 3, 2, 4, 2, 5, 2),
   /** Whether many short transactions contend for a few keys at once. */
   DENSE(0, 96, 1, 4),
   /** The percentage of pauses during which a new transaction accesses the paused one's keys. */

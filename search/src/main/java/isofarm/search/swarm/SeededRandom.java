@@ -6,10 +6,19 @@ import java.util.SplittableRandom;
 
 /** The random source of a run. Its draws are identical on every JDK and platform. */
 public final class SeededRandom {
-  private final SplittableRandom random;
+  private SplittableRandom random;
 
   public SeededRandom(long seed) {
     random = new SplittableRandom(seed);
+  }
+
+  /** Makes all later draws depend on {@code seed} alone. */
+  public void resetSeed(long seed) {
+    random = new SplittableRandom(seed);
+  }
+
+  public long drawSeed() {
+    return random.nextLong();
   }
 
   /** Returns an integer from 0 to {@code bound - 1}. */
@@ -34,6 +43,11 @@ public final class SeededRandom {
 
   public double drawExponential(double mean) {
     return -mean * StrictMath.log(1 - random.nextDouble());
+  }
+
+  /** Returns an integer from {@code minimum} to {@code maximum} whose logarithm is uniform. */
+  public int drawLogUniform(int minimum, int maximum) {
+    return (int) (minimum * StrictMath.pow((maximum + 1.0) / minimum, random.nextDouble()));
   }
 
   /** Returns a heavy-tailed integer: it exceeds {@code n * minimum} with probability 1/n. */

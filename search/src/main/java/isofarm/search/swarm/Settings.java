@@ -1,39 +1,62 @@
 package isofarm.search.swarm;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
-/** The level of every swarm parameter in one round. */
+/** The value of every swarm parameter in one round. */
 public final class Settings {
-  private final byte[] levels;
+  private final int[] values;
 
-  Settings(byte[] levels) {
-    this.levels = levels;
+  Settings(int[] values) {
+    this.values = values;
+  }
+
+  /**
+   * Returns the settings in which a parameter that {@code valuesByName} lacks has its first level.
+   */
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  public static Settings fromMap(Map<String, Integer> valuesByName) {
+    return new Settings(
+        Parameter.ALL.stream()
+            .mapToInt(
+                parameter -> valuesByName.getOrDefault(parameter.toString(), parameter.getValue(0)))
+            .toArray());
+  }
+
+  @JsonValue
+  public Map<String, Integer> toMap() {
+    Map<String, Integer> valuesByName = new LinkedHashMap<>();
+    Parameter.ALL.forEach(parameter -> valuesByName.put(parameter.toString(), getValue(parameter)));
+    return valuesByName;
   }
 
   /** Returns a copy in which each of {@code parameters} has its first level. */
   public Settings withFirstLevels(List<Parameter> parameters) {
-    byte[] newLevels = levels.clone();
-    parameters.forEach(parameter -> newLevels[parameter.ordinal()] = 0);
-    return new Settings(newLevels);
+    int[] newValues = values.clone();
+    parameters.forEach(parameter -> newValues[parameter.ordinal()] = parameter.getValue(0));
+    return new Settings(newValues);
   }
 
-  /** Returns a copy in which {@code parameter} has the level with {@code value}. */
-  Settings withValue(Parameter parameter, int value) {
-    byte[] newLevels = levels.clone();
-    byte level = 0;
-    while (parameter.getValue(level) != value) {
-      level++;
-    }
-    newLevels[parameter.ordinal()] = level;
-    return new Settings(newLevels);
+  public Settings withValue(Parameter parameter, int value) {
+    int[] newValues = values.clone();
+    newValues[parameter.ordinal()] = value;
+    return new Settings(newValues);
   }
 
+  /** Returns the highest level that the value of {@code parameter} reaches. */
   public int getLevel(Parameter parameter) {
-    return levels[parameter.ordinal()];
+    int level = parameter.countLevels() - 1;
+    while (level > 0 && parameter.getValue(level) > getValue(parameter)) {
+      level--;
+    }
+    return level;
   }
 
   public int getValue(Parameter parameter) {
-    return parameter.getValue(getLevel(parameter));
+    return values[parameter.ordinal()];
   }
 
   public boolean isEnabled(Parameter parameter) {

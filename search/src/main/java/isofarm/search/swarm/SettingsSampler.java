@@ -28,12 +28,16 @@ public final class SettingsSampler {
     }
   }
 
+  public RoundSpec drawRoundSpec() {
+    return new RoundSpec(random.drawSeed(), drawSettings());
+  }
+
   public Settings drawSettings() {
-    byte[] levels = new byte[weights.length];
-    for (int index = 0; index < levels.length; index++) {
-      levels[index] = (byte) random.drawWeightedIndex(weights[index]);
+    int[] values = new int[weights.length];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = Parameter.ALL.get(index).getValue(random.drawWeightedIndex(weights[index]));
     }
-    return new Settings(levels);
+    return new Settings(values);
   }
 
   private static int[] resolveWeights(Parameter parameter, Map<String, List<Integer>> overrides) {

@@ -18,7 +18,7 @@ public final class SizePolicy {
           Parameter.FAN_OUT);
 
   /** The first level of each gives the shortest cycles with nothing added. */
-  private static final List<Parameter> COMPLICATIONS =
+  public static final List<Parameter> COMPLICATIONS =
       List.of(
           Parameter.STRATEGY,
           Parameter.CYCLE_LENGTH,
@@ -31,6 +31,10 @@ public final class SizePolicy {
           Parameter.LOCKING_READS,
           Parameter.LONG_LIVED,
           Parameter.YIELDS);
+
+  /** These would soon make a key group too large for further rounds. */
+  public static final List<Parameter> GROUP_ENLARGERS =
+      List.of(Parameter.PADDING, Parameter.EXTRA_ROWS, Parameter.VALUE_SIZE);
 
   private static final int INITIAL_SIZE_LIMIT = 4;
   private static final int LARGE_SIZE = 8;
@@ -48,8 +52,9 @@ public final class SizePolicy {
   }
 
   /** Returns the settings for a round that drew {@code drawn} and starts at {@code stepIndex}. */
-  public Settings adjustSettings(Settings drawn, int stepIndex) {
-    int sizeLimit = INITIAL_SIZE_LIMIT + stepIndex / stepsPerSize;
+  public Settings adjustSettings(Settings drawn, int stepIndex, int remainingOperationCount) {
+    int sizeLimit =
+        Math.min(INITIAL_SIZE_LIMIT + stepIndex / stepsPerSize, remainingOperationCount / 2);
     Settings settings =
         drawn.withFirstLevels(
             SIZES.stream().filter(size -> drawn.getValue(size) > sizeLimit).toList());

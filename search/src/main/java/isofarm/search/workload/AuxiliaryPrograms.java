@@ -80,7 +80,7 @@ public final class AuxiliaryPrograms {
         && round.workload.hasFeature(Feature.SCAN)
         && keys.stream().allMatch(key -> key.rangePrefix.equals(keys.get(0).rangePrefix))
         && round.random.drawChance(70)) {
-      return List.of(Workload.createPrefixScan(keys.get(0).rangePrefix));
+      return List.of(KeySpace.createPrefixScan(keys.get(0).rangePrefix));
     }
     return keys.stream().map(key -> new Request(Verb.GET, key.name, "")).toList();
   }
@@ -105,15 +105,20 @@ public final class AuxiliaryPrograms {
     Key contendedKey = round.random.drawChance(65) ? round.drawKey() : null;
     List<Statement> statements = new ArrayList<>();
     for (int index = 0; index < round.settings.getValue(Parameter.BURST); index++) {
-      TransactionBuilder transaction = new TransactionBuilder(round);
       Key key = contendedKey == null ? round.group.createFillerKey() : contendedKey;
-      if (!key.isList && key.isWritten) {
-        transaction.addRequest(new Request(Verb.GET, key.name, ""));
-      }
-      transaction.addRequest(round.createValueWrite(key, false));
-      statements.addAll(transaction.buildAuxiliaryProgram().statements());
+      statements.addAll(createUpdate(round, key).statements());
     }
     return new Program(statements, false);
+  }
+
+  /** Returns a transaction that adds one version of {@code key}, at a provable position. */
+  static Program createUpdate(RoundContext round, Key key) {
+    TransactionBuilder transaction = new TransactionBuilder(round);
+    if (!key.isList && key.isWritten) {
+      transaction.addRequest(new Request(Verb.GET, key.name, ""));
+    }
+    transaction.addRequest(round.createValueWrite(key, false));
+    return transaction.buildAuxiliaryProgram();
   }
 
   /**

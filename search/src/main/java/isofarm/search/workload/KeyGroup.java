@@ -16,6 +16,8 @@ public final class KeyGroup {
   private static final int HOT_REUSE_BYTE_LIMIT = 5_000;
   private static final int HOT_KEY_COUNT = 2;
 
+  final KeySpace keySpace;
+
   private final Workload workload;
   private final KeySpelling spelling;
   private final String commonPrefix;
@@ -26,7 +28,8 @@ public final class KeyGroup {
   private final List<Key> fillerKeys = new ArrayList<>();
   private final List<Key> allKeys = new ArrayList<>();
 
-  KeyGroup(Workload workload, Settings settings, boolean isHot) {
+  KeyGroup(Workload workload, KeySpace keySpace, Settings settings, boolean isHot) {
+    this.keySpace = keySpace;
     this.isHot = isHot;
     SeededRandom random = workload.getRandom();
     this.workload = workload;
@@ -38,7 +41,7 @@ public final class KeyGroup {
     variant = random.drawIndex(1 << 16);
     boolean startsWithHighByte = settings.isEnabled(Parameter.HIGH_FIRST_BYTE);
     rangePrefix =
-        (startsWithHighByte ? KeySpelling.HIGH_BYTE_CHARACTER : "") + workload.createRangePrefix();
+        (startsWithHighByte ? KeySpelling.HIGH_BYTE_CHARACTER : "") + keySpace.createRangePrefix();
   }
 
   /** Returns whether the group is small enough for another round. */
@@ -93,7 +96,7 @@ public final class KeyGroup {
       listPercent /= 4;
     }
     return createKey(
-        isScattered ? workload.createRangePrefix() : rangePrefix,
+        isScattered ? keySpace.createRangePrefix() : rangePrefix,
         "",
         workload.getRandom().drawChance(listPercent));
   }
@@ -115,6 +118,10 @@ public final class KeyGroup {
     List<Key> writtenKeys = fillerKeys.stream().filter(key -> key.isWritten).toList();
     fillerKeys.clear();
     return writtenKeys;
+  }
+
+  List<Key> listWrittenKeys() {
+    return allKeys.stream().filter(key -> key.isWritten).toList();
   }
 
   List<Key> getContendedKeys() {

@@ -40,6 +40,10 @@ public final class RoundContext {
     sharedForm = random.drawChance(FIRST_FORM_PERCENT) ? 0 : drawForm();
   }
 
+  public Settings getSettings() {
+    return settings;
+  }
+
   public KeyGroup getGroup() {
     return group;
   }
@@ -70,10 +74,14 @@ public final class RoundContext {
   Request createWrite(Key key) {
     // Deleting an absent key is a distinct code path, but it rarely creates a dependency.
     if (!key.isList && drawChance(Parameter.DELETES) && (key.isPresent || random.drawChance(10))) {
-      recordWrite(key, false, 0);
-      return new Request(Verb.DELETE, key.name, "");
+      return createDelete(key);
     }
     return createValueWrite(key, true);
+  }
+
+  Request createDelete(Key key) {
+    recordWrite(key, false, 0);
+    return new Request(Verb.DELETE, key.name, "");
   }
 
   /** Returns an append or a put of a unique value. */
@@ -94,7 +102,7 @@ public final class RoundContext {
   /** Puts each bound at the end of the range, next to {@code key}, or on another key. */
   private Request createScan(Key key) {
     if (drawChance(Parameter.WIDE_SCANS)) {
-      return workload.createWideScan(key);
+      return group.keySpace.createWideScan(key);
     }
     String start = random.drawChance(40) ? key.name : key.rangePrefix;
     String end = random.drawChance(35) ? key.name + "!" : key.computeRangeEnd();

@@ -16,22 +16,18 @@ public final class Workload {
   /** Bounds the memory of a long run's history; later values are not padded. */
   private static final long PADDING_BYTE_BUDGET = 12 << 20;
 
-  private static final int RADIX = 36;
-  private static final int PREFIX_COUNT = RADIX * RADIX * RADIX * RADIX;
+  /** Together these scans of a separate key space cost about as much as loading its rows. */
+  private static final int FULL_SCAN_COUNT = 6;
 
-  /** Coprime to {@link #PREFIX_COUNT}, so that consecutive ranges are distinct and far apart. */
-  private static final long PREFIX_STRIDE = 1_038_061;
-
-  private static final int WIDE_SCAN_RANGE_LIMIT = 72;
   private static final int OLD_ROW_LIMIT = 2_048;
 
   private final TargetInfo target;
   private final ConsistencyModel model;
   private final SeededRandom random;
   private final Statement begin;
-  private final int prefixOffset;
+  private final KeySpace mainKeySpace;
   private final List<Key> oldRows = new ArrayList<>();
-  private int prefixCount;
+  private int keySpaceCount;
   private long paddingByteCount;
   private int valueCount;
 
@@ -42,11 +38,23 @@ public final class Workload {
     this.model = model;
     this.random = random;
     begin = new Statement(new Request(Verb.BEGIN, isolation.toString(), ""));
-    prefixOffset = random.drawIndex(PREFIX_COUNT);
+    mainKeySpace = new KeySpace("", 0, random);
   }
 
   public KeyGroup createKeyGroup(Settings settings, boolean isHot) {
-    return new KeyGroup(this, settings, isHot);
+    return createKeyGroup(mainKeySpace, settings, isHot);
+  }
+
+  public KeyGroup createKeyGroup(KeySpace keySpace, Settings settings, boolean isHot) {
+    return new KeyGroup(this, keySpace, settings, isHot);
+  }
+
+  /** Returns a key space that is disjoint from all others, since '|' follows every digit. */
+  public KeySpace createKeySpace() {
+    return new KeySpace(
+        "|" + Integer.toString(keySpaceCount++, Character.MAX_RADIX) + "|",
+        FULL_SCAN_COUNT,
+        random);
   }
 
   public SeededRandom getRandom() {
@@ -57,7 +65,7 @@ public final class Workload {
     return target;
   }
 
-  boolean hasFeature(Feature feature) {
+  public boolean hasFeature(Feature feature) {
     return target.features().contains(feature);
   }
 
@@ -67,27 +75,6 @@ public final class Workload {
 
   Statement getBegin() {
     return begin;
-  }
-
-  /**
-   * Returns a scan that covers {@code key} and the ranges of earlier rounds around it. Their rows
-   * cross the target's page and batch sizes without a statement to load them.
-   */
-  Request createWideScan(Key key) {
-    int digitCount = 0;
-    for (int rangeCount = prefixCount; rangeCount > WIDE_SCAN_RANGE_LIMIT; rangeCount /= RADIX) {
-      digitCount++;
-    }
-    String prefix =
-        key.rangePrefix.substring(
-            0, (key.rangePrefix.startsWith(KeySpelling.HIGH_BYTE_CHARACTER) ? 2 : 0));
-    return digitCount == 0
-        ? new Request(Verb.SCAN, prefix + "0", prefix + "{")
-        : createPrefixScan(key.rangePrefix.substring(0, prefix.length() + digitCount));
-  }
-
-  static Request createPrefixScan(String prefix) {
-    return new Request(Verb.SCAN, prefix, Key.computeRangeEnd(prefix));
   }
 
   /** Records filler keys that a finished round wrote and that nothing writes again. */
@@ -102,14 +89,6 @@ public final class Workload {
   List<Key> listOldRows(int count) {
     int startIndex = random.drawInteger(0, Math.max(0, oldRows.size() - count));
     return List.copyOf(oldRows.subList(startIndex, Math.min(oldRows.size(), startIndex + count)));
-  }
-
-  /** Returns a string that is not a prefix of any other that this method returns. */
-  String createRangePrefix() {
-    long index = (prefixOffset + prefixCount * PREFIX_STRIDE) % PREFIX_COUNT;
-    int wrapCount = prefixCount++ / PREFIX_COUNT;
-    String digits = Long.toString(PREFIX_COUNT + index, RADIX).substring(1);
-    return wrapCount == 0 ? digits + ":" : digits + wrapCount + ":";
   }
 
   /** Returns a value that is unique in the run and at least {@code minimumSize} bytes long. */

@@ -2,10 +2,11 @@ package isofarm.search.swarm;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class DensePolicyTest {
-  private final Settings drawn = new Settings(new byte[Parameter.ALL.size()]);
+  private final Settings drawn = Settings.fromMap(Map.of());
   private final SeededRandom random = new SeededRandom(1);
   private final DensePolicy policy = new DensePolicy();
 

@@ -35,7 +35,7 @@ final class FuzzRun implements RunListener {
     origin =
         new RunOrigin(
             task.seed(),
-            Json.MAPPER.valueToTree(task.parameters()),
+            Json.MAPPER.valueToTree(task.parameters().withCurrentFormat()),
             instance.getInfo().build(),
             campaign.target(),
             campaign.isolation(),

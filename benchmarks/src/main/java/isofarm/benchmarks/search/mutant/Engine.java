@@ -204,6 +204,11 @@ final class Engine {
       Transaction previous = versions.isEmpty() ? own : versions.get(versions.size() - 1);
       if (!isTriggered(Fault.COMMIT_DROPS_WRITE, own, key, previous)) {
         versions.add(own);
+        if (getWrite(own, key).isPresent()) {
+          store.presentKeys.add(key);
+        } else if (store.presentKeys.remove(key) && store.presentKeys.isEmpty()) {
+          store.emptiedTimestamp = store.getTimestamp() + 1;
+        }
       }
     }
     store.committed.add(own);

@@ -2,9 +2,11 @@ package isofarm.benchmarks.search.mutant;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The state of a database. A version of a key is the committed transaction that wrote it. */
@@ -20,6 +22,12 @@ final class Store {
 
   /** By key, the timestamp at which a writer of it last ended without committing. */
   final Map<String, Integer> abortTimestamps = new HashMap<>();
+
+  /** The keys whose latest version is not a delete. */
+  final Set<String> presentKeys = new HashSet<>();
+
+  /** The timestamp of the latest commit that deleted the last row. */
+  int emptiedTimestamp = -1;
 
   int maintenanceTimestamp = -1;
   int deadlockTimestamp = -1;

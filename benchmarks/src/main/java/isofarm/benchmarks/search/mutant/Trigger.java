@@ -28,18 +28,25 @@ public final class Trigger {
   }
 
   /** Makes every protocol correct. */
-  public static final Trigger NEVER = new Trigger("never", decision -> false);
+  public static final Trigger NEVER = new Trigger("never", 0, decision -> false);
 
   private final String name;
+  private final int threshold;
   final Predicate<Decision> condition;
 
-  private Trigger(String name, Predicate<Decision> condition) {
+  private Trigger(String name, int threshold, Predicate<Decision> condition) {
     this.name = name;
+    this.threshold = threshold;
     this.condition = condition;
   }
 
   public String getName() {
     return name;
+  }
+
+  /** Returns the size of the build-up that the condition needs; 0 for none. */
+  public int getThreshold() {
+    return threshold;
   }
 
   public static List<Trigger> listTriggers() {
@@ -51,6 +58,7 @@ public final class Trigger {
     addKeyTriggers(catalog);
     addHistoryTriggers(catalog);
     addConcurrencyTriggers(catalog);
+    addThresholdTriggers(catalog);
     return catalog.triggers;
   }
 
@@ -186,6 +194,22 @@ public final class Trigger {
     catalog.addTrigger("waiters>1", d -> d.countOpen(t -> t.blockedRequest != null) > 1);
   }
 
+  private static void addThresholdTriggers(Catalog catalog) {
+    for (int limit : new int[] {2_048, 16_384}) {
+      catalog.threshold = limit;
+      catalog.addForBoth("operations>" + limit, (t, key) -> t.operations.size() > limit);
+      catalog.addTrigger("own-scanned-rows>" + limit, d -> d.own.scannedRowCount > limit);
+      catalog.addTrigger("key-versions>" + limit, d -> d.getVersions().size() > limit);
+      catalog.addTrigger(
+          "commits-after-other>" + limit,
+          d -> d.store.getTimestamp() - d.other.commitTimestamp > limit);
+      catalog.addTrigger(
+          "tombstones>" + limit, d -> d.store.versions.size() - d.store.presentKeys.size() > limit);
+    }
+    catalog.threshold = 0;
+    catalog.addTrigger("store-emptied", d -> d.store.emptiedTimestamp == d.own.snapshotTimestamp);
+  }
+
   private static long countAccesses(Transaction transaction, String key, boolean isWrite) {
     Predicate<Request> isAccess = each -> each.verb().isWrite() == isWrite && each.coversKey(key);
     return transaction.operations.stream().filter(isAccess).count();
@@ -198,8 +222,11 @@ public final class Trigger {
   private static final class Catalog {
     final List<Trigger> triggers = new ArrayList<>();
 
+    /** The threshold of the triggers that are added next. */
+    int threshold;
+
     void addTrigger(String name, Predicate<Decision> condition) {
-      triggers.add(new Trigger(name, condition));
+      triggers.add(new Trigger(name, threshold, condition));
     }
 
     /** Adds {@code condition} once for each of a decision's two transactions. */

@@ -1,0 +1,71 @@
+package isofarm.search.workload;
+
+import isofarm.history.step.Request;
+import isofarm.target.Feature;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Generates the serial transactions that load, overwrite or delete many rows. */
+public final class BulkPrograms {
+  /** As many as a star needs, so that a later round can run on the loaded rows of one group. */
+  public static final int ROWS_PER_GROUP = 4;
+
+  /** Makes BEGIN and COMMIT negligible, and stays within any limit on a transaction's size. */
+  public static final int BATCH_SIZE = 64;
+
+  /** Deleting all rows empties the target's pages, and deleting most makes it merge them. */
+  private static final List<Integer> DELETED_PERCENTS = List.of(100, 100, 90, 60);
+
+  private BulkPrograms() {}
+
+  /** Returns transactions of {@code batchSize} inserts that fill the new {@code groups}. */
+  public static List<Program> createLoad(RoundContext round, List<KeyGroup> groups, int batchSize) {
+    List<Key> keys = new ArrayList<>();
+    groups.forEach(group -> keys.addAll(group.selectKeys(ROWS_PER_GROUP, round.settings)));
+    return createBatches(round, keys, batchSize, key -> round.createValueWrite(key, false));
+  }
+
+  /** Returns transactions that delete most or all rows of {@code groups}, if the target can. */
+  public static List<Program> createPartialDeletion(RoundContext round, List<KeyGroup> groups) {
+    return round.workload.hasFeature(Feature.DELETE)
+        ? createDeletion(round, groups, round.random.drawElement(DELETED_PERCENTS))
+        : List.of();
+  }
+
+  /** Returns transactions that delete {@code percent} of the written keys of {@code groups}. */
+  public static List<Program> createDeletion(
+      RoundContext round, List<KeyGroup> groups, int percent) {
+    List<Key> keys = new ArrayList<>();
+    groups.forEach(group -> keys.addAll(group.listWrittenKeys()));
+    keys.removeIf(key -> !round.random.drawChance(percent));
+    return createBatches(round, keys, BATCH_SIZE, round::createDelete);
+  }
+
+  /** Returns {@code count} updates of the key on which most of the round's conflicts are. */
+  public static List<Program> createVersions(RoundContext round, int count) {
+    return Stream.generate(() -> AuxiliaryPrograms.createUpdate(round, round.keys.get(0)))
+        .limit(count)
+        .toList();
+  }
+
+  /** Scattered, ascending and descending keys split and merge a tree's pages in different ways. */
+  private static List<Program> createBatches(
+      RoundContext round, List<Key> keys, int batchSize, Function<Key, Request> createRequest) {
+    Comparator<Key> ascending = Comparator.comparing(key -> key.name);
+    if (round.random.drawChance(50)) {
+      keys.sort(round.random.drawChance(50) ? ascending : ascending.reversed());
+    }
+    List<Program> programs = new ArrayList<>();
+    for (int start = 0; start < keys.size(); start += batchSize) {
+      TransactionBuilder transaction = new TransactionBuilder(round);
+      for (Key key : keys.subList(start, Math.min(keys.size(), start + batchSize))) {
+        transaction.addRequest(createRequest.apply(key));
+      }
+      programs.add(transaction.buildAuxiliaryProgram());
+    }
+    return programs;
+  }
+}
