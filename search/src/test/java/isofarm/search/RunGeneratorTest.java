@@ -97,10 +97,11 @@ class RunGeneratorTest {
   }
 
   @Test
-  void writesAreUniqueAndWithinTheProtocolLimits() {
+  void writesAreMostlyUniqueAndWithinTheProtocolLimits() {
     Set<String> values = new HashSet<>();
     Map<String, Boolean> isListByKey = new HashMap<>();
     Map<String, Integer> listSizes = new HashMap<>();
+    Set<String> irregularKeys = new HashSet<>();
     for (Release release : generateRun(createCampaign("portfolio", 0, 200_000), FULL_TARGET, 1)) {
       Request request = release.request();
       String key = request.first();
@@ -108,9 +109,10 @@ class RunGeneratorTest {
         assertThat(key).isLessThan(request.second());
       } else if (request.verb().isWrite()) {
         boolean isList = request.verb() == Verb.APPEND;
-        assertThat(request.verb() == Verb.DELETE || values.add(request.second())).isTrue();
-        if (request.verb() != Verb.DELETE) {
-          assertThat(isListByKey.computeIfAbsent(key, unused -> isList)).isEqualTo(isList);
+        if (request.verb() != Verb.DELETE
+            && (isListByKey.computeIfAbsent(key, unused -> isList) != isList
+                || !values.add(request.second()))) {
+          irregularKeys.add(key);
         }
         assertThat(
                 listSizes.merge(key, request.second().length(), isList ? Integer::sum : Math::max))
@@ -121,6 +123,7 @@ class RunGeneratorTest {
             .isEqualTo(new String(bytes, UTF_8).getBytes(UTF_8));
       }
     }
+    assertThat(irregularKeys.size()).isBetween(1, isListByKey.size() / 10);
   }
 
   @Test

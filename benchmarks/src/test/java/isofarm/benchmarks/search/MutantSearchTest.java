@@ -57,7 +57,11 @@ class MutantSearchTest {
         "validation-misses-read/own-greatest-of-12-keys",
         "certifier-misses-edge/own-reads>24",
         "ignores-shared-lock/waiters>1",
-        "ignores-exclusive-lock/own-after-empty"
+        "ignores-exclusive-lock/own-after-empty",
+        "commit-misses-write/equal-writes",
+        "commit-misses-write/value-unchanged",
+        "commit-misses-write/value-restored",
+        "commit-drops-write/own-empty-value"
       })
   void findsBugWithoutOptionalFeatures(String name) throws Exception {
     assertThat(runTrial(name, 300_000, OPTIONAL_FEATURES).isMiss()).isFalse();
@@ -70,7 +74,9 @@ class MutantSearchTest {
         "reads-newer-version/maintenance-meanwhile",
         "validation-misses-read/own-scanned-rows>100",
         "ignores-exclusive-lock/other-GETFORUPDATE",
-        "commit-misses-write/store-emptied"
+        "commit-misses-write/store-emptied",
+        "commit-misses-write/appended-after-PUT",
+        "reads-newer-version/appended-after-DELETE"
       })
   void findsBugInOptionalFeature(String name) throws Exception {
     assertThat(runTrial(name, 300_000, List.of()).isMiss()).isFalse();

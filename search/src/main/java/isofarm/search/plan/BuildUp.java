@@ -93,7 +93,7 @@ final class BuildUp {
   Settings adjustSettings(Settings drawn) {
     Settings settings =
         drawn
-            .withFirstLevels(SizePolicy.GROUP_ENLARGERS)
+            .withFirstLevels(SizePolicy.REUSE_LIMITERS)
             .withValue(Parameter.HIGH_FIRST_BYTE, 0)
             .withValue(Parameter.BUILD_UP, kind.ordinal() + 1);
     return switch (kind) {

@@ -147,7 +147,7 @@ public final class RoundPlan implements Plan {
     }
     settings =
         sizePolicy.adjustSettings(
-            epoch.hasHotKeys() ? settings.withFirstLevels(SizePolicy.GROUP_ENLARGERS) : settings,
+            epoch.hasHotKeys() ? settings.withFirstLevels(SizePolicy.REUSE_LIMITERS) : settings,
             stepIndex,
             progress.remainingOperationCount());
     return buildUp == null
@@ -269,7 +269,8 @@ public final class RoundPlan implements Plan {
     } else if (epoch.hasHotKeys()) {
       return selectHotGroup(settings);
     }
-    int reuse = settings.getValue(Parameter.KEY_REUSE);
+    // Irregular writes would make the earlier rounds' reads of a key ambiguous.
+    int reuse = settings.hasIrregularWrites() ? 0 : settings.getValue(Parameter.KEY_REUSE);
     int lastIndex = unreadRounds.size() - 1;
     if (reuse == 1 && lastIndex >= 0 && unreadRounds.get(lastIndex).getGroup().isReusable()) {
       return unreadRounds.remove(lastIndex).getGroup();

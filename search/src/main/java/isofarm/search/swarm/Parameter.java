@@ -104,6 +104,12 @@ public enum Parameter {
   MIXED_FORMS(0, 70, 1, 30),
   /** The percentage of new keys that are lists. */
   LISTS(Feature.APPEND, 0, 28, 50, 17, 100, 55),
+  /** The percentage of register writes that repeat an earlier value of their key. */
+  EQUAL_VALUES(0, 96, 50, 4),
+  /** The percentage of register writes whose value is empty. */
+  EMPTY_VALUES(0, 98, 40, 2),
+  /** The percentage of register writes that append. */
+  MIXED_WRITES(Feature.APPEND, 0, 97, 50, 3),
   /** The percentage of register writes that delete. */
   DELETES(Feature.DELETE, 0, 62, 30, 13, 70, 25),
   /** The percentage of reads that scan. */

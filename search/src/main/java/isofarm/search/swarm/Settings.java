@@ -59,6 +59,13 @@ public final class Settings {
     return values[parameter.ordinal()];
   }
 
+  /** Returns whether writes repeat values, are empty, or append to registers. */
+  public boolean hasIrregularWrites() {
+    return isEnabled(Parameter.EQUAL_VALUES)
+        || isEnabled(Parameter.EMPTY_VALUES)
+        || isEnabled(Parameter.MIXED_WRITES);
+  }
+
   public boolean isEnabled(Parameter parameter) {
     return getValue(parameter) > 0;
   }

@@ -27,14 +27,23 @@ public final class SizePolicy {
           Parameter.ROLLBACKS,
           Parameter.REPEATS,
           Parameter.DELETES,
+          Parameter.EQUAL_VALUES,
+          Parameter.EMPTY_VALUES,
+          Parameter.MIXED_WRITES,
           Parameter.WIDE_SCANS,
           Parameter.LOCKING_READS,
           Parameter.LONG_LIVED,
           Parameter.YIELDS);
 
-  /** These would soon make a key group too large for further rounds. */
-  public static final List<Parameter> GROUP_ENLARGERS =
-      List.of(Parameter.PADDING, Parameter.EXTRA_ROWS, Parameter.VALUE_SIZE);
+  /** These would soon make a key group too large or too ambiguous for further rounds. */
+  public static final List<Parameter> REUSE_LIMITERS =
+      List.of(
+          Parameter.PADDING,
+          Parameter.EXTRA_ROWS,
+          Parameter.VALUE_SIZE,
+          Parameter.EQUAL_VALUES,
+          Parameter.EMPTY_VALUES,
+          Parameter.MIXED_WRITES);
 
   private static final int INITIAL_SIZE_LIMIT = 4;
   private static final int LARGE_SIZE = 8;

@@ -25,9 +25,11 @@ public final class AuxiliaryPrograms {
   public static @Nullable Program createPreload(RoundContext round) {
     List<Key> keys = new ArrayList<>();
     for (Key key : round.keys) {
-      // A delete needs a row, so rounds with deletes preload more.
+      // A delete and a repeated value both need a row.
       if (!key.isWritten
-          && (round.drawChance(Parameter.PRELOAD) || round.drawChance(Parameter.DELETES))) {
+          && (round.drawChance(Parameter.PRELOAD)
+              || round.drawChance(Parameter.DELETES)
+              || round.settings.isEnabled(Parameter.EQUAL_VALUES))) {
         keys.add(key);
       }
     }

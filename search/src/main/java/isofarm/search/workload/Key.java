@@ -1,5 +1,7 @@
 package isofarm.search.workload;
 
+import org.jspecify.annotations.Nullable;
+
 /** A key, and what the programs generated so far do to it if they all commit. */
 public final class Key {
   final String name;
@@ -12,6 +14,11 @@ public final class Key {
   boolean isPresent;
   boolean needsFinalRead;
   int writtenByteCount;
+
+  /** The first and the latest unique value of a register. */
+  @Nullable String firstValue;
+
+  @Nullable String latestValue;
 
   Key(String name, String rangePrefix, boolean isList) {
     this.name = name;

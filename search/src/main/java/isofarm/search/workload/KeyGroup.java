@@ -22,6 +22,10 @@ public final class KeyGroup {
   private final KeySpelling spelling;
   private final String commonPrefix;
   private final boolean isHot;
+
+  /** Reads of such a group's keys may have several possible writers. */
+  private final boolean hasIrregularWrites;
+
   private final int variant;
   private final String rangePrefix;
   private final List<Key> contendedKeys = new ArrayList<>();
@@ -31,6 +35,7 @@ public final class KeyGroup {
   KeyGroup(Workload workload, KeySpace keySpace, Settings settings, boolean isHot) {
     this.keySpace = keySpace;
     this.isHot = isHot;
+    hasIrregularWrites = settings.hasIrregularWrites();
     SeededRandom random = workload.getRandom();
     this.workload = workload;
     spelling = KeySpelling.values()[settings.getValue(Parameter.SPELLING)];
@@ -44,13 +49,13 @@ public final class KeyGroup {
         (startsWithHighByte ? KeySpelling.HIGH_BYTE_CHARACTER : "") + keySpace.createRangePrefix();
   }
 
-  /** Returns whether the group is small enough for another round. */
+  /** Returns whether the group suits another round. */
   public boolean isReusable() {
     int byteCount = 0;
     for (Key key : allKeys) {
       byteCount += key.writtenByteCount + (key.isWritten ? key.name.length() : 0);
     }
-    return byteCount < (isHot ? HOT_REUSE_BYTE_LIMIT : REUSE_BYTE_LIMIT);
+    return !hasIrregularWrites && byteCount < (isHot ? HOT_REUSE_BYTE_LIMIT : REUSE_BYTE_LIMIT);
   }
 
   /**
@@ -90,7 +95,10 @@ public final class KeyGroup {
 
   private Key createContendedKey(Settings settings) {
     boolean isScattered = spelling == KeySpelling.SCATTERED && !contendedKeys.isEmpty();
-    int listPercent = workload.hasFeature(Feature.APPEND) ? settings.getValue(Parameter.LISTS) : 0;
+    int listPercent =
+        workload.hasFeature(Feature.APPEND) && !hasIrregularWrites
+            ? settings.getValue(Parameter.LISTS)
+            : 0;
     if (settings.isEnabled(Parameter.DELETES)) {
       // Only registers are deleted.
       listPercent /= 4;

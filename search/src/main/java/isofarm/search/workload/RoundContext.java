@@ -6,6 +6,8 @@ import isofarm.search.swarm.Parameter;
 import isofarm.search.swarm.SeededRandom;
 import isofarm.search.swarm.Settings;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The settings and keys of one round, and the requests that they imply. */
 public final class RoundContext {
@@ -17,6 +19,8 @@ public final class RoundContext {
 
   /** The extra share of the first form, the native upsert, which applications use most. */
   private static final int FIRST_FORM_PERCENT = 30;
+
+  private static final int PRELOADED_VALUE_PERCENT = 65;
 
   final Workload workload;
   final Settings settings;
@@ -76,7 +80,25 @@ public final class RoundContext {
     if (!key.isList && drawChance(Parameter.DELETES) && (key.isPresent || random.drawChance(10))) {
       return createDelete(key);
     }
-    return createValueWrite(key, true);
+    // The other keys keep unique values, through which a proof can run.
+    if (key.isList || (settings.isEnabled(Parameter.EQUAL_VALUES) && key != keys.get(0))) {
+      return createValueWrite(key, true);
+    }
+    if (drawChance(Parameter.MIXED_WRITES)) {
+      return createAppend(key, workload.createValue(0));
+    } else if (drawChance(Parameter.EMPTY_VALUES)) {
+      return createPut(key, "");
+    }
+    String earlierValue = drawChance(Parameter.EQUAL_VALUES) ? drawEarlierValue(key) : null;
+    return earlierValue == null ? createValueWrite(key, true) : createPut(key, earlierValue);
+  }
+
+  /**
+   * The preloaded value gives a write that changes nothing or reverts another. The latest value
+   * gives equal writes of concurrent transactions.
+   */
+  private @Nullable String drawEarlierValue(Key key) {
+    return random.drawChance(PRELOADED_VALUE_PERCENT) ? key.firstValue : key.latestValue;
   }
 
   Request createDelete(Key key) {
@@ -92,11 +114,26 @@ public final class RoundContext {
             && key.writtenByteCount + valueSize <= PADDED_BYTE_LIMIT
             && random.drawChance(70);
     String value = workload.createValue(isPadded ? valueSize : 0);
+    if (key.isList) {
+      return createAppend(key, value);
+    }
+    key.firstValue = Objects.requireNonNullElse(key.firstValue, value);
+    key.latestValue = value;
+    return createPut(key, value);
+  }
+
+  private Request createPut(Key key, String value) {
     recordWrite(key, true, value.length() + 1);
-    int form = settings.isEnabled(Parameter.MIXED_FORMS) ? drawForm() : sharedForm;
-    return key.isList
-        ? new Request(Verb.APPEND, key.name, value + Request.ELEMENT_TERMINATOR, form)
-        : new Request(Verb.PUT, key.name, value, form);
+    return new Request(Verb.PUT, key.name, value, chooseForm());
+  }
+
+  private Request createAppend(Key key, String element) {
+    recordWrite(key, true, element.length() + 1);
+    return new Request(Verb.APPEND, key.name, element + Request.ELEMENT_TERMINATOR, chooseForm());
+  }
+
+  private int chooseForm() {
+    return settings.isEnabled(Parameter.MIXED_FORMS) ? drawForm() : sharedForm;
   }
 
   /** Puts each bound at the end of the range, next to {@code key}, or on another key. */

@@ -138,7 +138,9 @@ public final class StarTransactions {
 
   /** A write ahead of the center's would block the center on most targets, so it is rare. */
   private void addLostUpdate() {
-    Key readKey = testedKey.isList && random.drawChance(50) ? witnessKey : testedKey;
+    // A repeated value of the tested key does not show which version the leaf read.
+    boolean mayReadWitness = testedKey.isList || round.settings.isEnabled(Parameter.EQUAL_VALUES);
+    Key readKey = mayReadWitness && random.drawChance(50) ? witnessKey : testedKey;
     double readRank = random.drawChance(EARLIEST_READ_PERCENT) ? -1 : drawRankBeforeEnd(-1);
     double writeRank;
     if (random.drawChance(EARLY_WRITE_PERCENT)) {

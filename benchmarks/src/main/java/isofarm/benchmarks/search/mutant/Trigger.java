@@ -21,6 +21,19 @@ public final class Trigger {
       return store.open.stream().filter(filter).count();
     }
 
+    boolean haveEqualValues(Transaction first, Transaction second) {
+      Optional<String> value = first.writes.getOrDefault(key, Optional.empty());
+      return value.isPresent() && value.equals(second.writes.get(key));
+    }
+
+    /** Returns whether the latest version has the value of the one {@code distance} before it. */
+    boolean repeatsVersion(int distance) {
+      List<Transaction> versions = getVersions();
+      int lastIndex = versions.size() - 1;
+      return lastIndex >= distance
+          && haveEqualValues(versions.get(lastIndex), versions.get(lastIndex - distance));
+    }
+
     /** Returns the number of commits since the snapshot of {@code own}. */
     int countRecentCommits() {
       return store.getTimestamp() - own.snapshotTimestamp;
@@ -59,6 +72,7 @@ public final class Trigger {
     addHistoryTriggers(catalog);
     addConcurrencyTriggers(catalog);
     addThresholdTriggers(catalog);
+    addValueTriggers(catalog);
     return catalog.triggers;
   }
 
@@ -208,6 +222,20 @@ public final class Trigger {
     }
     catalog.threshold = 0;
     catalog.addTrigger("store-emptied", d -> d.store.emptiedTimestamp == d.own.snapshotTimestamp);
+  }
+
+  private static void addValueTriggers(Catalog catalog) {
+    catalog.addForBoth("empty-value", (t, key) -> Optional.of("").equals(t.writes.get(key)));
+    for (Verb verb : List.of(Verb.PUT, Verb.DELETE)) {
+      catalog.addTrigger(
+          "appended-after-" + verb,
+          d ->
+              d.other.hasAccessed(Verb.APPEND, d.key)
+                  && d.getVersions().stream().anyMatch(t -> t.hasAccessed(verb, d.key)));
+    }
+    catalog.addTrigger("equal-writes", d -> d.own != d.other && d.haveEqualValues(d.own, d.other));
+    catalog.addTrigger("value-unchanged", d -> d.repeatsVersion(1));
+    catalog.addTrigger("value-restored", d -> d.repeatsVersion(2) && !d.repeatsVersion(1));
   }
 
   private static long countAccesses(Transaction transaction, String key, boolean isWrite) {
