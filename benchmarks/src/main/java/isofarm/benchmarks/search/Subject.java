@@ -63,7 +63,7 @@ public record Subject(
             "mutant",
             TargetSpec.forCommand(List.of("unused")),
             IsolationLevel.parseName(level),
-            ConsistencyModel.parseName(level))
+            fault.getViolatedModel())
         .withSearch(
             new SearchSettings(
                 SessionRange.DEFAULT, "portfolio", 0, operationCount, List.of(), List.of()));

@@ -58,6 +58,8 @@ class MutantSearchTest {
         "certifier-misses-edge/own-reads>24",
         "ignores-shared-lock/waiters>1",
         "ignores-exclusive-lock/own-after-empty",
+        "snapshot-misses-own-commit/other-writes>24",
+        "snapshot-misses-other-commit/other-writes>24",
         "commit-misses-write/equal-writes",
         "commit-misses-write/value-unchanged",
         "commit-misses-write/value-restored",

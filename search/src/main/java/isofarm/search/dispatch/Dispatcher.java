@@ -116,6 +116,11 @@ public final class Dispatcher implements StatementSource {
     if (reply instanceof Reply.Status point && Reply.isYield(reply)) {
       task.suspendTask(task.program.yielding() ? startPause(task, point.text()) : 0);
     }
+    if (request.verb() == Verb.COMMIT
+        && reply.equals(Reply.OK)
+        && task.countRemainingStatements() == 0) {
+      startOrderProbe(task);
+    }
     updateSession(task, reply);
     RunningStage owner = task.stage;
     if (owner == null) {
@@ -141,6 +146,25 @@ public final class Dispatcher implements StatementSource {
     }
     addTask(probe, null);
     return random.drawInteger(2, probe.statements().size());
+  }
+
+  /** The probe gets its session before {@code committed} releases its own. */
+  private void startOrderProbe(RunningProgram committed) {
+    RunningStage owner = committed.stage != null ? committed.stage : current;
+    Injector.OrderProbe probe =
+        owner == null || isEnding()
+            ? null
+            : owner.stage.injector().injectOrderProbe(committed.program);
+    if (probe == null) {
+      return;
+    }
+    RunningProgram task = addTask(probe.program(), null);
+    if (probe.usesSameSession()) {
+      task.session = committed.session;
+      committed.session = null;
+    } else if (sessions.countIdleSessions() > 0) {
+      task.session = sessions.acquireSession(false, false);
+    }
   }
 
   private void admitPrograms() {
@@ -280,13 +304,13 @@ public final class Dispatcher implements StatementSource {
   }
 
   private void updateSession(RunningProgram task, Reply reply) {
-    Session session = Objects.requireNonNull(task.session);
+    Session session = task.session;
     boolean isFinished = task.countRemainingStatements() == 0;
-    if (reply.equals(Reply.CLOSED)) {
+    if (session != null && reply.equals(Reply.CLOSED)) {
       tasksBySession.remove(session.number);
       sessions.replaceSession(session);
       task.session = null;
-    } else if (isFinished) {
+    } else if (session != null && isFinished) {
       sessions.releaseSession(session);
     }
     if (isFinished) {

@@ -21,6 +21,14 @@ public interface Injector {
     return null;
   }
 
+  /** A program that starts right after a commit's reply, on the committer's session or another. */
+  record OrderProbe(Program program, boolean usesSameSession) {}
+
+  /** Returns the probe that follows the commit which ended {@code committed}, or null. */
+  default @Nullable OrderProbe injectOrderProbe(Program committed) {
+    return null;
+  }
+
   /**
    * Returns the number of steps to park the stage after a reply to {@code verb}, while later stages
    * run; 0 to continue. It is called only while a transaction of the stage is open.

@@ -1,5 +1,6 @@
 package isofarm.search.plan;
 
+import isofarm.config.ConsistencyModel;
 import isofarm.history.step.Verb;
 import isofarm.search.dispatch.Injector;
 import isofarm.search.swarm.Parameter;
@@ -20,6 +21,7 @@ final class RoundInjector implements Injector {
   private final SeededRandom random;
   private final int maintenancePercent;
   private final int pauseProbePercent;
+  private final int orderProbePercent;
   private boolean isBurstPending;
   private boolean isLongLivedPending;
   private int pendingParkSteps;
@@ -33,6 +35,7 @@ final class RoundInjector implements Injector {
     this.random = random;
     maintenancePercent = settings.getValue(Parameter.MAINTENANCE);
     pauseProbePercent = settings.getValue(Parameter.PAUSE_PROBES);
+    orderProbePercent = settings.getValue(Parameter.ORDER_PROBES);
     isBurstPending = settings.isEnabled(Parameter.BURST);
     isLongLivedPending = settings.isEnabled(Parameter.LONG_LIVED);
   }
@@ -69,6 +72,19 @@ final class RoundInjector implements Injector {
     return random.drawChance(pauseProbePercent)
         ? AuxiliaryPrograms.createPauseProbe(round, paused)
         : null;
+  }
+
+  @Override
+  public @Nullable OrderProbe injectOrderProbe(Program committed) {
+    ConsistencyModel model = round.getModel();
+    if (!model.implies(ConsistencyModel.STRONG_SESSION_SNAPSHOT_ISOLATION)
+        || !random.drawChance(orderProbePercent)) {
+      return null;
+    }
+    Program program = AuxiliaryPrograms.createOrderProbe(round, committed);
+    boolean usesSameSession =
+        !model.implies(ConsistencyModel.STRONG_SNAPSHOT_ISOLATION) || random.drawChance(50);
+    return program == null ? null : new OrderProbe(program, usesSameSession);
   }
 
   @Override

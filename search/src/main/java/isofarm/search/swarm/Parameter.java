@@ -40,6 +40,8 @@ public enum Parameter {
   DENSE(0, 96, 1, 4),
   /** The percentage of pauses during which a new transaction accesses the paused one's keys. */
   PAUSE_PROBES(0, 30, 100, 70),
+  /** The percentage of commits that a reader follows at once, if the model orders the two. */
+  ORDER_PROBES(0, 65, 100, 35),
   /** Whether a large round is reduced to the simplest cycles. */
   FOCUS(0, 25, 1, 75),
   /** The most random operations added to each transaction of a cycle. */

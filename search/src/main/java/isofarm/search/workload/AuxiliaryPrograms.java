@@ -14,6 +14,7 @@ public final class AuxiliaryPrograms {
   private static final int MAXIMUM_SLEEP_STEPS = 20_000;
   private static final int LONG_LIVED_READ_LIMIT = 4;
   private static final int PROBE_READ_LIMIT = 2;
+  private static final int MONOTONIC_READ_PERCENT = 25;
   private static final int FILLER_SAMPLE_THRESHOLD = 3;
 
   /** Precedes the rank of every other statement. */
@@ -156,6 +157,29 @@ public final class AuxiliaryPrograms {
     boolean isWrite = round.random.drawChance(50);
     transaction.addAccess(
         isWrite && round.random.drawChance(40) ? round.drawKey() : keys.get(0), isWrite);
+    return transaction.buildAuxiliaryProgram();
+  }
+
+  /**
+   * Returns a transaction that must see the writes of {@code committed} or, if that only read, no
+   * older versions than it did. Returns null if there is nothing to read.
+   */
+  public static @Nullable Program createOrderProbe(RoundContext round, Program committed) {
+    List<Key> keys = committed.listWrittenKeys();
+    if (keys.isEmpty() && round.random.drawChance(MONOTONIC_READ_PERCENT)) {
+      keys = committed.listKeys(Verb::isRead);
+    }
+    if (keys.isEmpty()) {
+      return null;
+    }
+    round.random.shuffleElements(keys);
+    TransactionBuilder transaction = new TransactionBuilder(round);
+    for (Key key : keys.subList(0, Math.min(PROBE_READ_LIMIT, keys.size()))) {
+      // A background program's keys may lie outside the key space of this round's scans.
+      Request read =
+          round.keys.contains(key) ? round.createRead(key) : new Request(Verb.GET, key.name, "");
+      transaction.addStatement(new Statement(read, key, 0, 0));
+    }
     return transaction.buildAuxiliaryProgram();
   }
 

@@ -1,8 +1,10 @@
 package isofarm.search.workload;
 
+import isofarm.history.step.Verb;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -13,8 +15,12 @@ import java.util.stream.Collectors;
 public record Program(List<Statement> statements, boolean yielding) {
   /** Returns a new list of the distinct keys that the statements write. */
   List<Key> listWrittenKeys() {
+    return listKeys(Verb::isWrite);
+  }
+
+  List<Key> listKeys(Predicate<Verb> filter) {
     return statements.stream()
-        .filter(statement -> statement.request().verb().isWrite())
+        .filter(statement -> filter.test(statement.request().verb()))
         .map(Statement::key)
         .filter(Objects::nonNull)
         .distinct()

@@ -1,5 +1,6 @@
 package isofarm.search.workload;
 
+import isofarm.config.ConsistencyModel;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import isofarm.search.swarm.Parameter;
@@ -46,6 +47,10 @@ public final class RoundContext {
 
   public Settings getSettings() {
     return settings;
+  }
+
+  public ConsistencyModel getModel() {
+    return workload.getModel();
   }
 
   public KeyGroup getGroup() {

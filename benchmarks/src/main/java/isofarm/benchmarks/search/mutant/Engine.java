@@ -32,6 +32,9 @@ final class Engine {
   @Nullable Reply executeRequest(Transaction own, Request request) {
     if (own.snapshotTimestamp < 0) {
       own.snapshotTimestamp = store.getTimestamp();
+      if (missesLatestCommit(own, request.first())) {
+        own.snapshotTimestamp--;
+      }
     }
     if (request.verb() == Verb.COMMIT) {
       return isValid(own) ? commitTransaction(own) : endTransaction(own, Outcome.ABORTED);
@@ -51,6 +54,20 @@ final class Engine {
       return endTransaction(own, Outcome.ABORTED);
     }
     return null;
+  }
+
+  private boolean missesLatestCommit(Transaction own, String key) {
+    if (store.committed.isEmpty()) {
+      return false;
+    }
+    Transaction latest = store.committed.get(store.committed.size() - 1);
+    return isTriggered(
+        latest.session == own.session
+            ? Fault.SNAPSHOT_MISSES_OWN_COMMIT
+            : Fault.SNAPSHOT_MISSES_OTHER_COMMIT,
+        own,
+        key,
+        latest);
   }
 
   private boolean isTriggered(Fault site, Transaction own, String key, Transaction other) {
