@@ -99,6 +99,21 @@ class FuzzIT {
   }
 
   @Test
+  void parametersOfAnEarlierGeneratorAreRefused() throws Exception {
+    Path campaign = writeStandinCampaign(directory, "--engine locking", "serializable");
+
+    Result result =
+        runFuzz(
+            campaign,
+            "out",
+            "--parameters",
+            IsofarmProcess.ROOT.resolve("testdata/format-1/fuzz/run.json"));
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.stderr()).contains("run.json", "generator format 1", "isofarm replay");
+  }
+
+  @Test
   void runWithoutCommitsIsInconclusive() throws Exception {
     Result result =
         runFuzz(writeStandinCampaign(directory, "--timer-aborts 100", "serializable"), "out");

@@ -22,17 +22,20 @@ public final class PromisedModels {
     };
   }
 
-  /**
-   * Returns the features whose use would cause false alarms. A SQL DELETE that matches no row
-   * writes nothing, whereas the checker counts every delete as a write. Only a serializable
-   * database makes the two indistinguishable.
-   */
+  /** Returns the features whose use would cause false alarms. */
   public static List<String> listUnsoundFeatures(TargetSpec target, IsolationLevel isolation) {
-    return target.protocol() == Protocol.RESP
-            || getPromisedModel(target, isolation, SettingReader.DECLARED)
-                == ConsistencyModel.SERIALIZABLE
-        ? List.of()
-        : List.of("delete");
+    return maySkipWrites(target, isolation) ? List.of("delete") : List.of();
+  }
+
+  /**
+   * Returns whether a write that changes nothing may act as no write, whereas the checker counts
+   * it. In SQL that holds for a DELETE that matches no row, and for an update to the row's current
+   * value. Only a serializable database makes the two indistinguishable.
+   */
+  public static boolean maySkipWrites(TargetSpec target, IsolationLevel isolation) {
+    return target.protocol() != Protocol.RESP
+        && getPromisedModel(target, isolation, SettingReader.DECLARED)
+            != ConsistencyModel.SERIALIZABLE;
   }
 
   private static boolean providesSnapshotIsolation(

@@ -3,6 +3,7 @@ package isofarm.search;
 import isofarm.base.EnumNames;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
+import isofarm.config.PromisedModels;
 import isofarm.execution.ContentionGuard;
 import isofarm.execution.StatementSource;
 import isofarm.history.run.RunFeedback;
@@ -18,6 +19,7 @@ import isofarm.search.plan.PlanListener;
 import isofarm.search.plan.RoundPlan;
 import isofarm.search.proxy.ProxySource;
 import isofarm.search.strategy.StrategyName;
+import isofarm.search.swarm.Parameter;
 import isofarm.search.swarm.SeededRandom;
 import isofarm.search.swarm.Settings;
 import isofarm.search.swarm.SettingsSampler;
@@ -27,7 +29,9 @@ import isofarm.target.TargetInfo;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +50,9 @@ final class RunGenerator implements PlanListener {
     Workload workload = new Workload(target, campaign.isolation(), campaign.model(), random);
     SettingsSampler sampler =
         new SettingsSampler(
-            parameters.weights(), target.features(), new SeededRandom(random.drawSeed()));
+            selectWeights(campaign, parameters),
+            target.features(),
+            new SeededRandom(random.drawSeed()));
     DispatchLimits limits =
         new DispatchLimits(
             parameters.sessionCount(),
@@ -113,6 +119,15 @@ final class RunGenerator implements PlanListener {
         (int) statistics.operationCount(),
         dispatcher == null ? 0 : dispatcher.getSpanLimit(),
         coverage.encodePatterns());
+  }
+
+  private static Map<String, List<Integer>> selectWeights(
+      Campaign campaign, RunParameters parameters) {
+    Map<String, List<Integer>> weights = new HashMap<>(parameters.weights());
+    if (PromisedModels.maySkipWrites(campaign.target(), campaign.isolation())) {
+      weights.put(Parameter.EQUAL_VALUES.toString(), List.of(1, 0));
+    }
+    return weights;
   }
 
   private static TargetInfo selectUsableFeatures(

@@ -5,6 +5,7 @@ import isofarm.execution.Release;
 import isofarm.execution.StatementSource;
 import isofarm.history.run.RunEvidence;
 import isofarm.history.run.RunStatistics;
+import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Verb;
 import isofarm.search.feedback.PatternCoverage;
@@ -70,7 +71,29 @@ final class RunTally implements StatementSource {
       blockedCount++;
       coverage.recordBlocking(awaitedSession);
     }
-    awaitedSession = release.raced() ? 0 : release.session();
+    awaitedSession = release.raced() || !release.isRequest() ? 0 : release.session();
+    if (release.isRequest()) {
+      countRequest(release);
+    } else if (release.action() instanceof Action.Disconnect) {
+      countDisconnect(release.session());
+    }
+    return release;
+  }
+
+  private void countDisconnect(int session) {
+    OpenTransaction transaction = openTransactions.remove(session);
+    if (transaction == null) {
+      return;
+    }
+    if (transaction.lastVerb == Verb.COMMIT) {
+      unknownCount++;
+    } else {
+      rolledBackCount++;
+    }
+    coverage.recordEnd(session, false);
+  }
+
+  private void countRequest(Release release) {
     Verb verb = release.request().verb();
     statementCount++;
     operationCount += verb.isOperation() ? 1 : 0;
@@ -82,7 +105,6 @@ final class RunTally implements StatementSource {
       transaction.lastVerb = verb;
     }
     coverage.recordRequest(release.session(), release.request());
-    return release;
   }
 
   @Override

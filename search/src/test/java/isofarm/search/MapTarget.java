@@ -23,6 +23,9 @@ final class MapTarget {
     for (Release release = source.chooseRelease();
         release != null;
         release = source.chooseRelease()) {
+      if (!release.isRequest()) {
+        continue;
+      }
       Verb verb = release.request().verb();
       if (verb == Verb.BEGIN) {
         writingSessions.remove(release.session());

@@ -154,7 +154,7 @@ class RoundShapeTest {
             Duration.ofHours(1),
             1,
             0,
-            Map.of("build-up", List.of(0, 0, 1, 0, 0, 0)));
+            Map.of("build-up", List.of(0, 0, 1, 0, 0, 0, 0)));
     List<Release> releases =
         new ScriptedTarget(0, Integer.MAX_VALUE)
             .executeRun(
@@ -176,6 +176,16 @@ class RoundShapeTest {
 
     assertThat(Collections.max(deleteCountsByKeySpace.values())).isGreaterThan(2_048);
     assertThat(bulkRequests.size()).isLessThan(releases.size() / 4);
+  }
+
+  @Test
+  void sleepsBrieflyWhileSeveralRoundsAreOpen() {
+    ScriptedTarget target = new ScriptedTarget(0, Integer.MAX_VALUE);
+
+    generateRun(Map.of("build-up", List.of(0, 0, 0, 0, 0, 0, 1)), target);
+
+    assertThat(target.peakOpenCountDuringSleep).isGreaterThan(8);
+    assertThat(target.sleepMillis).isBetween(50, 400);
   }
 
   @Test

@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.config.Campaign;
+import isofarm.config.CampaignFile;
 import isofarm.config.SearchSettings;
 import isofarm.config.SessionRange;
 import isofarm.execution.Release;
@@ -16,6 +17,9 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import isofarm.search.strategy.StrategyName;
 import isofarm.target.TargetInfo;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,7 +27,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class RunGeneratorTest {
@@ -126,6 +132,25 @@ class RunGeneratorTest {
     assertThat(irregularKeys.size()).isBetween(1, isListByKey.size() / 10);
   }
 
+  @ParameterizedTest
+  @CsvSource({"repeatable-read, false", "serializable, true"})
+  void repeatsValuesOnSqlTargetsOnlyAtSerializable(
+      String level, boolean expectsRepeats, @TempDir Path directory) throws IOException {
+    Campaign campaign =
+        CampaignFile.readCampaign(
+            Files.writeString(
+                directory.resolve("c.yaml"),
+                "target: {protocol: mysql}\noperations: 20000\nisolation: " + level));
+    List<List<String>> puts =
+        generateRun(campaign, FULL_TARGET, 1).stream()
+            .map(Release::request)
+            .filter(request -> request.verb() == Verb.PUT)
+            .map(Request::listWords)
+            .toList();
+
+    assertThat(Set.copyOf(puts).size() < puts.size()).isEqualTo(expectsRepeats);
+  }
+
   @Test
   void staysWithinTwoSessions() {
     Campaign campaign =
@@ -134,8 +159,26 @@ class RunGeneratorTest {
                 new SearchSettings(
                     new SessionRange(2, 2), "portfolio", 0, 20_000, List.of(), List.of()));
 
-    assertThat(generateRun(campaign, FULL_TARGET, 1).stream().map(Release::session).distinct())
-        .containsExactlyInAnyOrder(1, 2);
+    ScriptedTarget target = new ScriptedTarget(0, NO_LIFETIME_LIMIT);
+    target.executeRun(createGenerator(campaign, FULL_TARGET, 1).getSource());
+
+    assertThat(target.peakConnectionCount).isEqualTo(2);
+  }
+
+  @Test
+  void disconnectsBeforeACommitsReplyOnlyInRacingRuns() {
+    assertThat(executeLongRun(0).disconnectedStates)
+        .containsExactlyInAnyOrder("idle", "open", "paused");
+    assertThat(executeLongRun(1).disconnectedStates)
+        .containsExactlyInAnyOrder("idle", "open", "paused", "unanswered COMMIT");
+  }
+
+  private static ScriptedTarget executeLongRun(double raceShare) {
+    ScriptedTarget target = new ScriptedTarget(0, NO_LIFETIME_LIMIT);
+    target.executeRun(
+        createGenerator(createCampaign("portfolio", raceShare, 300_000), FULL_TARGET, 1)
+            .getSource());
+    return target;
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.execution.Release;
 import isofarm.execution.StatementSource;
+import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Verb;
 import java.util.ArrayList;
@@ -30,9 +31,16 @@ final class ScriptedTarget {
   private final TreeMap<Integer, Verb> blockedVerbs = new TreeMap<>();
   private final Set<Integer> yieldingSessions = new HashSet<>();
   private final Set<Integer> failedSessions = new HashSet<>();
+  private final Set<Integer> usedSessions = new HashSet<>();
   private final Set<Integer> closedSessions = new HashSet<>();
   int commitCount;
   int peakOpenCount;
+  int peakConnectionCount;
+  int sleepMillis;
+  int peakOpenCountDuringSleep;
+
+  /** The states in which sessions were disconnected. */
+  final Set<String> disconnectedStates = new HashSet<>();
 
   /**
    * Creates a target.
@@ -45,11 +53,17 @@ final class ScriptedTarget {
     this.lifetimeSteps = lifetimeSteps;
   }
 
+  /** Returns the requests of the run. */
   List<Release> executeRun(StatementSource source) {
     while (true) {
       Release release = source.chooseRelease();
-      if (release != null) {
+      if (release != null && !release.isRequest()) {
+        acceptAction(release, source);
+      } else if (release != null) {
         releases.add(release);
+        usedSessions.add(release.session());
+        peakConnectionCount =
+            Math.max(peakConnectionCount, usedSessions.size() - closedSessions.size());
         Verb verb = acceptRequest(release.session(), release.request().verb());
         if (release.raced() || random.nextInt(100) < faultPercent) {
           blockedVerbs.put(release.session(), verb);
@@ -66,6 +80,23 @@ final class ScriptedTarget {
         source.acceptReply(blocked.getKey(), computeReply(blocked.getKey(), blocked.getValue()));
       }
     }
+  }
+
+  private void acceptAction(Release release, StatementSource source) {
+    if (release.action() instanceof Action.Sleep sleep) {
+      sleepMillis += sleep.millis();
+      peakOpenCountDuringSleep = Math.max(peakOpenCountDuringSleep, beginSteps.size());
+      return;
+    }
+    int session = release.session();
+    assertThat(closedSessions.add(session)).isTrue();
+    String state = beginSteps.remove(session) == null ? "idle" : "open";
+    Verb unansweredVerb = blockedVerbs.remove(session);
+    if (unansweredVerb != null) {
+      state = "unanswered " + unansweredVerb;
+      source.acceptReply(session, Reply.CLOSED);
+    }
+    disconnectedStates.add(pausedVerbs.remove(session) == null ? state : "paused");
   }
 
   /** Returns the verb of the statement that the request starts or resumes. */

@@ -58,6 +58,7 @@ class MutantSearchTest {
         "certifier-misses-edge/own-reads>24",
         "ignores-shared-lock/waiters>1",
         "ignores-exclusive-lock/own-after-empty",
+        "reads-uncommitted/key-disconnect-meanwhile",
         "snapshot-misses-own-commit/other-writes>24",
         "snapshot-misses-other-commit/other-writes>24",
         "commit-misses-write/equal-writes",

@@ -57,10 +57,11 @@ public final class SteppingReplayer implements Replayer, ReplayObserver {
   public void observeRelease(int scheduleIndex, Release release) {
     String line =
         (scheduleIndex < 0 ? "added step" : "step " + (scheduleIndex + 1))
-            + ", session "
-            + release.session()
+            + (release.action().hasSession() ? ", session " + release.session() : "")
             + ": "
-            + escapeLine(String.join(" ", release.request().listWords()));
+            + (release.isRequest()
+                ? escapeLine(String.join(" ", release.request().listWords()))
+                : StepText.formatAction(release.action()));
     if (!isStepping) {
       System.err.println(line);
       return;

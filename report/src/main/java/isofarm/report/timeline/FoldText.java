@@ -50,6 +50,7 @@ final class FoldText {
   private static String describeVerbs(List<Step> steps) {
     Map<Verb, Long> countsByVerb =
         steps.stream()
+            .filter(Step::isRequest)
             .map(step -> step.request().verb())
             .filter(verb -> verb != Verb.BEGIN)
             .collect(groupingBy(verb -> verb, TreeMap::new, counting()));

@@ -21,7 +21,7 @@ public final class StepText {
 
   private StepText() {}
 
-  static String formatAction(Action action) {
+  public static String formatAction(Action action) {
     String name = action.getClass().getSimpleName().toLowerCase(Locale.ROOT);
     if (action instanceof Request request) {
       return formatRequest(request);

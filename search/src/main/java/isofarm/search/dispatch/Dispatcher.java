@@ -2,11 +2,13 @@ package isofarm.search.dispatch;
 
 import isofarm.execution.Release;
 import isofarm.execution.StatementSource;
+import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import isofarm.search.swarm.SeededRandom;
 import isofarm.search.workload.Program;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -51,6 +53,10 @@ public final class Dispatcher implements StatementSource {
   private final Queue<RunningStage> parkedStages =
       new PriorityQueue<>(Comparator.comparingInt(parked -> parked.wakeStep));
   private final Map<Integer, RunningProgram> tasksBySession = new HashMap<>();
+
+  /** Disconnects and sleeps, which precede any statement. */
+  private final Queue<Release> pendingActions = new ArrayDeque<>();
+
   private @Nullable RunningStage current;
   private int backgroundCount;
   private boolean isProbingLimit;
@@ -84,7 +90,15 @@ public final class Dispatcher implements StatementSource {
     if (outstandingCount == 0) {
       lastUnblockedStep = stepCount;
     }
-    admitPrograms();
+    if (pendingActions.isEmpty()) {
+      admitPrograms();
+    }
+    if (!pendingActions.isEmpty()) {
+      stepCount++;
+      racedCount = 0;
+      lastReleased = null;
+      return pendingActions.remove();
+    }
     RunningProgram task = selectTask();
     lastReleased = task;
     if (task == null) {
@@ -101,7 +115,12 @@ public final class Dispatcher implements StatementSource {
     outstandingCount++;
     stepCount++;
     operationCount += request.verb().isOperation() ? 1 : 0;
-    return new Release(session.number, request, drawRace());
+    boolean isRaced = drawRace();
+    // Whether such a commit takes effect depends on timing, so only a racing run has one.
+    if (isRaced && request.verb() == Verb.COMMIT && drawDisconnect(task, Verb.COMMIT)) {
+      pendingActions.add(new Release(session.number, new Action.Disconnect()));
+    }
+    return new Release(session.number, request, isRaced);
   }
 
   @Override
@@ -116,12 +135,17 @@ public final class Dispatcher implements StatementSource {
     if (reply instanceof Reply.Status point && Reply.isYield(reply)) {
       task.suspendTask(task.program.yielding() ? startPause(task, point.text()) : 0);
     }
-    if (request.verb() == Verb.COMMIT
-        && reply.equals(Reply.OK)
-        && task.countRemainingStatements() == 0) {
-      startOrderProbe(task);
+    if (!(reply instanceof Reply.Failure) && drawDisconnect(task, request.verb())) {
+      disconnectSession(task);
+      isCompleted = true;
+    } else {
+      if (request.verb() == Verb.COMMIT
+          && reply.equals(Reply.OK)
+          && task.countRemainingStatements() == 0) {
+        startOrderProbe(task);
+      }
+      updateSession(task, reply);
     }
-    updateSession(task, reply);
     RunningStage owner = task.stage;
     if (owner == null) {
       return;
@@ -146,6 +170,21 @@ public final class Dispatcher implements StatementSource {
     }
     addTask(probe, null);
     return random.drawInteger(2, probe.statements().size());
+  }
+
+  private static boolean drawDisconnect(RunningProgram task, Verb verb) {
+    return task.stage != null
+        && task.stage.stage.injector().drawDisconnect(verb, task.hasContinuation());
+  }
+
+  /** The program continues after its current transaction, on another session. */
+  private void disconnectSession(RunningProgram task) {
+    pendingActions.add(
+        new Release(Objects.requireNonNull(task.session).number, new Action.Disconnect()));
+    if (task.countRemainingStatements() > 0) {
+      task.acceptReply(Reply.CLOSED);
+    }
+    updateSession(task, Reply.CLOSED);
   }
 
   /** The probe gets its session before {@code committed} releases its own. */
@@ -207,6 +246,9 @@ public final class Dispatcher implements StatementSource {
                 blockedCount,
                 sessions.countIdleSessions(),
                 isEnding() ? 0 : limits.operationCount() - operationCount));
+    if (stage != null && stage.sleepMillis() > 0) {
+      pendingActions.add(new Release(0, new Action.Sleep(stage.sleepMillis())));
+    }
     return stage == null ? null : new RunningStage(stage);
   }
 

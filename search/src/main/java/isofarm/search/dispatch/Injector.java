@@ -29,6 +29,11 @@ public interface Injector {
     return null;
   }
 
+  /** Returns whether the client whose latest statement is {@code verb} closes its connection. */
+  default boolean drawDisconnect(Verb verb, boolean isPaused) {
+    return false;
+  }
+
   /**
    * Returns the number of steps to park the stage after a reply to {@code verb}, while later stages
    * run; 0 to continue. It is called only while a transaction of the stage is open.

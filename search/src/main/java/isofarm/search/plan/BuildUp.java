@@ -29,7 +29,9 @@ final class BuildUp {
     VERSIONS(4, 1, true),
     COMMITS(3, 6, false),
     /** Operations of one transaction, which is a member of the only round's cycles. */
-    LOCKS(1, 1, false);
+    LOCKS(1, 1, false),
+    /** Time without a statement. A fast target could execute 3 statements in one unit. */
+    SLEEP(3, 6, false);
 
     /** The number of statements for each unit of size. */
     final int unitCost;
@@ -50,6 +52,7 @@ final class BuildUp {
   /** With fewer idle sessions before a round, the dispatcher could not park another after it. */
   private static final int SESSIONS_FOR_TWO_ROUNDS = 12;
 
+  private static final int SLEEP_UNITS_PER_MILLISECOND = 16;
   private static final int UNITS_PER_TRAILING_ROUND = 32;
   private static final int TRAILING_ROUND_LIMIT = 100;
 
@@ -141,6 +144,7 @@ final class BuildUp {
       case VERSIONS -> createSerialStage(BulkPrograms.createVersions(round, size));
       case COMMITS -> createSerialStage(createLoad(round, 1));
       case LOCKS -> null;
+      case SLEEP -> Stage.forSleep(size / SLEEP_UNITS_PER_MILLISECOND);
     };
   }
 

@@ -76,7 +76,8 @@ public final class ContinuousPlan implements Plan {
         strategy,
         (verb, isTransactionOpen) -> batchInjector.injectProgram(verb, isTransactionOpen),
         false,
-        StageObserver.NONE);
+        StageObserver.NONE,
+        0);
   }
 
   private Program takeProgram() {

@@ -23,6 +23,7 @@ final class RoundInjector implements Injector {
   private final int pauseProbePercent;
   private final int orderProbePercent;
   private boolean isBurstPending;
+  private boolean isDisconnectPending;
   private boolean isLongLivedPending;
   private int pendingParkSteps;
 
@@ -36,6 +37,7 @@ final class RoundInjector implements Injector {
     maintenancePercent = settings.getValue(Parameter.MAINTENANCE);
     pauseProbePercent = settings.getValue(Parameter.PAUSE_PROBES);
     orderProbePercent = settings.getValue(Parameter.ORDER_PROBES);
+    isDisconnectPending = settings.isEnabled(Parameter.DISCONNECT);
     isBurstPending = settings.isEnabled(Parameter.BURST);
     isLongLivedPending = settings.isEnabled(Parameter.LONG_LIVED);
   }
@@ -44,6 +46,7 @@ final class RoundInjector implements Injector {
   static RoundInjector forPreload(RoundContext round, Settings settings, SeededRandom random) {
     RoundInjector injector = new RoundInjector(round, settings, random, 0);
     injector.isBurstPending = false;
+    injector.isDisconnectPending = false;
     injector.isLongLivedPending = false;
     return injector;
   }
@@ -85,6 +88,17 @@ final class RoundInjector implements Injector {
     boolean usesSameSession =
         !model.implies(ConsistencyModel.STRONG_SNAPSHOT_ISOLATION) || random.drawChance(50);
     return program == null ? null : new OrderProbe(program, usesSameSession);
+  }
+
+  /** Prefers the moments at which the target has the most to undo or to finish. */
+  @Override
+  public boolean drawDisconnect(Verb verb, boolean isPaused) {
+    if (!isDisconnectPending
+        || !random.drawChance(isPaused ? 50 : verb.isWrite() ? 25 : verb == Verb.COMMIT ? 12 : 3)) {
+      return false;
+    }
+    isDisconnectPending = false;
+    return true;
   }
 
   @Override

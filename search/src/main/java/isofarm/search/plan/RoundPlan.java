@@ -326,7 +326,8 @@ public final class RoundPlan implements Plan {
               public void acceptCompletion() {
                 unreadRounds.add(round);
               }
-            }));
+            },
+            0));
   }
 
   private void addSerialStage(@Nullable Program program, Injector injector) {

@@ -35,7 +35,7 @@ public enum Parameter {
   /** Whether the rounds of an epoch share their keys. */
   HOT_KEYS(0, 85, 1, 15),
   /** The kind of large build-up that the round belongs to, numbered from 1; 0 for none. */
-  BUILD_UP(0, 90, 1, 2, 2, 2, 3, 2, 4, 2, 5, 2),
+  BUILD_UP(0, 89, 1, 2, 2, 2, 3, 2, 4, 2, 5, 2, 6, 1),
   /** Whether many short transactions contend for a few keys at once. */
   DENSE(0, 96, 1, 4),
   /** The percentage of pauses during which a new transaction accesses the paused one's keys. */
@@ -102,6 +102,10 @@ public enum Parameter {
   LONG_LIVED(0, 80, 100, 20),
   /** Whether a transaction takes the most recently used session instead of a random one. */
   SESSION_REUSE(0, 40, 1, 60),
+  /**
+   * Whether one client of the round closes its connection, which costs a server process or thread.
+   */
+  DISCONNECT(0, 99, 1, 1),
   /** Whether the writes of a round mix statement forms instead of sharing one. */
   MIXED_FORMS(0, 70, 1, 30),
   /** The percentage of new keys that are lists. */

@@ -13,6 +13,7 @@ public final class Key {
   boolean isWritten;
   boolean isPresent;
   boolean needsFinalRead;
+  boolean hasEmptyVersion;
   int writtenByteCount;
 
   /** The first and the latest unique value of a register. */

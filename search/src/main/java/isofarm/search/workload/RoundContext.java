@@ -91,7 +91,8 @@ public final class RoundContext {
     }
     if (drawChance(Parameter.MIXED_WRITES)) {
       return createAppend(key, workload.createValue(0));
-    } else if (drawChance(Parameter.EMPTY_VALUES)) {
+    } else if (!key.hasEmptyVersion && drawChance(Parameter.EMPTY_VALUES)) {
+      key.hasEmptyVersion = true;
       return createPut(key, "");
     }
     String earlierValue = drawChance(Parameter.EQUAL_VALUES) ? drawEarlierValue(key) : null;

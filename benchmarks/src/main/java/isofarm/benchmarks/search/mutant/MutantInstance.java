@@ -99,7 +99,18 @@ public final class MutantInstance implements Instance {
 
   @Override
   public void closeSession(int session) {
-    throw new IllegalStateException("session " + session + " is blocked with no lock holder");
+    Transaction latest = Objects.requireNonNull(latestTransactions.remove(session));
+    if (latest.blockedRequest != null) {
+      throw new IllegalStateException("session " + session + " is blocked with no lock holder");
+    }
+    if (latest.outcome == Outcome.OPEN) {
+      latest
+          .writes
+          .keySet()
+          .forEach(key -> store.disconnectTimestamps.put(key, store.getTimestamp()));
+      engine.executeRequest(latest, Request.ROLLBACK);
+      retryWaiters();
+    }
   }
 
   @Override

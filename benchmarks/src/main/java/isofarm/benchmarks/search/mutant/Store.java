@@ -23,6 +23,9 @@ final class Store {
   /** By key, the timestamp at which a writer of it last ended without committing. */
   final Map<String, Integer> abortTimestamps = new HashMap<>();
 
+  /** By key, the timestamp at which a writer of it last closed its connection. */
+  final Map<String, Integer> disconnectTimestamps = new HashMap<>();
+
   /** The keys whose latest version is not a delete. */
   final Set<String> presentKeys = new HashSet<>();
 

@@ -170,6 +170,9 @@ public final class Trigger {
                     .orElse(0)
                 > 100);
     catalog.addTrigger(
+        "key-disconnect-meanwhile",
+        d -> d.store.disconnectTimestamps.getOrDefault(d.key, -1) >= d.own.beginTimestamp);
+    catalog.addTrigger(
         "key-abort-meanwhile",
         d -> d.store.abortTimestamps.getOrDefault(d.key, -1) > d.own.snapshotTimestamp);
   }
