@@ -96,7 +96,8 @@ public final class InMemoryInstance implements Instance {
 
   @Override
   public void closeSession(int session) {
-    sessions.remove(session).closeSession();
+    // A reduced schedule can disconnect a session that has sent nothing.
+if (sessions.containsKey(session)) { sessions.remove(session).closeSession(); }
   }
 
   @Override

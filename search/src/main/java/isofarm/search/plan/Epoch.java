@@ -14,14 +14,10 @@ import isofarm.search.swarm.Settings;
  */
 record Epoch(int endStep, boolean hasHotKeys, int minimumParkSteps) {
   /** Parking the first rounds of a run would only delay their results. */
-  private static final int FIRST_STEPS = 300;
+  static final Epoch FIRST = new Epoch(300, false, 0);
 
   private static final int MINIMUM_STEPS = 150;
   private static final int MAXIMUM_STEPS = 6_000;
-
-  static Epoch createFirstEpoch(int minimumStepCount) {
-    return new Epoch(Math.max(FIRST_STEPS, minimumStepCount), false, 0);
-  }
 
   /** Draws the epoch that starts at {@code stepIndex}. Epochs lengthen as the run proceeds. */
   static Epoch drawEpoch(Settings settings, int stepIndex, SeededRandom random) {

@@ -49,8 +49,7 @@ public final class RoundPlan implements Plan {
   private static final int ROUNDS_PER_FINAL_READ = 3;
   private static final int STEPS_PER_PCT_CHANGE_POINT = 6;
 
-  /** The share of runs that begin with a phase in which all keys are deleted every few rounds. */
-  private static final int CLEARING_RUN_PERCENT = 50;
+  
 
   private static final int CLEARING_ROUND_PERCENT = 60;
   private static final int RUN_OPERATIONS_PER_CLEARING_STEP = 20;
@@ -65,7 +64,7 @@ public final class RoundPlan implements Plan {
   private final SizePolicy sizePolicy;
   private final BuildUpPolicy buildUpPolicy;
   private final PlanListener listener;
-  private final int clearingEndStep;
+  private int clearingEndStep;
   private final Queue<Stage> pendingStages = new ArrayDeque<>();
   private final List<KeyGroup> retiredGroups = new ArrayList<>();
 
@@ -79,7 +78,7 @@ public final class RoundPlan implements Plan {
   private int idleSessionCount;
   private int parkSteps;
   private final DensePolicy densePolicy = new DensePolicy();
-  private Epoch epoch;
+  private Epoch epoch = Epoch.FIRST;
   private @Nullable BuildUp buildUp;
   private @Nullable KeyGroup hotGroup;
 
@@ -97,10 +96,7 @@ public final class RoundPlan implements Plan {
     sizePolicy = new SizePolicy(operationCount);
     buildUpPolicy = new BuildUpPolicy(workload, operationCount);
     clearingEndStep =
-        workload.hasFeature(Feature.DELETE) && random.drawChance(CLEARING_RUN_PERCENT)
-            ? Math.min(CLEARING_STEP_LIMIT, operationCount / RUN_OPERATIONS_PER_CLEARING_STEP)
-            : 0;
-    epoch = Epoch.createFirstEpoch(clearingEndStep);
+        Math.min(CLEARING_STEP_LIMIT, operationCount / RUN_OPERATIONS_PER_CLEARING_STEP);
   }
 
   @Override
@@ -136,11 +132,12 @@ public final class RoundPlan implements Plan {
   /** Starts an epoch or a build-up if one is due, and returns the settings of the next round. */
   private Settings adjustSettings(Settings drawn, Progress progress) {
     int stepIndex = progress.stepIndex();
-    if (stepIndex >= epoch.endStep()) {
+    if (stepIndex == 0 && !drawn.isEnabled(Parameter.CLEARING)) { clearingEndStep = 0; }
+boolean isClearing = stepIndex < clearingEndStep;
+if (!isClearing && stepIndex >= epoch.endStep()) {
       epoch = Epoch.drawEpoch(drawn, stepIndex, random);
     }
-    Settings settings = densePolicy.adjustSettings(drawn, progress.blockedCount(), random);
-    if (stepIndex < clearingEndStep) {
+    Settings settings = densePolicy.adjustSettings(drawn, progress.blockedCount(), random).withValue(Parameter.CLEARING, isClearing ? 1 : 0); if (isClearing) {
       settings = settings.withValue(Parameter.LONG_LIVED, 0);
     } else if (buildUp == null || buildUp.isFinished()) {
       buildUp = buildUpPolicy.drawBuildUp(drawn, progress);
@@ -175,7 +172,7 @@ public final class RoundPlan implements Plan {
     if (buildUp != null) {
       Optional.ofNullable(buildUp.acceptRound(round, idleSessionCount))
           .ifPresent(pendingStages::add);
-    } else if (progress.stepIndex() < clearingEndStep) {
+    } else if (settings.isEnabled(Parameter.CLEARING)) {
       unclearedRounds.add(round);
       isClearingDue = random.drawChance(CLEARING_ROUND_PERCENT);
     }

@@ -65,7 +65,7 @@ public final class Workload {
     return target;
   }
 
-  public boolean hasFeature(Feature feature) {
+  boolean hasFeature(Feature feature) {
     return target.features().contains(feature);
   }
 
