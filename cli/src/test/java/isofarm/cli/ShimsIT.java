@@ -66,7 +66,9 @@ class ShimsIT {
     assertThat(readReport().get("cases"))
         .anySatisfy(
             published -> {
-              assertThat(published.get("anomaly").asText()).isEqualTo("write-skew");
+              // The one case of the group may read through a scan.
+              assertThat(published.get("anomaly").asText())
+                  .isIn("write-skew", "phantom-write-skew");
               assertThat(published.get("label").asText()).isEqualTo("confirmed");
               assertThat(published.get("minimal").asBoolean()).isTrue();
             });

@@ -97,7 +97,9 @@ public final class InMemoryInstance implements Instance {
   @Override
   public void closeSession(int session) {
     // A reduced schedule can disconnect a session that has sent nothing.
-if (sessions.containsKey(session)) { sessions.remove(session).closeSession(); }
+    if (sessions.containsKey(session)) {
+      sessions.remove(session).closeSession();
+    }
   }
 
   @Override

@@ -30,7 +30,6 @@ import isofarm.search.workload.RoundContext;
 import isofarm.search.workload.StarShape;
 import isofarm.search.workload.StarTransactions;
 import isofarm.search.workload.Workload;
-import isofarm.target.Feature;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,8 +47,6 @@ public final class RoundPlan implements Plan {
   private static final int RETIRED_GROUP_LIMIT = 64;
   private static final int ROUNDS_PER_FINAL_READ = 3;
   private static final int STEPS_PER_PCT_CHANGE_POINT = 6;
-
-  
 
   private static final int CLEARING_ROUND_PERCENT = 60;
   private static final int RUN_OPERATIONS_PER_CLEARING_STEP = 20;
@@ -132,12 +129,18 @@ public final class RoundPlan implements Plan {
   /** Starts an epoch or a build-up if one is due, and returns the settings of the next round. */
   private Settings adjustSettings(Settings drawn, Progress progress) {
     int stepIndex = progress.stepIndex();
-    if (stepIndex == 0 && !drawn.isEnabled(Parameter.CLEARING)) { clearingEndStep = 0; }
-boolean isClearing = stepIndex < clearingEndStep;
-if (!isClearing && stepIndex >= epoch.endStep()) {
+    if (stepIndex == 0 && !drawn.isEnabled(Parameter.CLEARING)) {
+      clearingEndStep = 0;
+    }
+    boolean isClearing = stepIndex < clearingEndStep;
+    if (!isClearing && stepIndex >= epoch.endStep()) {
       epoch = Epoch.drawEpoch(drawn, stepIndex, random);
     }
-    Settings settings = densePolicy.adjustSettings(drawn, progress.blockedCount(), random).withValue(Parameter.CLEARING, isClearing ? 1 : 0); if (isClearing) {
+    Settings settings =
+        densePolicy
+            .adjustSettings(drawn, progress.blockedCount(), random)
+            .withValue(Parameter.CLEARING, isClearing ? 1 : 0);
+    if (isClearing) {
       settings = settings.withValue(Parameter.LONG_LIVED, 0);
     } else if (buildUp == null || buildUp.isFinished()) {
       buildUp = buildUpPolicy.drawBuildUp(drawn, progress);

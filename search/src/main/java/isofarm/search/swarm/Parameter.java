@@ -36,9 +36,11 @@ public enum Parameter {
   HOT_KEYS(0, 85, 1, 15),
   /** The kind of large build-up that the round belongs to, numbered from 1; 0 for none. */
   BUILD_UP(0, 89, 1, 2, 2, 2, 3, 2, 4, 2, 5, 2, 6, 1),
-  /** Whether all keys are deleted every few rounds. A run's first round starts that phase or not. */
-CLEARING(Feature.DELETE, 0, 75, 1, 25),
-/** Whether many short transactions contend for a few keys at once. */
+  /**
+   * Whether all keys are deleted every few rounds. A run's first round starts that phase or not.
+   */
+  CLEARING(Feature.DELETE, 0, 75, 1, 25),
+  /** Whether many short transactions contend for a few keys at once. */
   DENSE(0, 96, 1, 4),
   /** The percentage of pauses during which a new transaction accesses the paused one's keys. */
   PAUSE_PROBES(0, 30, 100, 70),
