@@ -12,6 +12,7 @@ import isofarm.config.CampaignFile;
 import isofarm.config.SearchSettings;
 import isofarm.config.SessionRange;
 import isofarm.execution.Release;
+import isofarm.history.run.RunParameters;
 import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
@@ -167,16 +168,26 @@ class RunGeneratorTest {
 
   @Test
   void disconnectsBeforeACommitsReplyOnlyInRacingRuns() {
-    assertThat(executeLongRun(0).disconnectedStates)
+    assertThat(executeDisconnectingRun(1).disconnectedStates)
         .containsExactlyInAnyOrder("idle", "open", "paused");
-    assertThat(executeLongRun(1).disconnectedStates)
+    assertThat(executeDisconnectingRun(2).disconnectedStates)
         .containsExactlyInAnyOrder("idle", "open", "paused", "unanswered COMMIT");
   }
 
-  private static ScriptedTarget executeLongRun(double raceShare) {
+  private static ScriptedTarget executeDisconnectingRun(int raceWidth) {
+    RunParameters parameters =
+        new RunParameters(
+            RunParameters.FORMAT,
+            "portfolio",
+            16,
+            30_000,
+            Duration.ofHours(1),
+            raceWidth,
+            0,
+            Map.of("disconnect", List.of(0, 1)));
     ScriptedTarget target = new ScriptedTarget(0, NO_LIFETIME_LIMIT);
     target.executeRun(
-        createGenerator(createCampaign("portfolio", raceShare, 300_000), FULL_TARGET, 1)
+        new RunGenerator(createCampaign("portfolio", 0, null), FULL_TARGET, 1, parameters)
             .getSource());
     return target;
   }
