@@ -78,10 +78,12 @@ public final class AdaptiveTimeout {
     }
   }
 
-  /** Records a statement that timed out and replied although nothing could have woken it. */
-  void recordSlowStatement(Verb verb, long latencyNanos) {
+  /**
+   * Records a statement that timed out and replied although no transaction ended. Its latency is
+   * not recorded, because it is a lock wait on a target that releases locks early.
+   */
+  void recordSlowStatement() {
     floorNanos = Math.min(4 * floorNanos, MAX_FLOOR_NANOS);
     floorDecayDivisor = CAUTIOUS_FLOOR_DECAY_DIVISOR;
-    recordLatency(verb, Math.min(latencyNanos, 2 * getTimeoutNanos(verb)));
   }
 }

@@ -1,6 +1,7 @@
 package isofarm.execution;
 
 import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import isofarm.target.Instance;
 import isofarm.target.TargetFailureException;
@@ -112,10 +113,15 @@ final class TimeoutDetector implements QuiescenceDetector {
     }
   }
 
-  /** Locks are released when a transaction ends, and latches when a paused statement moves on. */
+  /**
+   * Locks are released when a transaction ends, converted when their holder accesses the key again,
+   * and latches released when a paused statement moves on.
+   */
   private boolean mayHaveWokenWaiters() {
     for (Session session : sessions.getAnswered()) {
-      if (!session.isActive() || session.request.verb() == Verb.RESUME) {
+      if (!session.isActive()
+          || session.request.verb() == Verb.RESUME
+          || hasWaiterOnKey(session.request)) {
         return true;
       }
     }
@@ -127,6 +133,13 @@ final class TimeoutDetector implements QuiescenceDetector {
     return false;
   }
 
+  private boolean hasWaiterOnKey(Request request) {
+    return request.verb().isOperation()
+        && !sessions.getOutstanding().isEmpty()
+        && sessions.getOutstanding().stream()
+            .anyMatch(waiter -> LockModel.haveCommonKey(request, waiter.request));
+  }
+
   private long getTimeoutNanos(Session session) {
     Verb verb = session.state.getStatementVerb();
     return source.isReplyDue(session.number)
@@ -136,8 +149,7 @@ final class TimeoutDetector implements QuiescenceDetector {
 
   private void recordLateReply(Session session) {
     if (session.stepIndex > lastWakingStepIndex) {
-      timeout.recordSlowStatement(
-          session.state.getStatementVerb(), System.nanoTime() - session.releaseNanos);
+      timeout.recordSlowStatement();
     } else if (lastWakingStepIndex == currentStepIndex) {
       timeout.recordBlockedStatement();
     } else if (!(session.reply instanceof Reply.Failure)) {
