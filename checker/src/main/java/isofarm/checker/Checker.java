@@ -18,7 +18,7 @@ import java.util.Set;
 
 /** Checks a history against a consistency model. */
 public final class Checker {
-  /** Two bugs can share a signature, so triage needs many instances of each. */
+  /** Two bugs can share a signature, so a campaign needs many instances of each. */
   private static final int RUN_SIGNATURE_LIMIT = 1024;
 
   /** 8 MiB hold the whole transitive closure of 8,192 events. The rounds of a run need less. */

@@ -57,7 +57,7 @@ class FuzzIT {
     assertThat(result.exitCode()).as(result.stderr()).isEqualTo(1);
     try (Stream<Path> files = Files.list(directory.resolve("out"))) {
       assertThat(files.filter(file -> file.toString().endsWith(".finding")))
-          .map(file -> FindingFormat.readFinding(file).counterexample().anomaly().anomaly())
+          .map(file -> FindingFormat.readFinding(file).counterexample().failure().anomaly())
           .contains(bug);
     }
   }

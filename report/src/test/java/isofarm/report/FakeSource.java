@@ -120,7 +120,7 @@ public final class FakeSource implements ReportSource {
     groups.add(
         new GroupSummary(
             member.group(),
-            member.counterexample().anomaly().anomaly(),
+            member.counterexample().failure().anomaly(),
             member.counterexample().failure().anomaly(),
             "",
             status,
@@ -146,8 +146,8 @@ public final class FakeSource implements ReportSource {
         CAMPAIGN_ID,
         stored.group(),
         "1",
-        counterexample.anomaly().anomaly(),
-        counterexample.anomaly().signature(),
+        counterexample.failure().anomaly(),
+        counterexample.failure().signature(),
         7,
         stored.label(),
         true,

@@ -9,6 +9,7 @@ import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
+import isofarm.history.proof.Anomaly;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,10 +32,12 @@ class CaseAuditIT {
     CaseAudit audit = new CaseAudit(recorded);
 
     assertThat(audit.failsOn(FAULTY.buildCommand())).isTrue();
-    assertThat(audit.provesOn(FAULTY.buildCommand(), recorded.counterexample().anomaly())).isTrue();
+    assertThat(audit.provesOn(FAULTY.buildCommand(), (Anomaly) recorded.counterexample().failure()))
+        .isTrue();
     assertThat(audit.isMinimalOn(FAULTY.buildCommand())).isTrue();
     assertThat(audit.failsOn(CORRECT.buildCommand())).isFalse();
-    assertThat(audit.provesOn(CORRECT.buildCommand(), recorded.counterexample().anomaly()))
+    assertThat(
+            audit.provesOn(CORRECT.buildCommand(), (Anomaly) recorded.counterexample().failure()))
         .isFalse();
   }
 
@@ -45,7 +48,8 @@ class CaseAuditIT {
     assertThat(audit.isMinimalOn(FAULTY.buildCommand())).isFalse();
     assertThat(
             audit.provesOn(
-                FAULTY.buildCommand(), recordCase(LOST_UPDATE).counterexample().anomaly()))
+                FAULTY.buildCommand(),
+                (Anomaly) recordCase(LOST_UPDATE).counterexample().failure()))
         .isFalse();
   }
 

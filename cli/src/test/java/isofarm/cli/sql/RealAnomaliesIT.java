@@ -8,6 +8,7 @@ import isofarm.config.Campaign;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Finding;
 import isofarm.history.format.CaseFormat;
+import isofarm.history.proof.Anomaly;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -37,7 +38,7 @@ class RealAnomaliesIT {
     Finding finding =
         SqlCases.fuzzUntil(campaign, directory, found -> found.containsKey("write-skew"))
             .get("write-skew");
-    assertThat(finding.counterexample().anomaly().adyaClass()).isEqualTo("G2-item");
+    assertThat(((Anomaly) finding.counterexample().failure()).adyaClass()).isEqualTo("G2-item");
     Path output = directory.resolve("out");
     Path caseFile = SqlCases.shrinkFinding(faulty, finding, output);
     assertThat(CaseFormat.readCase(caseFile).counterexample().steps())

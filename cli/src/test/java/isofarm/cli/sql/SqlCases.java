@@ -127,7 +127,7 @@ final class SqlCases {
                 row.get("anomaly").asText(),
                 row.get("label").asText(),
                 row.get("minimal").asText()))
-        .containsExactly(finding.counterexample().anomaly().anomaly(), "confirmed", "true");
+        .containsExactly(finding.counterexample().failure().anomaly(), "confirmed", "true");
     return output.resolve(row.get("file").asText());
   }
 }

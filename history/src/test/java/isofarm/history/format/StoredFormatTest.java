@@ -35,7 +35,7 @@ class StoredFormatTest {
 
     assertThat(stored.label()).isEqualTo(Label.CONFIRMED);
     assertThat(stored.origin().seed()).isEqualTo(7);
-    assertThat(stored.counterexample().anomaly().signature()).isEqualTo("lost-update:rw,rw");
+    assertThat(stored.counterexample().failure().signature()).isEqualTo("lost-update:rw,rw");
     assertThat(stored.counterexample().steps()).hasSize(14);
     assertThat(finding).isEqualTo(new Finding(stored.origin(), stored.counterexample()));
     assertThat(ScheduleFormat.readHistory(FIXTURES.resolve("history.jsonl")))
