@@ -127,7 +127,7 @@ final class Analysis {
 
   /** Continues with the first of {@code schedules} that hits reliably, and keeps it reliable. */
   private boolean adoptReliableSchedule(List<List<Step>> schedules) throws InterruptedException {
-    CandidateTest reliableTest = schedule -> experiments.findReliableHit(unusedIndex -> schedule);
+    CandidateTest reliableTest = experiments::findReliableHit;
     for (List<Step> schedule : schedules) {
       Optional<Occurrence> hit = reliableTest.testCandidate(schedule);
       // Tested twice: after a false positive, every step would seem necessary.
@@ -202,7 +202,7 @@ final class Analysis {
       editor.replaceRequest(index, new Request(Verb.MAINTAIN, task, ""));
       if (!names.contains(task)
           && !isIntermittent()
-          && experiments.findReliableHit(unusedIndex -> editor.buildSchedule()).isPresent()) {
+          && experiments.findReliableHit(editor.buildSchedule()).isPresent()) {
         names.add(task);
       }
     }

@@ -7,6 +7,7 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.cause.PhenomenonDetector.SnapshotTime;
+import isofarm.shrinker.statistics.SequentialTest;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -46,6 +47,9 @@ final class Baseline {
 
   private static final Map<Character, Verb> VERBS =
       Map.of('r', Verb.GET, 'w', Verb.PUT, 'c', Verb.COMMIT);
+
+  /** One wrong result on one of 1,000 workers would add groups. */
+  private static final SequentialTest PROBE_TEST = new SequentialTest(0.5, 0.9, 0.01, 1e-5);
 
   private record Probe(Phenomenon phenomenon, String notation, Request begin) {}
 
@@ -91,7 +95,8 @@ final class Baseline {
             replayer,
             ReplayMode.ACCELERATED,
             new PhenomenonDetector(SnapshotTime.BEGIN).createOracle(probe.phenomenon()));
-    boolean isUsual = experiments.findReliableHit(index -> buildSchedule(probe, index)).isPresent();
+    boolean isUsual =
+        experiments.runSeries(PROBE_TEST, index -> buildSchedule(probe, index)).isPresent();
     results.put(probe, isUsual);
     return isUsual;
   }

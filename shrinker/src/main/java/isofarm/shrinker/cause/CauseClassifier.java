@@ -6,6 +6,8 @@ import isofarm.history.finding.Cause;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
+import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
@@ -36,7 +38,7 @@ public final class CauseClassifier {
   public Cause classifyCounterexample(Counterexample reduced, Replayer replayer)
       throws InterruptedException {
     Failure failure = reduced.failure();
-    Trace trace = new Trace(reduced.steps());
+    Trace trace = recordWithoutRandomAborts(reduced, replayer);
     Optional<Cause> cause = classifyPhenomenon(failure, trace, replayer);
     if (cause.isPresent()) {
       return cause.get();
@@ -53,6 +55,20 @@ public final class CauseClassifier {
     // With less concurrency, the minimal schedule can show a phenomenon that was ambiguous.
     return classifyPhenomenon(failure, result.get().occurrence().trace(), replayer)
         .orElse(CauseFormatter.formatCause(failure, result.get().needs()));
+  }
+
+  /** A random abort can add a phenomenon that the failure does not need. */
+  private Trace recordWithoutRandomAborts(Counterexample reduced, Replayer replayer)
+      throws InterruptedException {
+    Optional<Occurrence> hit = Optional.empty();
+    if (reduced.failure() instanceof Anomaly
+        && reduced.steps().stream().anyMatch(step -> step.reply() instanceof Reply.Failure)) {
+      hit =
+          new Experiments(
+                  replayer, ReplayMode.ACCELERATED, Oracle.forFailure(reduced.failure(), model))
+              .findHit(reduced.steps(), 1);
+    }
+    return hit.map(Occurrence::trace).orElseGet(() -> new Trace(reduced.steps()));
   }
 
   /** Classifies the first phenomenon in {@code trace} that the build usually prevents. */

@@ -56,13 +56,20 @@ final class Experiments {
     return Optional.empty();
   }
 
-  /** Returns a hit if nearly all replays hit. Replay {@code i} runs {@code schedules.apply(i)}. */
-  Optional<Occurrence> findReliableHit(IntFunction<List<Step>> schedules)
+  /** Returns a hit if nearly all replays of {@code schedule} hit. */
+  Optional<Occurrence> findReliableHit(List<Step> schedule) throws InterruptedException {
+    return runSeries(RELIABILITY, unusedIndex -> schedule);
+  }
+
+  /**
+   * Returns a hit if {@code test} finds the rate high. Replay i runs {@code schedules.apply(i)}.
+   */
+  Optional<Occurrence> runSeries(SequentialTest test, IntFunction<List<Step>> schedules)
       throws InterruptedException {
     Optional<Occurrence> lastHit = Optional.empty();
     int hitCount = 0;
     int missCount = 0;
-    while (RELIABILITY.decide(hitCount, missCount) == Decision.UNDECIDED) {
+    while (test.decide(hitCount, missCount) == Decision.UNDECIDED) {
       Optional<Occurrence> hit = replaySchedule(schedules.apply(hitCount + missCount));
       if (hit.isPresent()) {
         lastHit = hit;
@@ -71,7 +78,7 @@ final class Experiments {
         missCount++;
       }
     }
-    return RELIABILITY.decide(hitCount, missCount) == Decision.HIGH ? lastHit : Optional.empty();
+    return test.decide(hitCount, missCount) == Decision.HIGH ? lastHit : Optional.empty();
   }
 
   /**
