@@ -53,8 +53,13 @@ is a race, so only racing runs have one.
 
 A sleep is a kind of build-up: it shares that budget, several parked rounds span it, and it needs no clock.
 
+On a small server that commits at a disconnect, a default campaign of one minute published a case of 3 operations. On one
+that loses snapshots after 100 ms without a request, it published none in 915,000 statements: its findings did not
+replay, presumably because unrecorded pauses of the client caused them. With every build-up a sleep, two of three runs
+gave a confirmed case of 4 operations and a sleep. Longer or more frequent sleeps were not tried.
+
 ## Cost
 
-Geometric means of the median statements to a proof, before and after: 515 and 433 on 26 development bugs of the stand-in
+Geometric means of the median statements to a proof, before and after: 515 and 468 on 26 development bugs of the stand-in
 (21 campaigns each), and 985 and 1,067 on 876 mutants (3 each). Single triggers looked up to 2.5 times worse. Nine of the
 worst were measured again with 15 new campaigns, and most of that was noise: `key-was-deleted` stayed at 1.6, and the next was 1.3.
