@@ -53,6 +53,13 @@ final class Backlog {
 
   /** One job, leased or not. */
   record Entry(Task task, Priority priority, JobRecord job) {
+    /** The drain of a resumed campaign waits for the first attempts at every job (P5). */
+    Entry promoteForResumption() {
+      return priority.isRequired() || job.missCount >= FIRST_RESULT_ATTEMPT_COUNT
+          ? this
+          : new Entry(task, Priority.FIRST_RETRY, job);
+    }
+
     /** Returns the cluster time before which the job is not leased. */
     long getEarliestMillis() {
       return priority != Priority.RETRY
@@ -118,6 +125,9 @@ final class Backlog {
       if (finding.confirmation == null && !hasFailed(job)) {
         entries.add(new Entry(task, Priority.LABEL, job));
       }
+    }
+    if (campaign.resumed) {
+      entries.replaceAll(Entry::promoteForResumption);
     }
     entries.forEach(
         entry ->

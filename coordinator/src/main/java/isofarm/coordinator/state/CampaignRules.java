@@ -106,6 +106,7 @@ final class CampaignRules {
     state.listLeases(campaign).forEach(lease -> LeaseRules.revokeLease(state, lease, null));
     campaign.jobs.values().forEach(job -> job.failureCount = 0);
     campaign.usedSlots.clear();
+    campaign.backlog = null;
     campaign.drainEndMillis = state.getNow() + drainTimeout.toMillis();
     if (campaign.state.hasEnded() && reopens) {
       campaign.resumed = true;

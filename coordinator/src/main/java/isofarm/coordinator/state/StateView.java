@@ -103,6 +103,7 @@ public final class StateView {
         .anyMatch(
             campaign ->
                 PhasePolicy.hasRequiredWork(state, campaign)
+                    || !state.getBacklog(campaign).listEntries().isEmpty()
                     || campaign.jobs.values().stream().anyMatch(Backlog::hasFailed));
   }
 

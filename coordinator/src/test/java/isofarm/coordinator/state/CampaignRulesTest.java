@@ -145,6 +145,25 @@ class CampaignRulesTest {
   }
 
   @Test
+  void resumedCampaignRunsTheVariantsAndLabelsThatItsDrainSkipped() {
+    Submission submission =
+        new Submission("key", Samples.createCampaign(Duration.ZERO), 1, null, false, true);
+    String id = farm.coordinator.submitCampaign(submission);
+    String caseId = farm.publishCase(id, "first", "cause");
+    String variantId = farm.addReducedFinding(id, "second", "cause");
+    farm.advanceSeconds(5, "a");
+    assertThat(getState(id)).isEqualTo(CampaignState.FINISHED);
+
+    farm.coordinator.submitCampaign(submission);
+    farm.advanceSeconds(5, "a");
+
+    assertThat(getState(id)).isEqualTo(CampaignState.DRAINING);
+    assertThat(farm.leaseTasks("a", 2))
+        .map(Task::getJobId)
+        .containsExactly("publish/" + variantId, "confirm/" + caseId);
+  }
+
+  @Test
   void lateFindingReopensCampaignThatDrainedEarly() {
     String id = farm.submitCampaign(Duration.ZERO);
     farm.leaseTask("a");
