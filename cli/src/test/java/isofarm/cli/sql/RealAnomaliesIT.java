@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** The default search finds the known anomalies of real databases, and nothing in correct ones. */
 class RealAnomaliesIT {
-  private static final int CLEAN_RUN_COUNT = 2;
+  private static final int CLEAN_RUN_COUNT = 3;
 
   @TempDir Path directory;
 
@@ -74,10 +74,11 @@ class RealAnomaliesIT {
 
   /** A case takes about a hundred starts, which are slow on MySQL, so only one is shrunk there. */
   @ParameterizedTest
-  @CsvSource({"MYSQL, 1", "MARIADB, 2"})
+  @CsvSource({"MYSQL, 1", "MARIADB, 3"})
   void innodbRepeatableReadHasLostUpdateAndReadSkew(SqlExample example, int caseCount)
       throws Exception {
-    List<String> expected = List.of("lost-update", "read-skew");
+    List<String> expected =
+        List.of("lost-update", "read-skew", SqlCases.READ_SKEW_WITH_WRITE_CONFLICT);
     Map<String, Finding> findings =
         SqlCases.fuzzUntil(
             example.requireCampaign(), directory, found -> found.keySet().containsAll(expected));

@@ -14,6 +14,7 @@ import isofarm.history.proof.Anomaly;
 import isofarm.history.run.RunParameters;
 import isofarm.history.step.Request;
 import isofarm.history.step.Statement;
+import isofarm.history.step.Step;
 import isofarm.history.step.Transactions;
 import isofarm.search.RunListener;
 import isofarm.search.RunResult;
@@ -32,6 +33,13 @@ import java.util.function.Predicate;
 
 /** Finds anomalies with the default search, and turns them into cases with {@code shrink}. */
 final class SqlCases {
+  /** The name under which {@link #fuzzUntil} returns a read skew that can become a lost update. */
+  static final String READ_SKEW_WITH_WRITE_CONFLICT = "read-skew-with-write-conflict";
+
+  /** 1-minimality can leave the cycle of a read skew with one key, which changes its name. */
+  private static final List<String> G_SINGLE_NAMES =
+      List.of("read-skew", "lost-update", "non-repeatable-read", "phantom");
+
   private static final int OPERATIONS_PER_RUN = 4_000;
 
   /** Over ten times the mean that the rarest expected anomaly needs. */
@@ -65,10 +73,11 @@ final class SqlCases {
                   campaign.isolation(),
                   campaign.model());
           for (Anomaly anomaly : result.anomalies()) {
-            if (!canShrinkToLostUpdate(result, anomaly)) {
-              findings.computeIfAbsent(
-                  anomaly.anomaly(), name -> createFinding(origin, result, anomaly));
-            }
+            findings.computeIfAbsent(
+                canShrinkToLostUpdate(result.steps(), anomaly)
+                    ? READ_SKEW_WITH_WRITE_CONFLICT
+                    : anomaly.anomaly(),
+                name -> createFinding(origin, result, anomaly));
           }
         }
         if (isDone.test(findings)) {
@@ -80,11 +89,11 @@ final class SqlCases {
   }
 
   /** The checker renames a reduced read skew if two of its transactions write the same key. */
-  private static boolean canShrinkToLostUpdate(RunResult result, Anomaly anomaly) {
+  private static boolean canShrinkToLostUpdate(List<Step> steps, Anomaly anomaly) {
     if (!anomaly.anomaly().equals("read-skew")) {
       return false;
     }
-    Transactions transactions = Transactions.splitSteps(result.steps());
+    Transactions transactions = Transactions.splitSteps(steps);
     List<String> writtenKeys =
         anomaly.proof().cycle().stream()
             .flatMap(
@@ -122,12 +131,11 @@ final class SqlCases {
             output);
     assertThat(result.exitCode()).as(result.stderr()).isEqualTo(1);
     JsonNode row = Json.MAPPER.readTree(output.resolve("report.json").toFile()).get("cases").get(0);
-    assertThat(
-            List.of(
-                row.get("anomaly").asText(),
-                row.get("label").asText(),
-                row.get("minimal").asText()))
-        .containsExactly(finding.counterexample().failure().anomaly(), "confirmed", "true");
+    String anomaly = finding.counterexample().failure().anomaly();
+    assertThat(row.get("anomaly").asText())
+        .isIn(anomaly.equals("read-skew") ? G_SINGLE_NAMES : List.of(anomaly));
+    assertThat(List.of(row.get("label").asText(), row.get("minimal").asText()))
+        .containsExactly("confirmed", "true");
     return output.resolve(row.get("file").asText());
   }
 }
