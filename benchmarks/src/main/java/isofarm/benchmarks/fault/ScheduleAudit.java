@@ -15,11 +15,15 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 
 /** Replays what {@link StateObserver} saved on new stand-in processes, with a plain RESP client. */
 final class ScheduleAudit {
+  private static final Set<String> BUILD_OPTIONS =
+      Set.of("--data-dir", "--engine", "--bug", "--features");
+
   private ScheduleAudit() {}
 
   private record Outcome(String rule, boolean holds, Path file) {}
@@ -31,7 +35,7 @@ final class ScheduleAudit {
       Case published = CaseFormat.readCase(file);
       caseByCampaign.put(parseCampaignId(file), published);
       CaseAudit audit = new CaseAudit(published);
-      List<String> command = published.origin().target().command();
+      List<String> command = buildCommandWithoutNoise(published);
       Counterexample schedule = published.counterexample();
       verdict.checkRule(
           "P2 the verifier accepts a case's proof",
@@ -70,7 +74,7 @@ final class ScheduleAudit {
             () ->
                 new Outcome(
                     "P5 a stored checkpoint fails",
-                    audit.provesOn(sibling.origin().target().command(), checkpoint.anomaly()),
+                    audit.provesOn(buildCommandWithoutNoise(sibling), checkpoint.anomaly()),
                     file));
       }
     }
@@ -78,6 +82,17 @@ final class ScheduleAudit {
         .map(ScheduleAudit::runAudit)
         .toList()
         .forEach(outcome -> verdict.checkRule(outcome.rule(), outcome.holds(), outcome.file()));
+  }
+
+  /** Noise could hide the anomaly of a removal, and so pass a case that is not 1-minimal. */
+  private static List<String> buildCommandWithoutNoise(Case published) {
+    List<String> command = new ArrayList<>(published.origin().target().command());
+    for (int index = command.size() - 2; index > command.indexOf("{port}"); index--) {
+      if (command.get(index).startsWith("--") && !BUILD_OPTIONS.contains(command.get(index))) {
+        command.subList(index, index + 2).clear();
+      }
+    }
+    return command;
   }
 
   private static Outcome runAudit(Callable<Outcome> audit) {

@@ -16,9 +16,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
 /**
- * Uploads copies of a campaign's first finding with different seeds. Workers upload only new
- * shapes, so without this load few acknowledgements would immediately precede a fault. The copies
- * share one shape, so only the first is shrunk.
+ * Uploads copies of a campaign's first finding with different seeds. Workers upload only a sample,
+ * so without this load few acknowledgements would immediately precede a fault.
  */
 final class UploadLoad {
   private static final Fingerprint FINGERPRINT = new Fingerprint("upload-load", List.of());

@@ -22,18 +22,18 @@ public final class CaseAudit {
   private static final Set<String> TRANSACTION_BOUNDARIES = Set.of("BEGIN", "MAINTAIN", "YIELDS");
 
   private final List<JsonNode> steps = new ArrayList<>();
-  private final String anomaly;
+  private final String signature;
   private final ConsistencyModel model;
 
   public CaseAudit(Case published) throws IOException {
     JsonNode file = Json.MAPPER.readTree(CaseFormat.encodeCase(published));
     file.path("steps").forEach(steps::add);
-    anomaly = file.path("anomaly").asText();
+    signature = published.counterexample().failure().signature();
     model = ConsistencyModel.parseName(file.path("model").asText());
   }
 
   public boolean failsOn(List<String> standinCommand) throws IOException {
-    return listAnomalyTypes(standinCommand, steps).contains(anomaly);
+    return listSignatures(standinCommand, steps).contains(signature);
   }
 
   /**
@@ -59,8 +59,7 @@ public final class CaseAudit {
       } else if (SINGLE_STEP_COMMANDS.contains(command) || steps.get(index).has("action")) {
         remaining.remove(index);
       }
-      if (remaining.size() < steps.size()
-          && !listAnomalyTypes(standinCommand, remaining).isEmpty()) {
+      if (remaining.size() < steps.size() && !listSignatures(standinCommand, remaining).isEmpty()) {
         return false;
       }
     }
@@ -81,10 +80,10 @@ public final class CaseAudit {
     }
   }
 
-  private List<String> listAnomalyTypes(List<String> standinCommand, List<JsonNode> schedule)
+  private List<String> listSignatures(List<String> standinCommand, List<JsonNode> schedule)
       throws IOException {
     return Checker.checkSteps(replaySchedule(standinCommand, schedule), model).anomalies().stream()
-        .map(Anomaly::anomaly)
+        .map(Anomaly::signature)
         .toList();
   }
 

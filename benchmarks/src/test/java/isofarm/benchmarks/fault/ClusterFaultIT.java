@@ -24,11 +24,26 @@ class ClusterFaultIT {
   private static final Duration LEASE_TIMEOUT =
       Duration.ofSeconds(Integer.getInteger("isofarm.faultLeaseSeconds", 8));
   private static final int SHRINK_KILL_COUNT = Integer.getInteger("isofarm.faultShrinkKills", 0);
-  private static final String BUGS = System.getProperty("isofarm.faultBugs", "lost-update");
-
-  /** Few features give few variants, so that two cores can shrink every finding. */
-  private static final String DISABLED_FEATURES =
-      System.getProperty("isofarm.faultDisabledFeatures", "append,delete,scan,lock,maintain,yield");
+  private static final String BUGS =
+      System.getProperty("isofarm.faultBugs", "lost-update,read-skew,gc-ignores-readers");
+  private static final String NOISE = System.getProperty("isofarm.faultNoise", "--drift,0");
+  private static final Integer MAX_INSTANCES = Integer.getInteger("isofarm.faultMaxInstances");
+  private static final String CAMPAIGN =
+      """
+      target:
+        command: ["%s", standin, --port, "{port}", --data-dir, "{data_dir}", --engine, snapshot, --bug, "%s", %s]
+        %s
+      isolation: snapshot-isolation
+      duration: %s
+      operations: %d
+      """
+          .formatted(
+              FarmProcess.LAUNCHER,
+              BUGS,
+              NOISE,
+              MAX_INSTANCES == null ? "" : "max_instances: " + MAX_INSTANCES,
+              System.getProperty("isofarm.faultDuration", "5s"),
+              Integer.getInteger("isofarm.faultOperations", 300));
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
@@ -38,7 +53,7 @@ class ClusterFaultIT {
     System.out.println("logs and record: " + directory);
     Random random = new Random(SEED);
     try (FaultRun run = new FaultRun(directory, REPLICA_COUNT, SLOT_COUNT, LEASE_TIMEOUT, SEED)) {
-      run.startLoad(BUGS, DISABLED_FEATURES);
+      run.startLoad(CAMPAIGN);
       for (int round = 0; round < ROUND_COUNT; round++) {
         List<Executable> faults = listFaults(run, round);
         Collections.shuffle(faults, random);
@@ -49,6 +64,7 @@ class ClusterFaultIT {
       Verdict verdict = run.checkGuarantees();
 
       assertThat(verdict.listViolations()).isEmpty();
+      assertThat(verdict.getEventCount(RecordChecker.UNDRAINED_CAMPAIGNS)).isZero();
       assertThat(verdict.getEventCount("seeds abandoned")).isZero();
       assertThat(verdict.getEventCount("seeds failed")).isZero();
       assertThat(verdict.getEventCount("findings failed")).isZero();
@@ -68,6 +84,9 @@ class ClusterFaultIT {
     List<Executable> faults = new ArrayList<>();
     for (ReplicaFault fault : ReplicaFault.values()) {
       faults.add(() -> run.injectFault(fault, round % 2 == 0));
+    }
+    for (RejoinFault fault : RejoinFault.values()) {
+      faults.add(() -> run.injectRejoin(fault, round % 2 == 0));
     }
     for (WorkerActivity activity : WorkerActivity.values()) {
       faults.add(() -> run.killWorker(activity));

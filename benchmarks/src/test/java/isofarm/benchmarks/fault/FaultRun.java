@@ -1,12 +1,15 @@
 package isofarm.benchmarks.fault;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import isofarm.api.CoordinatorClient;
+import isofarm.api.TrafficLog;
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.campaign.Submission;
 import isofarm.api.report.CampaignSummary;
+import isofarm.api.report.FindingState;
 import isofarm.api.report.FindingSummary;
 import isofarm.api.status.WorkerSummary;
 import isofarm.benchmarks.fault.check.RecordChecker;
@@ -18,8 +21,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -36,6 +43,8 @@ final class FaultRun implements AutoCloseable {
   private static final int PROGRESS_UPLOAD_COUNT = 5;
   private static final Duration UPLOAD_INTERVAL = Duration.ofMillis(100);
   private static final Duration OBSERVATION_INTERVAL = Duration.ofSeconds(1);
+  private static final Set<FindingState> RETRIED_STATES =
+      Set.of(FindingState.NOT_REPRODUCED, FindingState.NOT_MINIMAL);
 
   private final Path recordDirectory;
   private final Path campaignFile;
@@ -47,6 +56,7 @@ final class FaultRun implements AutoCloseable {
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<Future<?>> backgroundTasks = new ArrayList<>();
   private final List<String> campaignIds = new ArrayList<>();
+  private final Set<String> resumedIds = new HashSet<>();
   private final UploadLoad uploadLoad;
   private volatile boolean isLoadStopped;
 
@@ -71,18 +81,8 @@ final class FaultRun implements AutoCloseable {
   }
 
   /** Starts every process and the load, and keeps a copy of each disk for {@code OLD_DISK}. */
-  void startLoad(String bugs, String disabledFeatures) throws IOException, InterruptedException {
-    Files.writeString(
-        campaignFile,
-        """
-        target:
-          command: ["%s", standin, --port, "{port}", --data-dir, "{data_dir}", --engine, snapshot, --bug, "%s"]
-        isolation: snapshot-isolation
-        duration: 5s
-        operations: 300
-        disabled_features: [%s]
-        """
-            .formatted(FarmProcess.LAUNCHER, bugs, disabledFeatures));
+  void startLoad(String campaignText) throws IOException, InterruptedException {
+    Files.writeString(campaignFile, campaignText);
     for (RecordedWorker worker : workers) {
       worker.getProcess().startProcess();
     }
@@ -101,32 +101,20 @@ final class FaultRun implements AutoCloseable {
     }
   }
 
-  /** Submits a new campaign unless one is fuzzing, or {@code maxCount} have not ended. */
-  private void maintainCampaigns(int maxCount) throws IOException, InterruptedException {
+  /** Submits a new campaign unless one is fuzzing, or two have not ended. */
+  private void maintainCampaigns() throws IOException, InterruptedException {
     List<CampaignState> states =
         client.listCampaigns().stream()
             .map(CampaignSummary::state)
             .filter(state -> !state.hasEnded())
             .toList();
-    if (states.size() < maxCount
-        && states.stream().allMatch(state -> state == CampaignState.DRAINING)) {
+    if (states.size() < 2 && states.stream().allMatch(state -> state == CampaignState.DRAINING)) {
       submitCampaign();
     }
   }
 
   private void submitCampaign() throws IOException, InterruptedException {
-    // A name of its own keeps a campaign from retesting the earlier ones' cases.
-    String name = "campaign-" + campaignIds.size();
-    Path file = Files.copy(campaignFile, campaignFile.resolveSibling(name + ".yaml"));
-    String id =
-        client.submitCampaign(
-            new Submission(
-                name,
-                CampaignFile.readCampaign(file),
-                1_000_000L * campaignIds.size(),
-                null,
-                false,
-                false));
+    String id = client.submitCampaign(createSubmission(campaignIds.size(), false));
     campaignIds.add(id);
     runInBackground(
         () -> {
@@ -139,17 +127,68 @@ final class FaultRun implements AutoCloseable {
         });
   }
 
+  private Submission createSubmission(int index, boolean resumes) throws IOException {
+    // A name of its own keeps a campaign from retesting the earlier ones' cases.
+    String name = "campaign-" + index;
+    Path file =
+        Files.copy(campaignFile, campaignFile.resolveSibling(name + ".yaml"), REPLACE_EXISTING);
+    return new Submission(
+        name, CampaignFile.readCampaign(file), 1_000_000L * index, null, false, resumes);
+  }
+
+  /** Runs the jobs that a drain does not wait for: variants, retries and the labels of findings. */
+  private void resumeCampaign(String id) throws IOException, InterruptedException {
+    logEvent("resuming " + id);
+    resumedIds.add(id);
+    try (TrafficLog log = TrafficLog.openLog(recordDirectory.resolve("resumptions.jsonl"))) {
+      client.withTrafficLog(log).submitCampaign(createSubmission(campaignIds.indexOf(id), true));
+    }
+  }
+
+  /** Resumes the smallest finished campaign with a case, unless a resumed one is draining. */
+  private void maintainResumedCampaign() throws IOException, InterruptedException {
+    List<CampaignSummary> campaigns = client.listCampaigns();
+    if (campaigns.stream()
+        .anyMatch(each -> resumedIds.contains(each.id()) && !each.state().hasEnded())) {
+      return;
+    }
+    // The upload load keeps reopening the first campaign.
+    Optional<CampaignSummary> finished =
+        campaigns.stream()
+            .skip(1)
+            .filter(
+                each ->
+                    each.state().hasEnded()
+                        && each.caseCount() > 0
+                        && !resumedIds.contains(each.id()))
+            .min(Comparator.comparingInt(CampaignSummary::findingCount));
+    if (finished.isPresent()) {
+      resumeCampaign(finished.get().id());
+    } else {
+      maintainCampaigns();
+    }
+  }
+
   private void runInBackground(Callable<?> task) {
     backgroundTasks.add(threads.submit(task));
   }
 
   void injectFault(ReplicaFault fault, boolean hitsLeader)
       throws IOException, InterruptedException {
-    maintainCampaigns(2);
+    maintainCampaigns();
     Thread.sleep(random.nextInt(500));
     List<String> ids = group.chooseMinority(hitsLeader, random);
     logEvent(fault + " of " + ids + (hitsLeader ? " with the leader" : ""));
     fault.injectFault(group, ids, random, this::awaitUploads);
+    awaitUploads();
+  }
+
+  void injectRejoin(RejoinFault fault, boolean isolatesLeader)
+      throws IOException, InterruptedException {
+    maintainCampaigns();
+    List<String> laggingIds = group.chooseMinority(isolatesLeader, random);
+    logEvent("rejoin on " + fault + " to the lagging " + laggingIds);
+    fault.injectFault(group, laggingIds, random, this::awaitUploads);
     awaitUploads();
   }
 
@@ -161,8 +200,10 @@ final class FaultRun implements AutoCloseable {
       assertThat(Instant.now())
           .as("time while waiting for a worker that is " + activity)
           .isBefore(deadline);
-      if (pollCount % 200 == 0) {
-        maintainCampaigns(activity == WorkerActivity.CONFIRMING ? 1 : 2);
+      if (pollCount % 200 == 0 && activity == WorkerActivity.CONFIRMING) {
+        maintainResumedCampaign();
+      } else if (pollCount % 200 == 0) {
+        maintainCampaigns();
       }
       for (RecordedWorker worker : workers) {
         if (worker.isInActivity(activity) && killDuringActivity(worker, activity)) {
@@ -190,7 +231,7 @@ final class FaultRun implements AutoCloseable {
 
   /** Pauses a worker that holds a task until the coordinator has declared it lost. */
   void pauseWorker() throws IOException, InterruptedException {
-    maintainCampaigns(2);
+    maintainCampaigns();
     logEvent("pausing a worker");
     FarmProcess worker = workers.get(random.nextInt(workers.size())).getProcess();
     worker.sendSignal("STOP");
@@ -223,14 +264,15 @@ final class FaultRun implements AutoCloseable {
     for (Future<?> task : backgroundTasks) {
       task.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     }
-    // A finding from a killed worker's spool reopens its campaign.
-    awaitCondition()
-        .until(
-            () ->
-                client.getStatus().workers().stream()
-                        .noneMatch(worker -> worker.live() && worker.spooledFindingCount() > 0)
-                    && client.listCampaigns().stream()
-                        .allMatch(campaign -> campaign.state() == CampaignState.FINISHED));
+    awaitDrains();
+    for (String id : campaignIds) {
+      if (resumedIds.contains(id)
+          || client.listFindings(id).stream()
+              .anyMatch(finding -> RETRIED_STATES.contains(finding.state()))) {
+        resumeCampaign(id);
+        awaitDrains();
+      }
+    }
     for (RecordedWorker worker : workers) {
       worker.getProcess().killProcess();
     }
@@ -246,6 +288,20 @@ final class FaultRun implements AutoCloseable {
     ScheduleAudit.auditSchedules(recordDirectory, verdict);
     verdict.printVerdict(System.out);
     return verdict;
+  }
+
+  /** A finding from a killed worker's spool reopens its campaign. */
+  private void awaitDrains() {
+    awaitCondition()
+        .until(
+            () ->
+                client.getStatus().workers().stream()
+                        .noneMatch(worker -> worker.live() && worker.spooledFindingCount() > 0)
+                    && client.listCampaigns().stream()
+                        .allMatch(
+                            campaign ->
+                                campaign.state() == CampaignState.FINISHED
+                                    && campaign.unfinishedTaskCount() == 0));
   }
 
   private void awaitCopies(FindingSummary finding) {

@@ -100,6 +100,14 @@ final class ReplicaGroup {
     return ids.subList(0, processes.size() / 2);
   }
 
+  ReplicaSummary.State probeState(String id) throws InterruptedException {
+    return client.probeReplicas().stream()
+        .filter(replica -> replica.id().equals(id))
+        .map(ReplicaSummary::state)
+        .findAny()
+        .orElse(ReplicaSummary.State.UNREACHABLE);
+  }
+
   void setBlockedLinks(BiPredicate<String, String> blocked) {
     isBlocked = blocked;
   }

@@ -121,7 +121,8 @@ final class FindingCheck {
       uploadedHashes.add(hash);
       if (savedHashes.contains(hash)) {
         firstUploadMicros.putIfAbsent(
-            formatKey(upload.id(), upload.request().at("/fingerprint/key")), upload.sentMicros());
+            formatKey(upload.id(), upload.request().at("/fingerprint/key").asText()),
+            upload.sentMicros());
       }
     }
     for (String hash : savedHashes) {
@@ -136,7 +137,8 @@ final class FindingCheck {
       if (offer.reply().path("decisions").path(index).asText().equals("duplicate")) {
         verdict.checkRuleOnCompleteRecord(
             "P1 a duplicate has a saved finding of its fingerprint key",
-            isKeySaved(offer.id(), fingerprints.path(index).path("key"), offer.repliedMicros()),
+            isKeySaved(
+                offer.id(), fingerprints.path(index).path("key").asText(), offer.repliedMicros()),
             fingerprints.path(index),
             offer);
       }
@@ -144,42 +146,75 @@ final class FindingCheck {
   }
 
   private void checkSightings(List<RecordedLease> leases) {
-    Map<String, RecordedCall> results = new HashMap<>();
+    Map<String, Set<String>> offeredKeys = new HashMap<>();
+    for (ProcessLog log : record.listLogs()) {
+      for (JsonNode sighting : log.sightings()) {
+        offeredKeys
+            .computeIfAbsent(
+                log.name()
+                    + " "
+                    + sighting.path("campaign_id").asText()
+                    + " "
+                    + sighting.path("seed"),
+                unused -> new HashSet<>())
+            .add(sighting.path("fingerprint_key").asText());
+      }
+    }
     for (RecordedLease lease : leases) {
       lease
           .findRecorded("fuzzed")
           .ifPresent(
               report ->
-                  results.put(
-                      lease.grant().process() + " " + lease.getCampaignId() + " " + lease.getSeed(),
-                      report.call()));
+                  checkResult(
+                      report.call(),
+                      lease.getCampaignId(),
+                      lease.getSeed(),
+                      report.result(),
+                      offeredKeys));
     }
     for (RecordedCall offline : record.listReplies(RecordedCall.OFFLINE_RESULT)) {
-      results.put(
-          offline.process() + " " + offline.id() + " " + offline.request().path("seed"), offline);
+      JsonNode request = offline.request();
+      checkResult(
+          offline,
+          offline.id(),
+          request.path("seed").asLong(),
+          request.path("result"),
+          offeredKeys);
     }
-    for (ProcessLog log : record.listLogs()) {
-      for (JsonNode sighting : log.sightings()) {
-        String campaignId = sighting.path("campaign_id").asText();
-        RecordedCall result =
-            results.get(log.name() + " " + campaignId + " " + sighting.path("seed"));
-        if (result != null) {
-          verdict.checkRuleOnCompleteRecord(
-              "P4 a seed's result follows a saved finding of each fingerprint key that it offered",
-              isKeySaved(campaignId, sighting.path("fingerprint_key"), result.sentMicros()),
-              sighting,
-              result);
-        }
-      }
+    for (RecordedCall report : record.findLastReplies(RecordedCall.GET_REPORT).values()) {
+      verdict.checkRule(
+          "P1 a campaign has no lost sighting",
+          report.reply().at("/summary/totals/lost_sighting_count").asLong() == 0,
+          report);
     }
   }
 
-  private boolean isKeySaved(String campaignId, JsonNode key, long micros) {
+  /** {@code offeredKeys} has the fingerprint keys of each process, campaign and seed. */
+  private void checkResult(
+      RecordedCall call,
+      String campaignId,
+      long seed,
+      JsonNode result,
+      Map<String, Set<String>> offeredKeys) {
+    Set<String> keys =
+        new HashSet<>(
+            offeredKeys.getOrDefault(call.process() + " " + campaignId + " " + seed, Set.of()));
+    result.path("sighting_counts").fieldNames().forEachRemaining(keys::add);
+    for (String key : keys) {
+      verdict.checkRuleOnCompleteRecord(
+          "P4 a seed's result follows a saved finding of each fingerprint key that it saw",
+          isKeySaved(campaignId, key, call.sentMicros()),
+          key,
+          call);
+    }
+  }
+
+  private boolean isKeySaved(String campaignId, String key, long micros) {
     return !record.isBefore(
         micros, firstUploadMicros.getOrDefault(formatKey(campaignId, key), RecordedCall.NEVER));
   }
 
-  private static String formatKey(String campaignId, JsonNode key) {
-    return campaignId + " " + key.asText();
+  private static String formatKey(String campaignId, String key) {
+    return campaignId + " " + key;
   }
 }

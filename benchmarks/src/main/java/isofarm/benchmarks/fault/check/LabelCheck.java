@@ -36,7 +36,9 @@ final class LabelCheck {
       Verdict verdict, String id, JsonNode confirmation, List<RecordedLease> leases) {
     verdict.checkRule(
         "P3 a finding is flaky unless it shows in 9 of 10 replays",
-        isFlaky(confirmation) != hasHits(confirmation, 9, 10),
+        isFlaky(confirmation)
+            != (confirmation.at("/replays/runs").asInt() == 10
+                && confirmation.at("/replays/hits").asInt() >= 9),
         id,
         confirmation);
     List<JsonNode> recorded =
@@ -55,8 +57,10 @@ final class LabelCheck {
   private static void checkCase(Verdict verdict, JsonNode published, List<RecordedLease> leases) {
     String id = published.path("id").asText();
     verdict.checkRule(
-        "P3 a case is flaky unless it shows in 20 of 20 or 36 of 40 replays",
-        isFlaky(published) != (hasHits(published, 20, 20) || hasHits(published, 36, 40)),
+        "P3 a case is flaky unless it shows in 9 of 10 replays of a complete series",
+        hasPassedSeries(published)
+            ? !isFlaky(published) || isLong(published.path("size"))
+            : isFlaky(published),
         id,
         published.path("replays"));
     boolean isReported =
@@ -76,8 +80,17 @@ final class LabelCheck {
     return labeled.path("label").asText().equals("flaky");
   }
 
-  private static boolean hasHits(JsonNode labeled, int hitCount, int runCount) {
-    return labeled.at("/replays/runs").asInt() == runCount
-        && labeled.at("/replays/hits").asInt() >= hitCount;
+  /** Only in a long case does the replayer retry transactions, and such a hit earns no label. */
+  private static boolean isLong(JsonNode size) {
+    return size.path("operation_count").asInt() + 2 * size.path("transaction_count").asInt() > 120;
+  }
+
+  /** A series has 20 runs, and 9 more for each miss, up to 60. That of a hang has at least 5. */
+  private static boolean hasPassedSeries(JsonNode published) {
+    int runCount = published.at("/replays/runs").asInt();
+    int missCount = runCount - published.at("/replays/hits").asInt();
+    boolean isHang = published.path("anomaly").asText().equals("hang");
+    return 10 * missCount <= runCount
+        && runCount >= (isHang ? 5 : Math.min(60, 20 + 9 * missCount));
   }
 }

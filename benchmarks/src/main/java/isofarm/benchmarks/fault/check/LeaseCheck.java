@@ -12,6 +12,9 @@ final class LeaseCheck {
   /** Heartbeats reach the log in batches, and a new leader may lack the last ones. */
   private static final long EARLY_MICROS = 3_000_000;
 
+  /** The 3 s after which a job other than a seed gets a second holder, less one election. */
+  private static final long BACKUP_MICROS = 2_000_000;
+
   private static final long LATE_MICROS = 10_000_000;
 
   /** A lease whose reply takes this long can end because heartbeats omit it. */
@@ -101,14 +104,29 @@ final class LeaseCheck {
       }
     }
     longestSilence = Math.max(longestSilence, nextGrant.repliedMicros() - heardMicros);
-    verdict.checkRule(
-        "P4 a task is reassigned only after the lease timeout",
-        longestSilence >= timeoutMicros - EARLY_MICROS,
-        lease.getTask(),
-        longestSilence,
-        nextGrant);
+    boolean isSeed = lease.getType().equals("fuzz");
+    if (isSeed) {
+      verdict.checkRule(
+          "P4 a seed is reassigned only after the lease timeout",
+          longestSilence >= timeoutMicros - EARLY_MICROS,
+          lease.getTask(),
+          longestSilence,
+          nextGrant);
+    } else if (lease.reports().stream().anyMatch(RecordedLease.Report::isRecorded)) {
+      // Without a recorded result, a job of higher priority may have preempted this one.
+      verdict.checkRule(
+          "P5 a job gets a second holder only if the first is silent",
+          longestSilence >= BACKUP_MICROS,
+          lease.getTask(),
+          longestSilence,
+          nextGrant);
+    }
     if (lease.reports().isEmpty() && getLastCall(lease).sentMicros() < nextGrant.repliedMicros()) {
-      verdict.addTime(RecordChecker.REASSIGNMENT_TIME, nextGrant.repliedMicros() - heardMicros);
+      verdict.addTime(
+          isSeed
+              ? RecordChecker.REASSIGNMENT_TIME
+              : "a dead worker's last heartbeat to the next lease of its other jobs",
+          nextGrant.repliedMicros() - heardMicros);
     }
   }
 

@@ -17,8 +17,9 @@ public record RecordChecker(Duration leaseTimeout, Duration clockError, boolean 
   public static final String UNREPORTED_PREFIX = "tasks never reported by their worker: ";
 
   public static final String UNANSWERED_UPLOADS = "uploads without a reply";
+  public static final String UNDRAINED_CAMPAIGNS = "campaigns with unfinished tasks";
   public static final String REASSIGNMENT_TIME =
-      "a dead worker's last heartbeat to the next lease of its task";
+      "a dead worker's last heartbeat to the next lease of its seed";
 
   public Verdict checkDirectory(Path directory) throws IOException {
     TrafficRecord record = TrafficRecord.readDirectory(directory, clockError);
@@ -40,6 +41,8 @@ public record RecordChecker(Duration leaseTimeout, Duration clockError, boolean 
     reports.forEach((id, report) -> new SeedCheck(record, verdict, id, leases).checkSeeds(report));
     new LeaseCheck(record, verdict, leaseTimeout).checkLeases(leases);
     new ShrinkCheck(record, verdict).checkShrinks(leases);
+    reports.forEach(new CompletionCheck(record, verdict, leases)::checkCampaign);
+    InstanceLimitCheck.checkLimits(record, verdict, leases);
     Latencies.measureLatencies(record, verdict, leases);
     return verdict;
   }

@@ -32,6 +32,8 @@ record RecordedCall(
   static final String OFFER = "POST /v1/campaigns/ID/offers";
   static final String UPLOAD = "POST /v1/campaigns/ID/findings";
   static final String CHECKPOINT = "POST /v1/findings/ID/checkpoints";
+  static final String SUBMIT = "POST /v1/campaigns";
+  static final String GET_DEFINITION = "GET /v1/campaigns/ID/definition";
   static final String DEREGISTER = "DELETE /v1/workers/ID";
   static final String GET_HISTORY = "GET /v1/findings/ID/history";
   static final String GET_BEST = "GET /v1/findings/ID/best";

@@ -8,9 +8,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 
-/** P5: a finding's best schedule never grows, and no shrink is lost. */
+/** P5: a finding's best schedule never grows, and a published case stays. */
 final class ShrinkCheck {
   private static final Comparator<JsonNode> SIZE_ORDER =
       Comparator.<JsonNode>comparingInt(size -> size.path("operation_count").asInt())
@@ -72,7 +71,6 @@ final class ShrinkCheck {
     }
     checkCases();
     sizeReplies.forEach(this::checkSizes);
-    checkCompletion();
   }
 
   private boolean isPublishedSize(String findingId, JsonNode size) {
@@ -138,38 +136,5 @@ final class ShrinkCheck {
             }
           });
     }
-  }
-
-  private void checkCompletion() {
-    Map<String, RecordedCall> reports = record.findLastReplies(RecordedCall.GET_REPORT);
-    finalFindings.forEach(
-        (id, finding) -> {
-          String state = finding.path("state").asText();
-          verdict.countEvents("findings " + state, 1);
-          if (!finding.at("/confirmation/label").asText("flaky").equals("flaky")) {
-            verdict.checkRule(
-                "P5 a shrink reproduces a finding that is not flaky",
-                !state.equals("not-reproduced"),
-                id);
-          }
-          JsonNode summary =
-              Objects.requireNonNull(reports.get(finding.path("campaign_id").asText()))
-                  .reply()
-                  .path("summary");
-          if (summary.path("state").asText().equals("finished")
-              && summary.path("unfinished_task_count").asInt() == 0) {
-            verdict.checkRule(
-                "P5 a campaign without unfinished tasks has shrunk every finding",
-                !Set.of("queued", "shrinking").contains(state),
-                id,
-                state);
-            if (state.equals("published")) {
-              verdict.checkRule(
-                  "P3 a campaign without unfinished tasks has replayed every case's finding",
-                  finding.has("confirmation"),
-                  id);
-            }
-          }
-        });
   }
 }

@@ -19,19 +19,27 @@ class RecordCheckerTest {
   /** One call on each line: the process, the time in seconds, the route, the request, the reply. */
   private static final String CALLS =
       """
+      a | 0 | GET /v1/campaigns/c1/definition | {} | {campaign:{target:{max_instances:2}}}
       a | 1 | POST /v1/leases | {} | {task:{type:'fuzz',task_id:1,campaign_id:'c1',seed:7}}
       a | 2 | POST /v1/campaigns/c1/findings | {fingerprint:{key:'s'},finding:{sha256:'h'}} | {id:'f'}
       b | 3 | POST /v1/campaigns/c1/offers | {fingerprints:[{key:'s'}]} | {decisions:['duplicate']}
       a | 4 | POST /v1/leases | {} | {task:{type:'publish',task_id:2,campaign_id:'c1',finding_id:'f'}}
       a | 5 | POST /v1/findings/f/checkpoints | {counterexample:{size:{operation_count:6}}} | {operation_count:6}
+      c | 10 | POST /v1/campaigns/c1/findings | {fingerprint:{key:'s'},finding:{sha256:'i'}} | {id:'d'}
+      c | 11 | POST /v1/leases | {slot_index:0} | {task:{type:'reduce',task_id:5,campaign_id:'c1',finding_id:'d'}}
+      c | 12 | POST /v1/leases | {slot_index:1} | {task:{type:'replay',task_id:6,campaign_id:'c1'}}
+      c | 13 | POST /v1/results | {task_id:5,result:{type:'reduced',cause:{variant:'v',key:'k'}}} | 'recorded'
+      c | 14 | POST /v1/results | {task_id:6,result:{type:'replay-output'}} | 'recorded'
+      o | 69 | POST /v1/campaigns | {resume:true} | {id:'c1'}
       b | 70 | POST /v1/leases | {} | {task:{type:'fuzz',task_id:3,campaign_id:'c1',seed:7}}
-      b | 71 | POST /v1/results | {task_id:3,result:{type:'fuzzed',statistics:{statement_count:10}}} | 'recorded'
+      b | 71 | POST /v1/results | {task_id:3,result:{type:'fuzzed',sighting_counts:{s:1},statistics:{statement_count:10}}} | 'recorded'
       a | 72 | POST /v1/results | {task_id:1,result:{type:'fuzzed',statistics:{statement_count:12}}} | 'fenced'
       b | 73 | POST /v1/leases | {} | {task:{type:'publish',task_id:4,campaign_id:'c1',finding_id:'f',has_checkpoint:true}}
-      b | 74 | POST /v1/results | {task_id:4,result:{type:'shrunk',shrunk_case:{counterexample:{size:{operation_count:4}},minimality:{},replays:{runs:20,hits:20}}}} | 'recorded'
+      b | 74 | POST /v1/results | {task_id:4,result:{type:'shrunk',cause:{key:'k',variant:'v'},shrunk_case:{counterexample:{size:{operation_count:4}},minimality:{},replays:{runs:20,hits:20}}}} | 'recorded'
       o | 80 | GET /v1/campaigns/c1/seeds | {} | {counts:{issued:1,completed:1},ranges:[{first_seed:7,count:1,state:'completed'}]}
       o | 81 | GET /v1/campaigns/c1/report | {} | {summary:{id:'c1',state:'finished',totals:{seed_count:1,statistics:{statement_count:10}}},cases:[{id:'f',label:'confirmed',size:{operation_count:4},replays:{runs:20,hits:20}}]}
-      o | 82 | GET /v1/campaigns/c1/findings | {} | [{id:'f',campaign_id:'c1',history_hash:'h',state:'published',best_size:{operation_count:4},confirmation:{label:'confirmed',replays:{runs:10,hits:9}}}]
+      o | 82 | GET /v1/campaigns/c1/findings | {} | [{id:'f',campaign_id:'c1',history_hash:'h',state:'published',best_size:{operation_count:4},confirmation:{label:'confirmed',replays:{runs:10,hits:9}}},{id:'d',campaign_id:'c1',history_hash:'i',state:'duplicate'}]
+      o | 84 | GET /v1/findings/d/history | {} | {sha256:'i'}
       o | 83 | GET /v1/findings/f/history | {} | {sha256:'h'}
       """;
 
@@ -53,7 +61,7 @@ class RecordCheckerTest {
       GET /v1/findings/f/history => GET /v1/status => P1 a history can be downloaded at the end
       b | 3 | => b | 0 | => P1 a duplicate has a saved finding of its fingerprint key
       hits:9 => hits:8 => P3 a finding is flaky unless
-      ,confirmation: => ,other: => P3 a campaign without unfinished tasks has replayed
+      ,confirmation: => ,other: => P3 a resumed campaign has replayed
       hits:20 => hits:19 => P3 a case is flaky unless
       'fenced' => 'recorded' => P4 at most one result of a seed is recorded
       statement_count:10}}},cases => statement_count:22}}},cases => P4 the totals count no result twice
@@ -61,13 +69,21 @@ class RecordCheckerTest {
       first_seed:7 => first_seed:8 => P4 a recorded seed is completed in every later ledger
       issued:1 => issued:2 => P4 a ledger accounts for every issued seed
       10}}} | 'recorded' => 10}}} | 'fenced' => P4 a worker reported each completed seed
-      b | 70 | => b | 50 | => P4 a task is reassigned only after the lease timeout
+      b | 70 | => b | 50 | => P4 a seed is reassigned only after the lease timeout
       'publish',task_id:4 => 'publish',task_id:3 => P4 a task id is leased once
       has_checkpoint:true => has_checkpoint:false => P5 a reassigned shrink resumes from the checkpoint
       best_size:{operation_count:4} => best_size:{operation_count:5} => P5 the best schedule or case never grows
       } | {operation_count:6} => } | {operation_count:9} => P5 a checkpoint is stored unless
-      state:'published' => state:'queued' => P5 a campaign without unfinished tasks has shrunk
-      state:'published' => state:'not-reproduced' => P5 a shrink reproduces a finding that is not flaky
+      state:'published' => state:'queued' => P5 a resumed campaign has shrunk
+      state:'duplicate' => state:'not-reproduced' => P5 no shrink ends without a result
+      state:'duplicate' => state:'queued' => P5 the report has every finding that is no duplicate
+      {variant:'v', => {variant:'w', => P5 the report has a finding with a duplicate's cause
+      'v',key:'k' => 'v',key:'l' => P5 a drained campaign has a case of every finding's cause
+      type:'replay', => type:'reduce',finding_id:'d', => P5 a job gets a second holder only if
+      runs:20,hits:20 => runs:10,hits:10 => P3 a case is flaky unless
+      sighting_counts:{s: => sighting_counts:{t: => P4 a seed's result follows a saved finding
+      totals:{ => totals:{lost_sighting_count:1, => P1 a campaign has no lost sighting
+      max_instances:2 => max_instances:1 => a host uses at most max_instances slots
       minimality:{}, => group_key:'g', => P5 a worker reported each published case as 1-minimal
       """)
   void reportsViolation(String correctText, String wrongText, String expectedRule)
