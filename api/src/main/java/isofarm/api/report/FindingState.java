@@ -12,7 +12,7 @@ public enum FindingState {
   NOT_REPRODUCED,
   /** Shrunk, but replays diverged too often to show that the best schedule is 1-minimal. */
   NOT_MINIMAL,
-  /** Saved but not shrunk, because enough findings of its shape are. Reports omit it. */
+  /** Reduced, but another finding has its cause and variant. Reports omit it. */
   DUPLICATE,
   /** Every attempt to shrink the finding failed. */
   FAILED;

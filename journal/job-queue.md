@@ -1,0 +1,51 @@
+# One job queue, decided by the leader
+
+## The problem
+
+The log held lease requests, and every replica chose the job again when it applied one. Replaying one log with a shrink
+share of 0.125 instead of 0.25 turned 10 cases into 5, without an error. The policy itself was five slot shares, standby
+slots, and a second lease system for replays. Three quarters of the process starts went to further cases of known groups,
+18 of 21 campaigns ran into the drain limit, and during one drain 400 workers were 96% idle.
+
+## The design
+
+- **The log holds decisions**: `GrantLease`, `RevokeLease`, `ExpireWorker`, `ChangePhase`. `ArchitectureTest` forbids the
+  classes that apply them to call a policy.
+- **No queue is stored.** A stored queue would put "is a duplicate" and "is attempted again" back into the meaning of the
+  log. `Backlog` derives the jobs and each finding's state from facts, and is cached until one changes.
+- **Replay jobs have logged leases, but their content stays in the leader's memory.** They get heartbeats, backup leases
+  and `max_instances` from the one mechanism, for two small entries each.
+- **Heartbeats are long polls**, so a preemption takes one iteration of the leader's loop, 20 ms.
+- **Lost sightings are derived**: the count of each fingerprint key without a stored finding. A count reported by workers
+  would miss a worker that dies, and could not be corrected by a late upload.
+- **Cluster time is the sum of steps on the leaders' monotonic clocks.** A deadline uses the median wall-clock offset of
+  30 s. Making only the phase reversible was not enough, because a client that sees `finished` exits.
+
+A result is now committed before the next grant is decided, which is two commits instead of one. At 1,000 workers, in
+three alternating runs, that moved the median of result and next lease from 6, 7, 6 ms to 7, 8, 7 ms. The leader used
+1.39, 1.29, 1.45 cores, against 1.53, 1.50, 1.49 before.
+
+## Budgets: what was wrong
+
+The first budgets passed the simulation, in which all reductions cost the same. Real campaigns (8 cores, 2 minutes of
+fuzzing) showed that costs differ by a factor of 1,000, and that a started job can overrun any budget.
+
+| First guess | What happened | Now |
+|---|---|---|
+| First cases may take 75% of the core time, since groups are few | On JE a case costs 55 core-seconds, and fuzzing got 48 of 960 | 15%, twice that until the first case, and at most a quarter of the slots own a publication. Fuzzing got 583, and the drain took 116 s |
+| All reductions share one budget | Seven reductions of one crash took 113 of 158 core-seconds, since each hit needs a new process. Sampling stopped for 35 s | One fingerprint key may use half of it. Offered crashes steer the search without a reduction |
+| The drain waits for one retry of every reduction that missed | Retries took 20 to 60 s each, and used up the budget for samples | It waits for three, and one for each key without a cause, in a class of their own |
+| Replays may revoke optional jobs in a drain | Label jobs were started and revoked dozens of times | Replays revoke nothing, and optional jobs get a quarter of a drain's slots |
+| Every budget starts with 20 s of credit | Retests took all of a 5 s night, which then issued no seed | Budgets are bounded by the duration, and retests leave slots to seeds |
+| The drain waits for every first reduction | On a locking engine one sample ran for 243 s, and another past the drain limit | It stops waiting for a further sample after 50 times the mean, and at least 60 s |
+| Admission ranks by novelty above a pressure of 0.25 | A flood of one bug stored 99 findings in 30 s, and 12 in the next 90 s | 0.5 |
+
+The first five changes were measured together, once, and other modules changed between the runs, so no gain can be given
+for each. With 7 bugs on the sharded engine, fuzzing went from 3.19 to 7.46 million statements (9.18 million without
+bugs), the first case from 6.6 to 5.2 s, the last group from 62 to 44 s, and the drain from 6 to 2 s.
+
+## Not done
+
+- A reduction does not prefer a slot that has a warm instance.
+- The time reserved before a deadline used to grow with the backlog. Back-pressure bounds the reductions, but not the
+  publications, so many late groups on a slow target stay pending.
