@@ -12,9 +12,9 @@ These were chosen by reasoning; the rejected options were not built, so there ar
 | question | chosen | rejected, and why |
 | --- | --- | --- |
 | seeds without a leader | each slot draws random seeds and reuses its last parameters. Results are counted once, by worker and sequence number | leasing ranges ahead: a dead worker then holds hundreds of seeds, and their parameters predate the feedback |
-| when a finding goes to disk | only if its offer or upload fails, or the answer is `ask-again` | always spooling first: an fsync for each sighting of a flood, nearly all of them duplicates. A worker that dies before the upload loses nothing, because its seed runs again |
-| a flood during an outage | two spooled findings for each reduced shape. Later sightings wait on the first one's future | spooling all: the common bug fills the spool, which pauses fuzzing and hides the rare one |
-| when a result is sent | when the futures of its offers complete, with the next lease request if they already have | blocking the slot: one `ask-again` would idle a core |
+| when a finding goes to disk | only if its offer or upload fails | always spooling first: an fsync for each sighting of a flood, nearly all of them duplicates. A worker that dies before the upload loses nothing, because its seed runs again |
+| a flood during an outage | the three most novel findings of each fingerprint key ([worker-slots.md](worker-slots.md)) | spooling all: the common bug fills the spool, which pauses fuzzing and hides the rare one |
+| when a result is sent | once each of its fingerprint keys has a stored finding; without sightings, with the next lease request | blocking the slot: one `ask-again` would idle a core |
 | results during an outage | in memory, up to 10,000 | on disk: they are only statistics, and a leased seed without a result runs again |
 
 ## Evidence
