@@ -71,3 +71,22 @@ blocked statement cost 3 ms and each commit with waiters 2 ms. `doctor` measured
 Those three runs were simultaneous on a loaded machine. On a thread-per-connection server whose deadlocks end after
 200 ms, the change gained nothing (22.7 and 22.3 s; 11.6 s with `waits`). Its schedules differ from those with `waits`
 from the tenth step on, before and after the change.
+
+## Targets that release locks early
+
+On the yardstick's locking engine, which has no `WAITS`, five bugs cut the statement rate to 11% although fuzzing held the
+slots. The cores were idle: one run took 165 s for 11 s of CPU. A waiter that replies although no transaction ended was taken
+for a slow statement, and its wait entered the peak latency, which has no upper bound. A bug that drops locks early does
+that all the time, and each such reply multiplied the timeout by four.
+
+The wait no longer enters the peak; only the floor rises, to at most 128 ms. Commit edcd13b also treated any access to a waiter's
+key as a possible wake-up. Seconds for 15,000 operations, three seeds, before and with both changes:
+
+| build | before | after |
+| --- | --- | --- |
+| no bug | 17.9-18.0 | 19.3-20.3 |
+| 5 bugs | over 40 | 27.1-28.0 |
+| 7 bugs | over 40 | 24.0-27.7 |
+
+In single runs on a loaded machine the 5 bugs took 38 s before, 24 s with the first change and 26 s with both. The second
+change showed no gain of its own and is the only one that adds waits on a correct build, so it was removed.

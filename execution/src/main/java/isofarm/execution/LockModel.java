@@ -145,7 +145,7 @@ final class LockModel {
     return request.verb().isWrite() || request.verb() == Verb.GETFORUPDATE ? 1 : 0;
   }
 
-  static boolean haveCommonKey(Request first, Request second) {
+  private static boolean haveCommonKey(Request first, Request second) {
     return first.coversKey(second.first()) || second.coversKey(first.first());
   }
 }

@@ -1,7 +1,6 @@
 package isofarm.execution;
 
 import isofarm.history.step.Reply;
-import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import isofarm.target.Instance;
 import isofarm.target.TargetFailureException;
@@ -113,15 +112,10 @@ final class TimeoutDetector implements QuiescenceDetector {
     }
   }
 
-  /**
-   * Locks are released when a transaction ends, converted when their holder accesses the key again,
-   * and latches released when a paused statement moves on.
-   */
+  /** Locks are released when a transaction ends, and latches when a paused statement moves on. */
   private boolean mayHaveWokenWaiters() {
     for (Session session : sessions.getAnswered()) {
-      if (!session.isActive()
-          || session.request.verb() == Verb.RESUME
-          || hasWaiterOnKey(session.request)) {
+      if (!session.isActive() || session.request.verb() == Verb.RESUME) {
         return true;
       }
     }
@@ -131,13 +125,6 @@ final class TimeoutDetector implements QuiescenceDetector {
       }
     }
     return false;
-  }
-
-  private boolean hasWaiterOnKey(Request request) {
-    return request.verb().isOperation()
-        && !sessions.getOutstanding().isEmpty()
-        && sessions.getOutstanding().stream()
-            .anyMatch(waiter -> LockModel.haveCommonKey(request, waiter.request));
   }
 
   private long getTimeoutNanos(Session session) {
