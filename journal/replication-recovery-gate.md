@@ -62,8 +62,36 @@ a cold start.
 | Use that record as the bounds of the restricted state | Chosen. It adds no state to the gate, and the nonce and the blobs are handled as before. |
 
 The record is named by the member's address. Naming it by the data directory would let an old copy match its own old
-record. The same happens across two machines, so open peers must also confirm the record's nonce.
+record. The same happens across two machines, so open peers must also confirm the record (next section).
 
 With restarts that keep the record and reboots that lose it, 20,000 seeds for each size gave no violation (32,910 and 23,586
 recovered rollbacks). Omitting the record of votes, of acknowledgements or of a leader's entries each loses a committed
 entry in the simulation, which is a random search and not an exhaustive one.
+
+## A replica that returns to its old machine
+
+In e7dfb81, a peer confirmed the nonce that it had applied. A replica could move, vote and acknowledge on the new machine,
+return, and be confirmed by a lagging peer. `RejoinModelTest` searches a bounded model breadth first and finds that case.
+
+| A peer confirms | Result |
+|---|---|
+| the applied nonce | Unsafe with 2 faults: the peer has stored the new nonce, but has not applied it. |
+| the latest nonce in its log | Unsafe with 3: after a cold start, the new machine acknowledges before any nonce is logged. |
+| the record of the latest reply to its poll | Unsafe with 2: the reply can be delayed past the move. |
+| also a record that a closed replica has inherited | Unsafe with 2: the returned replica vouches for itself. |
+| the record of a reply, unless a start with another record has polled since the request | Chosen: no violation. |
+
+Each recovery on another machine polls a majority of the other replicas before it counts, and that intersects the
+confirming peers. The cost is that open replicas keep polling, twice a second. Removing the rejoin was the fallback.
+
+| Faults | Terms | Entries | States without a violation |
+|---|---|---|---|
+| 2 | 2 | 3 | 56,828 |
+| 3 | 1 | 2 | 86,047 |
+
+The model has three replicas and atomic exchanges. Five replicas and delayed messages are covered only by the random
+simulation, which now moves replicas too.
+
+Two counterexamples were errors of the model. Its ideal peer confirmed a record that a restricted start elsewhere had
+superseded, so I made the invariant stricter. And a replica could open without a message from the term that committed its
+nonce. The first model had 393,548 states for one fault; it needed a single witness and appends merged with their sending.

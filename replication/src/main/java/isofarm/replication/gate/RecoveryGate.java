@@ -18,10 +18,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecoveryGate {
   private final String selfId;
+  private final long nonce;
+  private final Map<String, RecordWitness> witnesses = new TreeMap<>();
   private final Map<String, ReplicaReport> reports = new TreeMap<>();
   private final Set<String> unreachableIds = new HashSet<>();
   private @Nullable Bounds bounds;
-  private @Nullable Promises promises;
+  private Promises promises;
+  private Set<String> promisedMemberIds = Set.of();
   private boolean forced;
   private boolean open;
 
@@ -37,14 +40,46 @@ public final class RecoveryGate {
     }
   }
 
-  public RecoveryGate(String selfId) {
+  /** Creates the gate of the start with {@code nonce}, which found {@code promises} in memory. */
+  public RecoveryGate(String selfId, long nonce, Promises promises) {
     this.selfId = selfId;
+    this.nonce = nonce;
+    this.promises = promises;
+  }
+
+  public synchronized ReportRequest createRequest() {
+    return new ReportRequest(selfId, usesInheritedRecord() ? promises.recordId() : nonce);
+  }
+
+  /** Precedes each request whose reply is recorded. One per peer may be outstanding. */
+  public synchronized void startPoll(String peerId) {
+    witnesses.put(peerId, getWitness(peerId).startPoll());
+  }
+
+  /** Records a peer's request before the reply, and returns the record id to confirm in it. */
+  public synchronized long recordRequest(ReportRequest request) {
+    RecordWitness witness = getWitness(request.senderId()).recordRequest(request.recordId());
+    witnesses.put(request.senderId(), witness);
+    return witness.getConfirmedId();
+  }
+
+  /**
+   * Returns the record id for reports. An inherited record may be outdated until the gate opens.
+   */
+  public synchronized long getOfferedRecordId() {
+    return usesInheritedRecord() ? Promises.NO_RECORD : nonce;
+  }
+
+  /** Returns whether to poll {@code peerId}: an open replica witnesses only members' records. */
+  public synchronized boolean needsReport(String peerId) {
+    return !open || getMemberIds().contains(peerId);
   }
 
   /** Records the latest report of a peer or of this replica. */
   public synchronized void recordReport(ReplicaReport report) {
     reports.put(report.id(), report);
     unreachableIds.remove(report.id());
+    witnesses.put(report.id(), getWitness(report.id()).recordReply(report.offeredRecordId()));
     updateBounds();
   }
 
@@ -52,12 +87,13 @@ public final class RecoveryGate {
    * Compares the promises of earlier starts with this replica's first report, and returns those
    * that remain valid.
    */
-  public synchronized Promises recordPromises(Promises earlier, ReplicaReport firstReport) {
-    if (!earlier.areCoveredBy(firstReport)) {
-      return Promises.UNKNOWN;
+  public synchronized Promises validatePromises(ReplicaReport firstReport) {
+    if (promises.areCoveredBy(firstReport)) {
+      promisedMemberIds = firstReport.memberIds();
+    } else {
+      promises = Promises.UNKNOWN;
     }
-    promises = earlier;
-    return earlier;
+    return promises;
   }
 
   /** Records that a request for the report of {@code id} failed. */
@@ -119,10 +155,7 @@ public final class RecoveryGate {
 
   /** Returns what the latest reports lack for a recovery, as a sentence for operators. */
   public synchronized Optional<String> describeObstacle() {
-    if (open
-        || hasOpenMajority()
-        || hasColdStartReports()
-        || (promises != null && isConfirmed(promises))) {
+    if (open || hasOpenMajority() || hasColdStartReports() || arePromisesConfirmed()) {
       return Optional.empty();
     }
     if (!reports.containsKey(selfId)) {
@@ -146,7 +179,7 @@ public final class RecoveryGate {
     if (open || hasOpenMajority()) {
       return;
     }
-    if (promises != null && isConfirmed(promises)) {
+    if (arePromisesConfirmed()) {
       lowerBounds(new Bounds(promises.term(), promises.lastEntry()));
     }
     if (!hasColdStartReports()) {
@@ -164,14 +197,25 @@ public final class RecoveryGate {
     bounds = bounds == null ? valid : bounds.takeMinimum(valid);
   }
 
-  /** Peers that know a later nonce show that this replica has since run on another machine. */
-  private boolean isConfirmed(Promises earlier) {
+  /** The quorums intersect only within one membership, so the disk and the peers must agree. */
+  private boolean arePromisesConfirmed() {
     List<String> confirmingIds =
         selectMembers(
             report ->
                 report.state() == GateState.OPEN
-                    && report.noncesById().getOrDefault(selfId, 0L) == earlier.nonce());
-    return getMemberIds().contains(selfId) && isMajority(confirmingIds.size() + 1);
+                    && report.memberIds().equals(promisedMemberIds)
+                    && report.confirmedRecordId() == promises.recordId());
+    return promisedMemberIds.contains(selfId)
+        && promisedMemberIds.equals(getMemberIds())
+        && isMajority(confirmingIds.size() + 1);
+  }
+
+  private boolean usesInheritedRecord() {
+    return !open && promises.recordId() != Promises.NO_RECORD;
+  }
+
+  private RecordWitness getWitness(String peerId) {
+    return witnesses.getOrDefault(peerId, RecordWitness.NONE);
   }
 
   private boolean hasColdStartReports() {

@@ -1,6 +1,5 @@
 package isofarm.replication.gate;
 
-import java.util.Map;
 import java.util.Set;
 
 /**
@@ -8,7 +7,8 @@ import java.util.Set;
  *
  * @param memberIds the membership in its log; during a change, both the old and the new members
  * @param damaged whether it discarded corrupt data and has not been open since
- * @param noncesById the start nonces that it has applied
+ * @param offeredRecordId the id of its own {@link Promises} record, unless that may be outdated
+ * @param confirmedRecordId the id of the requester's record, if it has seen no other one since
  */
 public record ReplicaReport(
     String id,
@@ -17,4 +17,5 @@ public record ReplicaReport(
     LogPosition lastEntry,
     Set<String> memberIds,
     boolean damaged,
-    Map<String, Long> noncesById) {}
+    long offeredRecordId,
+    long confirmedRecordId) {}

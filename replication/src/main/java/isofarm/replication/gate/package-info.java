@@ -19,8 +19,13 @@
  *
  * <p>A process that restarts without a reboot has a second source of those bounds: the {@link
  * isofarm.replication.gate.Promises} that its predecessor wrote to memory before each vote and
- * acknowledgement. If its disk covers them, it is restricted as soon as it forms a majority with
- * its open peers.
+ * acknowledgement. If its disk covers that record, it is restricted as soon as it forms a majority
+ * with open peers that confirm the record.
+ *
+ * <p>The record is outdated if the replica has since voted or acknowledged on another machine. The
+ * first start that did so had no confirmed record, so it polled a majority without itself, which
+ * includes one of the confirming peers. A peer confirms only if it has been running since it saw
+ * the record in use, and no start with another record has polled it ({@code RecordWitness}).
  *
  * <p>The package does no I/O, so the server and the simulation in the tests share it.
  */

@@ -178,6 +178,10 @@ public final class RaftNode implements AutoCloseable {
     return entry == null ? LogPosition.EMPTY : new LogPosition(entry.getTerm(), entry.getIndex());
   }
 
+  public boolean isChangingMembership() {
+    return !division.getRaftConf().getPreviousPeers().isEmpty();
+  }
+
   /** Returns the members, sorted by id; during a change, both the old and the new ones. */
   public List<Peer> listMembers() {
     return division.getRaftConf().getAllPeers().stream()

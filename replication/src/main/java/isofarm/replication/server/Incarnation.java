@@ -5,8 +5,10 @@ import isofarm.replication.Peer;
 import isofarm.replication.ReplicaStatus;
 import isofarm.replication.ReplicationException;
 import isofarm.replication.gate.GateState;
+import isofarm.replication.gate.Promises;
 import isofarm.replication.gate.RecoveryGate;
 import isofarm.replication.gate.ReplicaReport;
+import isofarm.replication.gate.ReportRequest;
 import isofarm.replication.raft.RaftNode;
 import isofarm.replication.state.Receipts;
 import isofarm.replication.transport.Connection;
@@ -40,7 +42,7 @@ final class Incarnation implements AutoCloseable {
   Incarnation(ReplicaResources resources) throws IOException {
     this.resources = resources;
     selfId = resources.config().id();
-    gate = new RecoveryGate(selfId);
+    gate = new RecoveryGate(selfId, nonce, resources.promises().getPromises());
     // Polling starts first, so that the TLS handshakes overlap with loading the log.
     poller = new ReportPoller(resources.config(), resources.client(), gate);
     try {
@@ -57,12 +59,12 @@ final class Incarnation implements AutoCloseable {
       throw e;
     }
     ReplicaReport firstReport = createReport().toGateReport();
-    resources.promises().updatePromises(earlier -> gate.recordPromises(earlier, firstReport));
+    resources.promises().updatePromises(earlier -> gate.validatePromises(firstReport));
     registration =
         new NonceRegistration(selfId, nonce, node, resources.state(), resources.client());
     blobs = BlobStore.createStore(resources, node, nonce);
     blobMaintenance = new BlobMaintenance(resources, node, blobs.repair(), registration);
-    logMaintenance = new LogMaintenance(resources, node);
+    logMaintenance = new LogMaintenance(resources, node, gate);
   }
 
   /** Takes the next step toward opening the gate. One thread calls this until it is open. */
@@ -81,7 +83,6 @@ final class Incarnation implements AutoCloseable {
       resources.promises().updatePromises(earlier -> earlier.recordOpening(nonce, report));
       gate.openGate();
       LOG.info("replica {} is open in term {}", selfId, node.getTerm());
-      poller.close();
     } else if (gate.allowsRegistration()) {
       node.getLeaderId().flatMap(this::findPeer).ifPresent(registration::submitNonce);
     }
@@ -93,7 +94,17 @@ final class Incarnation implements AutoCloseable {
         .or(() -> node.listMembers().stream().filter(peer -> peer.id().equals(id)).findAny());
   }
 
-  PeerReport createReport() {
+  /** During a membership change, a majority of the reported members is no quorum. */
+  PeerReport answerRequest(ReportRequest request) {
+    long confirmedRecordId = gate.recordRequest(request);
+    return createReport(node.isChangingMembership() ? Promises.NO_RECORD : confirmedRecordId);
+  }
+
+  private PeerReport createReport() {
+    return createReport(Promises.NO_RECORD);
+  }
+
+  private PeerReport createReport(long confirmedRecordId) {
     return new PeerReport(
         selfId,
         gate.getState(),
@@ -101,7 +112,8 @@ final class Incarnation implements AutoCloseable {
         node.getLastEntry(),
         node.listMembers(),
         resources.directory().isDamaged(),
-        resources.state().listNonces(),
+        gate.getOfferedRecordId(),
+        confirmedRecordId,
         resources.blobFiles().hasSpace(2 * LogMaintenance.BLOB_HEADROOM_BYTES));
   }
 

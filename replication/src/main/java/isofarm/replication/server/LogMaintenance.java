@@ -4,6 +4,7 @@ import isofarm.replication.Peer;
 import isofarm.replication.ReplicaStatus.Role;
 import isofarm.replication.concurrent.PeriodicTask;
 import isofarm.replication.gate.GateState;
+import isofarm.replication.gate.RecoveryGate;
 import isofarm.replication.raft.RaftNode;
 import isofarm.replication.state.LogCommand;
 import java.io.IOException;
@@ -24,11 +25,13 @@ final class LogMaintenance implements AutoCloseable {
 
   private final ReplicaResources resources;
   private final RaftNode node;
+  private final RecoveryGate gate;
   private final PeriodicTask task;
   private long observedEpoch;
   private long epochStartNanos = System.nanoTime();
 
-  LogMaintenance(ReplicaResources resources, RaftNode node) {
+  LogMaintenance(ReplicaResources resources, RaftNode node, RecoveryGate gate) {
+    this.gate = gate;
     this.resources = resources;
     this.node = node;
     this.task = PeriodicTask.startTask("log-maintenance", this::maintainLog);
@@ -73,7 +76,7 @@ final class LogMaintenance implements AutoCloseable {
 
   private boolean acceptsBlobs(Peer member) {
     try {
-      return PeerReport.requestReport(resources.client(), member)
+      return PeerReport.requestReport(resources.client(), member, gate.createRequest())
           .filter(report -> report.state() == GateState.OPEN && report.hasSpace())
           .isPresent();
     } catch (IOException e) {

@@ -4,7 +4,7 @@ import isofarm.replication.Peer;
 import isofarm.replication.gate.GateState;
 import isofarm.replication.gate.LogPosition;
 import isofarm.replication.gate.ReplicaReport;
-import isofarm.replication.state.LogCodec;
+import isofarm.replication.gate.ReportRequest;
 import isofarm.replication.transport.PeerClient;
 import isofarm.replication.transport.PeerMethod;
 import java.io.DataInput;
@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -30,20 +29,28 @@ record PeerReport(
     LogPosition lastEntry,
     List<Peer> members,
     boolean damaged,
-    Map<String, Long> noncesById,
+    long offeredRecordId,
+    long confirmedRecordId,
     boolean hasSpace) {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   /** Returns the report of {@code peer}, or nothing if its Raft server is not running. */
-  static Optional<PeerReport> requestReport(PeerClient client, Peer peer) throws IOException {
+  static Optional<PeerReport> requestReport(PeerClient client, Peer peer, ReportRequest request)
+      throws IOException {
     return client.callPeer(
         peer,
         PeerMethod.GET_REPORT,
         TIMEOUT,
         connection -> {
+          connection.getOutput().writeUTF(request.senderId());
+          connection.getOutput().writeLong(request.recordId());
           DataInput input = connection.flushAndGetInput();
           return input.readBoolean() ? Optional.of(readFields(input)) : Optional.empty();
         });
+  }
+
+  static ReportRequest readRequest(DataInput input) throws IOException {
+    return new ReportRequest(input.readUTF(), input.readLong());
   }
 
   static void writeReply(Optional<PeerReport> report, DataOutput output) throws IOException {
@@ -55,7 +62,8 @@ record PeerReport(
 
   ReplicaReport toGateReport() {
     Set<String> memberIds = new TreeSet<>(members.stream().map(Peer::id).toList());
-    return new ReplicaReport(id, state, term, lastEntry, memberIds, damaged, noncesById);
+    return new ReplicaReport(
+        id, state, term, lastEntry, memberIds, damaged, offeredRecordId, confirmedRecordId);
   }
 
   private void writeFields(DataOutput output) throws IOException {
@@ -71,7 +79,8 @@ record PeerReport(
       output.writeInt(member.port());
     }
     output.writeBoolean(damaged);
-    LogCodec.writeNonces(noncesById, output);
+    output.writeLong(offeredRecordId);
+    output.writeLong(confirmedRecordId);
     output.writeBoolean(hasSpace);
   }
 
@@ -83,7 +92,8 @@ record PeerReport(
         new LogPosition(input.readLong(), input.readLong()),
         readMembers(input),
         input.readBoolean(),
-        LogCodec.readNonces(input),
+        input.readLong(),
+        input.readLong(),
         input.readBoolean());
   }
 

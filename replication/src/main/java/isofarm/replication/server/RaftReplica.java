@@ -9,6 +9,7 @@ import isofarm.replication.ReplicaStatus;
 import isofarm.replication.ReplicaStatus.Role;
 import isofarm.replication.ReplicationException;
 import isofarm.replication.blob.BlobFiles;
+import isofarm.replication.gate.ReportRequest;
 import isofarm.replication.raft.RaftNode;
 import isofarm.replication.state.LogCommand;
 import isofarm.replication.state.Outcome;
@@ -224,7 +225,9 @@ public final class RaftReplica implements Replica {
   private void handlePeerRequest(PeerMethod method, Connection connection) throws IOException {
     Optional<Incarnation> incarnation = supervisor.getIncarnation();
     if (method == PeerMethod.GET_REPORT) {
-      PeerReport.writeReply(incarnation.map(Incarnation::createReport), connection.getOutput());
+      ReportRequest request = PeerReport.readRequest(connection.flushAndGetInput());
+      PeerReport.writeReply(
+          incarnation.map(running -> running.answerRequest(request)), connection.getOutput());
     } else {
       incarnation
           .orElseThrow(() -> new IOException("the Raft server is not running"))

@@ -20,6 +20,7 @@ import javax.net.ssl.SSLHandshakeException;
 /** Feeds the gate with reports, with one thread per peer so that a silent one delays no other. */
 final class ReportPoller implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration OPEN_POLL_INTERVAL = Duration.ofMillis(500);
   private static final Duration HANDSHAKE_RETRY_DELAY = Duration.ofSeconds(1);
 
   private final ReplicaConfig config;
@@ -72,15 +73,18 @@ final class ReportPoller implements AutoCloseable {
 
   private Duration pollPeer(String id) {
     try {
-      if (gate.getState() != GateState.OPEN) {
-        PeerReport.requestReport(client, findPeer(id).orElseThrow())
+      if (gate.needsReport(id)) {
+        gate.startPoll(id);
+        PeerReport.requestReport(client, findPeer(id).orElseThrow(), gate.createRequest())
             .ifPresentOrElse(this::recordReport, () -> recordError(id, "its log is not loaded"));
       }
     } catch (IOException e) {
       recordError(id, e.toString());
-      return e instanceof SSLHandshakeException ? HANDSHAKE_RETRY_DELAY : POLL_INTERVAL;
+      if (e instanceof SSLHandshakeException) {
+        return HANDSHAKE_RETRY_DELAY;
+      }
     }
-    return POLL_INTERVAL;
+    return gate.getState() == GateState.OPEN ? OPEN_POLL_INTERVAL : POLL_INTERVAL;
   }
 
   private synchronized void recordError(String id, String error) {

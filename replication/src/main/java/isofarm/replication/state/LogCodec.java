@@ -49,8 +49,7 @@ public final class LogCodec {
     return commands;
   }
 
-  public static void writeNonces(Map<String, Long> noncesById, DataOutput output)
-      throws IOException {
+  static void writeNonces(Map<String, Long> noncesById, DataOutput output) throws IOException {
     output.writeInt(noncesById.size());
     for (Map.Entry<String, Long> entry : noncesById.entrySet()) {
       output.writeUTF(entry.getKey());
@@ -58,7 +57,7 @@ public final class LogCodec {
     }
   }
 
-  public static Map<String, Long> readNonces(DataInput input) throws IOException {
+  static Map<String, Long> readNonces(DataInput input) throws IOException {
     Map<String, Long> noncesById = new TreeMap<>();
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
       noncesById.put(input.readUTF(), input.readLong());

@@ -54,10 +54,6 @@ public final class ReplicatedState {
     return noncesById.getOrDefault(replicaId, NO_NONCE);
   }
 
-  public Map<String, Long> listNonces() {
-    return Map.copyOf(noncesById);
-  }
-
   public long getEpoch() {
     return epoch.get();
   }

@@ -66,6 +66,10 @@ public final class PromiseFile implements AutoCloseable {
     }
   }
 
+  public synchronized Promises getPromises() {
+    return promises;
+  }
+
   /** Records a vote, an acknowledgement or a leader's entries, before a peer can receive them. */
   public void raiseBounds(long term, LogPosition entry) throws IOException {
     updatePromises(current -> current.raiseBounds(term, entry));
@@ -78,7 +82,7 @@ public final class PromiseFile implements AutoCloseable {
       output.seek(0);
       output.write(
           ByteBuffer.allocate(RECORD_BYTES)
-              .putLong(promises.nonce())
+              .putLong(promises.recordId())
               .putLong(promises.term())
               .putLong(entry.term())
               .putLong(entry.index())

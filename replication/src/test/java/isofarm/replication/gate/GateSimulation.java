@@ -5,9 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -37,14 +35,17 @@ final class GateSimulation {
   private final BitSet rolledBack = new BitSet();
   private final int[] committedCountsAtStart;
   private final Promises[] promises;
-  private final Map<Long, String> idsByNonce = new HashMap<>();
+  private final Machine[] idleMachines;
   private int startCount;
   private long valueCount;
   private int recoveredRollbackCount;
 
+  private record Machine(Disk disk, Promises promises) {}
+
   private enum Action {
     DELIVER_MESSAGE(100, 600),
     ADVANCE_RECOVERY(10, 60),
+    POLL_PEER(0, 10),
     SEND_ENTRIES(2, 30),
     APPEND_COMMAND(0, 6),
     START_ELECTION(0, 1),
@@ -52,6 +53,7 @@ final class GateSimulation {
     ROLL_BACK(0, 4),
     ROLL_BACK_VOTE(0, 30),
     RESTART(0, 1),
+    SWITCH_MACHINE(0, 2),
     MOVE_ACROSS_PARTITION(2, 16),
     CHANGE_ONE_WAY_BLOCKS(0, 3),
     TIME_OUT_REPORT(0, 10);
@@ -88,6 +90,8 @@ final class GateSimulation {
     committedCountsAtStart = new int[size];
     promises = new Promises[size];
     Arrays.fill(promises, Promises.UNKNOWN);
+    idleMachines = new Machine[size];
+    Arrays.fill(idleMachines, new Machine(Disk.EMPTY, Promises.UNKNOWN));
     for (int index = 0; index < size; index++) {
       diskHistories.add(new ArrayList<>());
       startReplica(index, Disk.EMPTY);
@@ -116,6 +120,7 @@ final class GateSimulation {
     switch (action) {
       case DELIVER_MESSAGE -> deliverMessage();
       case ADVANCE_RECOVERY -> replica.advanceRecovery();
+      case POLL_PEER -> replica.pollPeer(random.nextInt(size));
       case SEND_ENTRIES -> replica.sendEntries(random.nextInt(2));
       case APPEND_COMMAND -> replica.appendCommand();
       case START_ELECTION -> replica.startElection();
@@ -123,6 +128,7 @@ final class GateSimulation {
       case ROLL_BACK -> rollBackReplica(index, random.nextInt(diskHistories.get(index).size()));
       case ROLL_BACK_VOTE -> rollBackVote(index);
       case RESTART -> restartReplica(index);
+      case SWITCH_MACHINE -> switchMachine(index);
       case MOVE_ACROSS_PARTITION -> network.moveReplica(index);
       case CHANGE_ONE_WAY_BLOCKS -> network.changeOneWayBlocks();
       case TIME_OUT_REPORT -> replica.timeOutReport(random.nextInt(size));
@@ -156,11 +162,26 @@ final class GateSimulation {
 
   /** Restarts the replica on the disk that it had {@code age} writes ago. */
   private void rollBackReplica(int index, int age) {
-    if (rolledBack.get(index) || rolledBack.cardinality() < size / 2) {
+    if (allowsRollback(index)) {
       List<Disk> history = diskHistories.get(index);
       rolledBack.set(index);
       startReplica(index, history.get(history.size() - 1 - age));
     }
+  }
+
+  /** Starts the replica on its other machine, with the disk and the promises that it left there. */
+  private void switchMachine(int index) {
+    if (allowsRollback(index)) {
+      Machine target = idleMachines[index];
+      idleMachines[index] = new Machine(replicas[index].getDisk(), promises[index]);
+      promises[index] = target.promises();
+      rolledBack.set(index);
+      startReplica(index, target.disk());
+    }
+  }
+
+  private boolean allowsRollback(int index) {
+    return rolledBack.get(index) || rolledBack.cardinality() < size / 2;
   }
 
   /** Half of the restarts are reboots, which lose the promises. */
@@ -227,14 +248,8 @@ final class GateSimulation {
     return ++valueCount;
   }
 
-  long createNonce(int index) {
-    long nonce = createValue();
-    idsByNonce.put(nonce, Integer.toString(index));
-    return nonce;
-  }
-
-  Optional<String> findNonceOwner(long value) {
-    return Optional.ofNullable(idsByNonce.get(value));
+  Promises getPromises(int index) {
+    return promises[index];
   }
 
   void updatePromises(int index, UnaryOperator<Promises> update) {

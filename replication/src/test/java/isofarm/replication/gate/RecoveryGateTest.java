@@ -2,7 +2,6 @@ package isofarm.replication.gate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -11,10 +10,10 @@ class RecoveryGateTest {
   private static final LogPosition OLD = new LogPosition(2, 10);
   private static final LogPosition NEW = new LogPosition(3, 12);
 
-  private final RecoveryGate gate = new RecoveryGate("a");
+  private final RecoveryGate gate = new RecoveryGate("a", 1, Promises.UNKNOWN);
 
   private void recordReport(String id, GateState state, long term, LogPosition lastEntry) {
-    gate.recordReport(new ReplicaReport(id, state, term, lastEntry, MEMBERS, false, Map.of()));
+    gate.recordReport(new ReplicaReport(id, state, term, lastEntry, MEMBERS, false, 0, 0));
   }
 
   @Test
@@ -46,7 +45,7 @@ class RecoveryGateTest {
   void coldStartWaitsForTheMembersOfTheNewestLog() {
     recordReport("a", GateState.CLOSED, 2, OLD);
     gate.recordReport(
-        new ReplicaReport("b", GateState.CLOSED, 3, NEW, Set.of("a", "b", "d"), false, Map.of()));
+        new ReplicaReport("b", GateState.CLOSED, 3, NEW, Set.of("a", "b", "d"), false, 0, 0));
     recordReport("c", GateState.CLOSED, 2, OLD);
 
     assertThat(gate.describeObstacle()).get().asString().endsWith("no reply from d");
@@ -60,6 +59,40 @@ class RecoveryGateTest {
 
     assertThat(gate.getState()).isEqualTo(GateState.CLOSED);
     assertThat(gate.describeObstacle()).get().asString().contains("empty or corrupt log (a, b)");
+  }
+
+  @Test
+  void requestWithAnotherRecordRevokesConfirmationUntilNextPoll() {
+    ReplicaReport offer = new ReplicaReport("b", GateState.OPEN, 2, OLD, MEMBERS, false, 7, 0);
+    ReportRequest request = new ReportRequest("b", 7);
+    gate.startPoll("b");
+    gate.recordReport(offer);
+    assertThat(gate.recordRequest(request)).isEqualTo(7);
+
+    gate.startPoll("b");
+    gate.recordRequest(new ReportRequest("b", 8));
+    gate.recordReport(offer);
+    assertThat(gate.recordRequest(request)).isEqualTo(Promises.NO_RECORD);
+
+    gate.startPoll("b");
+    gate.recordReport(offer);
+    assertThat(gate.recordRequest(request)).isEqualTo(7);
+  }
+
+  @Test
+  void rejoinRequiresConfirmationWithinTheMembershipOnDisk() {
+    RecoveryGate restarted = new RecoveryGate("a", 8, new Promises(7, 2, OLD));
+    ReplicaReport ownReport =
+        new ReplicaReport("a", GateState.CLOSED, 2, OLD, MEMBERS, false, 0, 0);
+    restarted.validatePromises(ownReport);
+    restarted.recordReport(ownReport);
+
+    restarted.recordReport(
+        new ReplicaReport("b", GateState.OPEN, 3, NEW, Set.of("a", "b", "d"), false, 0, 7));
+    assertThat(restarted.getState()).isEqualTo(GateState.CLOSED);
+
+    restarted.recordReport(new ReplicaReport("b", GateState.OPEN, 3, NEW, MEMBERS, false, 0, 7));
+    assertThat(restarted.getState()).isEqualTo(GateState.RESTRICTED);
   }
 
   @Test

@@ -25,9 +25,9 @@ record SimulatedMessage(int from, int to, int start, Body body) {
 
   record AppendReply(long term, int matchLength, boolean counted) implements Reply {}
 
-  record ReportRequest() implements Body {}
+  record PollRequest(ReportRequest request, int pollNumber) implements Body {}
 
-  record ReportReply(ReplicaReport report) implements Reply {}
+  record PollReply(ReplicaReport report, int pollNumber) implements Reply {}
 
   record NonceRequest(long nonce) implements Body {}
 }

@@ -5,17 +5,16 @@ import isofarm.replication.gate.SimulatedMessage.AppendRequest;
 import isofarm.replication.gate.SimulatedMessage.Body;
 import isofarm.replication.gate.SimulatedMessage.Entry;
 import isofarm.replication.gate.SimulatedMessage.NonceRequest;
+import isofarm.replication.gate.SimulatedMessage.PollReply;
+import isofarm.replication.gate.SimulatedMessage.PollRequest;
 import isofarm.replication.gate.SimulatedMessage.Reply;
-import isofarm.replication.gate.SimulatedMessage.ReportReply;
-import isofarm.replication.gate.SimulatedMessage.ReportRequest;
 import isofarm.replication.gate.SimulatedMessage.VoteReply;
 import isofarm.replication.gate.SimulatedMessage.VoteRequest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.stream.IntStream;
 
 /** One start of a textbook Raft replica (Raft paper, figure 2) behind the real gate. */
 final class SimulatedReplica {
@@ -29,7 +28,7 @@ final class SimulatedReplica {
   private final GateDefect defect;
   private final BitSet votes = new BitSet();
   private final int[] matchLengths;
-  private final Map<String, Long> appliedNonces = new HashMap<>();
+  private final int[] pollNumbers;
   private Disk disk;
   private boolean leader;
   private int commitLength;
@@ -45,10 +44,11 @@ final class SimulatedReplica {
     this.start = start;
     this.disk = disk;
     this.defect = defect;
-    nonce = simulation.createNonce(index);
+    nonce = simulation.createValue();
     matchLengths = new int[simulation.getSize()];
-    gate = new RecoveryGate(Integer.toString(index));
-    simulation.updatePromises(index, earlier -> gate.recordPromises(earlier, createReport()));
+    pollNumbers = new int[simulation.getSize()];
+    gate = new RecoveryGate(Integer.toString(index), nonce, simulation.getPromises(index));
+    simulation.updatePromises(index, earlier -> gate.validatePromises(createReport()));
     if (defect == GateDefect.NO_GATE) {
       gate.openGate();
     } else if (defect == GateDefect.COLD_START_WITH_MAJORITY) {
@@ -109,7 +109,7 @@ final class SimulatedReplica {
   void advanceRecovery() {
     if (!isOpen()) {
       gate.recordReport(createReport());
-      broadcast(new ReportRequest());
+      IntStream.range(0, simulation.getSize()).forEach(this::pollPeer);
       if (gate.allowsRegistration()) {
         broadcast(new NonceRequest(nonce));
         registerNonce(nonce);
@@ -125,6 +125,10 @@ final class SimulatedReplica {
     if (gate.describeObstacle().filter(text -> text.endsWith("force a cold start")).isPresent()) {
       gate.forceColdStart();
     }
+  }
+
+  void pollPeer(int peer) {
+    sendRequest(peer, new PollRequest(gate.createRequest(), pollNumbers[peer]));
   }
 
   void timeOutReport(int peer) {
@@ -146,11 +150,16 @@ final class SimulatedReplica {
       sendReply(message, acceptEntries(request));
     } else if (body instanceof AppendReply reply) {
       countAcknowledgement(message.from(), reply);
-    } else if (body instanceof ReportRequest) {
-      sendReply(message, new ReportReply(createReport()));
-    } else if (body instanceof ReportReply reply) {
+    } else if (body instanceof PollRequest poll) {
+      sendReply(
+          message,
+          new PollReply(createReport(gate.recordRequest(poll.request())), poll.pollNumber()));
+    } else if (body instanceof PollReply reply
+        && reply.pollNumber() == pollNumbers[message.from()]) {
       highestReportedTerm = Math.max(highestReportedTerm, reply.report().term());
       gate.recordReport(reply.report());
+      pollNumbers[message.from()]++;
+      gate.startPoll(reply.report().id());
     } else if (body instanceof NonceRequest request) {
       registerNonce(request.nonce());
     }
@@ -223,11 +232,6 @@ final class SimulatedReplica {
 
   private void commitEntries(int length) {
     if (length > commitLength) {
-      for (Entry entry : disk.log.subList(commitLength, length)) {
-        simulation
-            .findNonceOwner(entry.value())
-            .ifPresent(id -> appliedNonces.put(id, entry.value()));
-      }
       commitLength = length;
       List<Entry> committed = disk.log.subList(0, length);
       simulation.getChecker().checkCommit(disk.term, committed);
@@ -286,6 +290,10 @@ final class SimulatedReplica {
   }
 
   private ReplicaReport createReport() {
+    return createReport(Promises.NO_RECORD);
+  }
+
+  private ReplicaReport createReport(long confirmedRecordId) {
     return new ReplicaReport(
         Integer.toString(index),
         gate.getState(),
@@ -293,7 +301,8 @@ final class SimulatedReplica {
         getLastEntry(),
         simulation.getMemberIds(),
         false,
-        Map.copyOf(appliedNonces));
+        gate.getOfferedRecordId(),
+        confirmedRecordId);
   }
 
   @Override
@@ -302,10 +311,12 @@ final class SimulatedReplica {
   }
 
   private void broadcast(Body body) {
-    for (int peer = 0; peer < simulation.getSize(); peer++) {
-      if (peer != index) {
-        simulation.getNetwork().sendMessage(new SimulatedMessage(index, peer, start, body));
-      }
+    IntStream.range(0, simulation.getSize()).forEach(peer -> sendRequest(peer, body));
+  }
+
+  private void sendRequest(int peer, Body body) {
+    if (peer != index) {
+      simulation.getNetwork().sendMessage(new SimulatedMessage(index, peer, start, body));
     }
   }
 

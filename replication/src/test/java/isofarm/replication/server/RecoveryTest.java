@@ -204,13 +204,38 @@ class RecoveryTest {
           Files.write(promiseFile, oldPromises);
         }
       }
-      Replica replica = group.startReplica("b");
 
-      group.awaitClosed("b", "no reply from c");
-      awaitCondition()
-          .during(TUNING.electionTimeout().multipliedBy(5))
-          .until(() -> !replica.getStatus().isOpen());
+      assertStaysClosed(group, "b");
     }
+  }
+
+  /** The start on the other machine polls a, but a never applies its nonce. */
+  @Test
+  void startOnAnotherMachineRevokesTheOldMachinesRecord() throws IOException {
+    try (LocalGroup group = LocalGroup.startGroup(root, 3, TUNING)) {
+      Path promiseFile = PromiseFile.getPath(group.getPeers().get(1));
+      group.stopReplica("c");
+      group.stopReplica("b");
+      group.getFiles().backUpDisk("b");
+      byte[] oldPromises = Files.readAllBytes(promiseFile);
+      Files.delete(promiseFile);
+      assertStaysClosed(group, "b");
+      group.stopReplica("b");
+
+      group.getFiles().restoreDisk("b");
+      Files.write(promiseFile, oldPromises);
+
+      assertStaysClosed(group, "b");
+    }
+  }
+
+  /** Starts replica {@code id} while c is stopped. */
+  private static void assertStaysClosed(LocalGroup group, String id) throws IOException {
+    Replica replica = group.startReplica(id);
+    group.awaitClosed(id, "no reply from c");
+    awaitCondition()
+        .during(TUNING.electionTimeout().multipliedBy(5))
+        .until(() -> !replica.getStatus().isOpen());
   }
 
   @Test
