@@ -1,5 +1,7 @@
 # The cost of 1-minimality
 
+This check has been replaced; see [shrinker-claims.md](shrinker-claims.md).
+
 ## The problem
 
 A floor of 50% and an error of one in a million take 20 replays of each removal. On fresh instances, cases of 6 to 10
