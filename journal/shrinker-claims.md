@@ -24,8 +24,10 @@ up to 10 fresh ones for a removal that keeps the proof's operations. `ClaimsTest
 reducible cases. A removal of a cited operation that fails half the time, and only with exact keys on a target without `RESET`,
 is still missed one time in four.
 
-Two wrong guesses:
+Wrong guesses:
 
+- *A stabilized schedule with a higher rate is better.* At 30% drift, chance once raised the rate of a schedule with a useless
+  maintenance step, which was then published. A step is now added only if the result earns a label.
 - *Two equal disturbances are no chance.* At 30% drift, two chance aborts at one step were common enough to keep a needless
   step. A disturbance now also has to make up a third of all disturbances.
 - *A step that stabilizes a case is tested like any other.* A timer fires at the right moment by chance, so the step would always

@@ -66,7 +66,7 @@ class ShrinkerTest {
     for (Unit unit : UnitTree.listUnits(recording)) {
       List<Step> removal = recording.schedule().removeUnits(List.of(unit)).getSteps();
       assertThat(build.findAnomalies(build.recordSteps(removal)))
-          .as(() -> formatScript(removal))
+          .as(() -> formatScript(shrunk.steps()) + " without steps " + unit.stepIndexes())
           .isEmpty();
     }
   }

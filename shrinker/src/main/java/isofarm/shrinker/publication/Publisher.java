@@ -123,7 +123,11 @@ public final class Publisher {
       return series;
     }
     LabelSeries stabilized = labelRecording(reduction.getCurrent());
-    return stabilized.getUndisturbedRate() > series.getUndisturbedRate() ? stabilized : series;
+    // A step is added only to earn a label, since chance alone can make one rate exceed another.
+    boolean isBetterAndNoLonger =
+        stabilized.getUndisturbedRate() > series.getUndisturbedRate()
+            && reduction.getCurrent().schedule().countSteps() <= recording.schedule().countSteps();
+    return stabilized.isPassed() || isBetterAndNoLonger ? stabilized : series;
   }
 
   /**
