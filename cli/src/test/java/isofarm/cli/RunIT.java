@@ -191,6 +191,14 @@ class RunIT {
   }
 
   @Test
+  void refusesOutputDirectoryWithComma() throws Exception {
+    IsofarmProcess.Result result = runIsofarm(directory, "run", "--out", "a,b");
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.stderr()).hasLineCount(1).contains("must have no comma");
+  }
+
+  @Test
   void refusesBadCampaignFile() throws Exception {
     IsofarmProcess.Result result =
         runCampaign(

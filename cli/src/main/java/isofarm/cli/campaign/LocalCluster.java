@@ -8,6 +8,7 @@ import isofarm.coordinator.setup.ClusterConfig;
 import isofarm.coordinator.setup.ClusterDirectory;
 import isofarm.coordinator.setup.ClusterInitializer;
 import isofarm.coordinator.setup.Role;
+import isofarm.replication.storage.DataDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -43,6 +44,7 @@ public final class LocalCluster implements AutoCloseable {
   private boolean isClosed;
 
   public LocalCluster(Path directory) throws IOException {
+    DataDirectory.validatePath(directory);
     this.directory = Files.createDirectories(directory).toAbsolutePath();
     Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
     directoryLock =

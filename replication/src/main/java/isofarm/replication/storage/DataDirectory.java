@@ -36,8 +36,17 @@ public final class DataDirectory implements AutoCloseable {
     this.lockChannel = lockChannel;
   }
 
+  /** Refuses a path with a comma, which Ratis would split into several storage directories. */
+  public static void validatePath(Path root) {
+    if (root.toAbsolutePath().toString().contains(",")) {
+      throw new InvalidInputException(
+          "the path of a data directory must have no comma, got " + root.toAbsolutePath());
+    }
+  }
+
   /** Creates {@code root} if necessary, checks its format and locks it. */
   public static DataDirectory lockDirectory(Path root) throws IOException {
+    validatePath(root);
     for (Path path : DurableFiles.listDirectory(DurableFiles.createDirectories(root))) {
       String name = path.getFileName().toString();
       if (name.startsWith(FORMAT_PREFIX)
