@@ -109,7 +109,13 @@ final class InterleavingEdits {
     if (trace.reusesSession(transaction)) {
       moveToNewSession(transaction);
     }
-    if (trace.findCommitIndex(transaction) == trace.countSteps()) {
+    boolean isDisconnected =
+        trace.getSteps().stream()
+            .anyMatch(
+                step ->
+                    step.session() == transaction.session()
+                        && step.action() instanceof Action.Disconnect);
+    if (trace.findCommitIndex(transaction) == trace.countSteps() && !isDisconnected) {
       addCandidate()
           .insertAfter(trace.countSteps(), createStep(transaction.session(), Request.COMMIT));
     }

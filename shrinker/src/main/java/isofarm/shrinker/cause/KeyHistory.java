@@ -124,6 +124,10 @@ final class KeyHistory {
             .ifPresent(observed::add);
       }
     }
+    List<Access> emptyPuts = erasures.stream().filter(each -> each.value() != null).toList();
+    if ("".equals(read.value()) && emptyPuts.size() == 1) {
+      observed.addAll(emptyPuts);
+    }
     return observed;
   }
 

@@ -33,9 +33,10 @@ record Need(Kind kind, String qualifier, String phrase) {
     DEADLOCK(Rank.STATE, "an abort during a lock wait"),
     LOCK_WAIT(Rank.STATE, "a lock wait"),
     MANY_OPERATIONS(Rank.STATE, "many operations of other transactions"),
-    LONG_VALUE(Rank.STATE, "a long value"),
+
     EMPTY_VALUE(Rank.STATE, "an empty value"),
     EQUAL_VALUES(Rank.STATE, "two writes of one value"),
+    LONG_VALUE(Rank.STATE, "a long value"),
     TASK(Rank.EVENT, "a maintenance task"),
     SLEEP(Rank.EVENT, "elapsed time"),
     DISCONNECT(Rank.EVENT, "a disconnect"),

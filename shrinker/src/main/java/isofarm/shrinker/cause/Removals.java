@@ -34,7 +34,7 @@ final class Removals {
         .forEach(candidates.addCandidate()::removeStep);
   }
 
-  /** Removes the transaction, operation, task, sleep or redundant ROLLBACK at {@code index}. */
+  /** Removes the transaction that begins at {@code index}, or that step if it can go alone. */
   static void removeUnit(Candidates candidates, int index) {
     Step step = candidates.getTrace().getStep(index);
     Transaction transaction = candidates.getTrace().findTransaction(index);
@@ -44,7 +44,8 @@ final class Removals {
         || step.hasVerb(Verb.MAINTAIN)
         || (step.hasVerb(Verb.ROLLBACK)
             && (transaction == null || candidates.getTrace().findCommitIndex(transaction) < index))
-        || step.action() instanceof Action.Sleep) {
+        || step.action() instanceof Action.Sleep
+        || step.action() instanceof Action.Disconnect) {
       candidates.addCandidate().removeStatement(index);
     }
   }

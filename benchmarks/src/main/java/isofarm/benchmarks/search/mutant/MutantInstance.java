@@ -52,7 +52,10 @@ public final class MutantInstance implements Instance {
       store.maintenanceTimestamp = store.getTimestamp();
       replies.put(session, Reply.OK);
     } else if (latest == null || latest.outcome != Outcome.OPEN) {
-      throw new IllegalStateException(request + " outside a transaction on session " + session);
+      if (request.verb() != Verb.ROLLBACK) {
+        throw new IllegalStateException(request + " outside a transaction on session " + session);
+      }
+      replies.put(session, Reply.OK);
     } else if (!tryRequest(latest, request)) {
       waiters.add(latest);
     } else if (latest.outcome != Outcome.OPEN) {
@@ -99,7 +102,10 @@ public final class MutantInstance implements Instance {
 
   @Override
   public void closeSession(int session) {
-    Transaction latest = Objects.requireNonNull(latestTransactions.remove(session));
+    Transaction latest = latestTransactions.remove(session);
+    if (latest == null) {
+      return;
+    }
     if (latest.blockedRequest != null) {
       throw new IllegalStateException("session " + session + " is blocked with no lock holder");
     }
