@@ -118,7 +118,7 @@ public final class IsofarmProcess implements AutoCloseable {
   }
 
   /** Returns the configuration directory of {@code run}, once it is printed. */
-  Path awaitConfigDirectory() {
+  public Path awaitConfigDirectory() {
     Pattern line = Pattern.compile("cluster: --config (.+)\n");
     return Path.of(
         await().atMost(TIMEOUT).until(() -> line.matcher(readStderr()), Matcher::find).group(1));

@@ -1,0 +1,182 @@
+package isofarm.cli.verdict;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import isofarm.cli.verdict.Behavior.Kind;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Checks each night's report against the bugs that its build and the earlier builds had. */
+final class NightOracle {
+  private static final Set<String> TARGET_FAILURES = Set.of("crash", "hang", "error-reply");
+  private static final Set<String> FAILING = Set.of("new", "still-failing", "regressed");
+
+  private static final int SUFFICIENT_STATEMENT_COUNT = 2_000;
+
+  /** What the earlier reports have told the user about a bug. */
+  private enum BugState {
+    UNREPORTED,
+    FAILING,
+    ABSENT,
+    /** The bug was absent or hidden in a night that could not decide all of its groups. */
+    UNDECIDED
+  }
+
+  private record Group(
+      String id, Kind kind, String status, boolean isAbsent, boolean isMuted, boolean hasCase) {
+    static Group parseGroup(JsonNode group) {
+      return new Group(
+          group.get("id").asText(),
+          TARGET_FAILURES.contains(group.get("anomaly").asText())
+              ? Kind.TARGET_FAILURE
+              : Kind.ANOMALY,
+          group.get("status").asText(),
+          group.get("verdict").asText().equals("absent"),
+          group.get("muted").asBoolean(),
+          !group.get("case_ids").isEmpty() || !group.get("retests").isEmpty());
+    }
+
+    boolean isFailing() {
+      return FAILING.contains(status);
+    }
+  }
+
+  private final boolean usesBundle;
+  private final Map<Kind, BugState> bugStates = new EnumMap<>(Kind.class);
+  private final Map<String, Group> lastDecidedGroups = new HashMap<>();
+  private final Map<String, String> lastEdits = new HashMap<>();
+  private final Map<Kind, Boolean> wasMutedByKind = new EnumMap<>(Kind.class);
+  private List<Group> previousGroups = List.of();
+
+  NightOracle(boolean usesBundle) {
+    this.usesBundle = usesBundle;
+  }
+
+  /** Returns the {@code isofarm group} subcommand for each group that {@code night} edits. */
+  Map<String, String> planEdits(Night night) {
+    Map<String, String> edits = new TreeMap<>();
+    if (night.togglesMuting()) {
+      boolean mutes = previousGroups.stream().noneMatch(Group::isMuted);
+      for (Group group : previousGroups) {
+        edits.put(group.id(), mutes ? "mute" : "unmute");
+        wasMutedByKind.put(group.kind(), mutes);
+      }
+    }
+    lastEdits.putAll(edits);
+    return edits;
+  }
+
+  /** Returns whether an overloaded machine sent too few statements for any verdict but 3. */
+  static boolean isStarved(Night night, int exitCode, JsonNode report) {
+    return exitCode == 3
+        && !night.hasKind(Kind.UNUSABLE)
+        && report.at("/seeds/issued").asLong() > 0
+        && report.at("/totals/statement_count").asLong() < SUFFICIENT_STATEMENT_COUNT
+        && report.at("/totals/sighting_count").asLong() == 0
+        && report.get("groups").findValuesAsText("status").stream().noneMatch(FAILING::contains);
+  }
+
+  /** A killed or starved night reports no bug, but its retests may have shown one absent. */
+  void recordNightWithoutVerdict(Night night) {
+    bugStates.replaceAll(
+        (kind, state) ->
+            state == BugState.FAILING && !night.hasKind(kind) ? BugState.UNDECIDED : state);
+    lastDecidedGroups.values().removeIf(group -> group.isFailing() && !night.hasKind(group.kind()));
+  }
+
+  void checkNight(Night night, int exitCode, JsonNode report) {
+    List<Group> groups = new ArrayList<>();
+    report.get("groups").forEach(group -> groups.add(Group.parseGroup(group)));
+    assertThat(report.at("/verdict/exit_code").asInt()).isEqualTo(exitCode);
+    assertThat(report.at("/seeds/issued").asLong()).as("issued seeds").isPositive();
+    checkExitCode(night, exitCode, groups);
+    groups.forEach(group -> checkGroup(night, group));
+    for (Kind kind : List.of(Kind.ANOMALY, Kind.TARGET_FAILURE)) {
+      checkBug(night, kind, groups.stream().filter(group -> group.kind() == kind).toList());
+    }
+    assertThat(groups.stream().map(Group::id))
+        .as("groups with a case are never forgotten")
+        .containsAll(previousGroups.stream().filter(Group::hasCase).map(Group::id).toList());
+    previousGroups = groups;
+  }
+
+  private static void checkExitCode(Night night, int exitCode, List<Group> groups) {
+    Set<String> selected =
+        night.failOn().equals("any") ? FAILING : Set.of(night.failOn().split(","));
+    if (night.isCorrectExcept(Kind.CORRECT)) {
+      assertThat(exitCode).as("exit code of a correct build").isZero();
+    } else if (night.hasKind(Kind.UNUSABLE)) {
+      assertThat(exitCode).as("exit code of an unusable build").isEqualTo(3);
+    } else if (groups.stream()
+        .anyMatch(each -> !each.isMuted() && selected.contains(each.status()))) {
+      assertThat(exitCode).as("exit code with a selected group").isEqualTo(1);
+    } else {
+      assertThat(groups).as("groups of a build with a bug").anyMatch(Group::isFailing);
+      assertThat(exitCode).as("exit code with accepted bugs only").isIn(0, 3);
+    }
+  }
+
+  private void checkGroup(Night night, Group group) {
+    if (lastEdits.containsKey(group.id())) {
+      assertThat(group.isMuted())
+          .as("muting of %s", group)
+          .isEqualTo("mute".equals(lastEdits.get(group.id())));
+    } else if (group.isMuted()) {
+      assertThat(wasMutedByKind)
+          .as("inherited muting of %s", group)
+          .containsEntry(group.kind(), true);
+    }
+    if (!group.hasCase()) {
+      return;
+    }
+    if (night.hasKind(group.kind())) {
+      assertThat(group.isAbsent()).as("absence of %s, whose bug is present", group).isFalse();
+    } else if (night.isCorrectExcept(Kind.CORRECT)) {
+      assertThat(group.status()).as("%s", group).isEqualTo(usesBundle ? "fixed" : "inconclusive");
+    }
+    Group previous = lastDecidedGroups.get(group.id());
+    if (group.isFailing() && previous != null) {
+      assertThat(group.status())
+          .as("%s after %s", group, previous)
+          .isEqualTo(previous.isFailing() ? "still-failing" : "regressed");
+    }
+    if (group.isFailing() || group.isAbsent()) {
+      lastDecidedGroups.put(group.id(), group);
+    }
+  }
+
+  /** Checks all groups of one bug together, because provisional groups change their ids. */
+  private void checkBug(Night night, Kind kind, List<Group> groups) {
+    BugState state = bugStates.getOrDefault(kind, BugState.UNREPORTED);
+    List<String> statuses = groups.stream().filter(Group::isFailing).map(Group::status).toList();
+    String description = "failing statuses of the " + kind + " that was " + state;
+    if (!night.hasKind(kind)) {
+      assertThat(statuses).as(description).isEmpty();
+    } else if (night.isCorrectExcept(kind)) {
+      assertThat(statuses).as(description).isNotEmpty();
+    }
+    if (!statuses.isEmpty()) {
+      switch (state) {
+        case UNREPORTED -> assertThat(statuses).as(description).containsOnly("new");
+        case FAILING -> assertThat(statuses).as(description).doesNotContain("regressed");
+        case ABSENT -> assertThat(statuses).as(description).doesNotContain("still-failing");
+        case UNDECIDED -> {}
+      }
+      bugStates.put(
+          kind, groups.stream().allMatch(Group::isFailing) ? BugState.FAILING : BugState.UNDECIDED);
+    } else if (night.isCorrectExcept(Kind.CORRECT) && !groups.isEmpty()) {
+      assertThat(groups).as("groups on a correct build").allMatch(Group::isAbsent);
+      bugStates.put(kind, BugState.ABSENT);
+    } else if (!groups.isEmpty()) {
+      bugStates.put(kind, state == BugState.ABSENT ? state : BugState.UNDECIDED);
+    } else {
+      assertThat(state).as("state of the %s without a group", kind).isEqualTo(BugState.UNREPORTED);
+    }
+  }
+}
