@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Case;
+import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.retest.ReplayReport;
@@ -20,6 +22,8 @@ import isofarm.shrinker.retest.Retest;
 import isofarm.shrinker.retest.RetestResult;
 import isofarm.shrinker.retest.RetestResult.Verdict;
 import isofarm.standin.engine.Bug;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -182,6 +186,38 @@ class RetestTest {
 
       assertThat(Retest.retestCase(storedCase, noisy, oldBuild).verdict()).isEqualTo(Verdict.FIXED);
     }
+  }
+
+  @Test
+  void longCrashFindingNeedsOnlyItsLastTransactionSettled() throws Exception {
+    List<Step> steps = new ArrayList<>();
+    for (int index = 0; index < 500; index++) {
+      steps.add(new Step(1, finding.counterexample().steps().get(0).request(), Reply.OK, 0));
+      steps.add(new Step(1, new Request(Verb.PUT, "k" + index, "1"), Reply.OK, 0));
+      steps.add(new Step(1, Request.COMMIT, index < 499 ? Reply.OK : Reply.CLOSED, 0));
+    }
+    Finding crash =
+        new Finding(finding.origin(), new Counterexample(steps, new TargetFailure.Crash("exited")));
+
+    assertThat(replayWithUnknownReply(crash, 2)).isEqualTo(Outcome.ABSENT);
+    assertThat(replayWithUnknownReply(crash, steps.size() - 1)).isEqualTo(Outcome.DIVERGED);
+  }
+
+  private Outcome replayWithUnknownReply(Finding stored, int commitIndex)
+      throws InterruptedException {
+    InMemoryBuild fixed = oldBuild.withoutBugs();
+    Replayer replayer =
+        new SynchronousReplayer(
+            (schedule, mode) -> {
+              Replay replay = fixed.replaySchedule(schedule, mode).join();
+              List<Step> steps = new ArrayList<>(replay.steps());
+              if (schedule.equals(stored.counterexample().steps())) {
+                steps.set(
+                    commitIndex, new Step(1, Request.COMMIT, new Reply.Failure("UNKNOWN"), 0));
+              }
+              return replay.withSteps(steps);
+            });
+    return new ReplaySeries(stored, null, replayer).replayUntilDecided().outcome();
   }
 
   @Test

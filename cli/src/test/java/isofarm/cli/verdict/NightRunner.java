@@ -118,6 +118,6 @@ final class NightRunner {
     if (night.ending() == Ending.TIMED_OUT) {
       return "1ms";
     }
-    return night.isCorrectExcept(Kind.CORRECT) ? "5m" : "15s";
+    return night.isCorrectExcept(Kind.CORRECT) ? "7m" : "15s";
   }
 }

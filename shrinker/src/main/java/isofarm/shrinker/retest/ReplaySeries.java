@@ -82,16 +82,22 @@ public final class ReplaySeries {
 
   /**
    * Returns the steps that the target must settle. In a long history, only the proof's transactions
-   * count, since chance leaves some other statement unsettled in every run.
+   * count, or the one in which the target failed, since chance leaves some other statement
+   * unsettled in every run.
    */
   private static BitSet findDecisiveSteps(Recording stored) {
     List<Unit> roots = UnitTree.listRoots(stored);
     boolean hasProof = stored.failure() instanceof Anomaly;
     boolean isRecordingValid =
         hasProof || roots.stream().anyMatch(root -> root.kind() == Unit.Kind.FAULT);
+    int lastIndex = stored.schedule().getSteps().size() - 1;
     BitSet indexes = new BitSet();
     roots.stream()
-        .filter(root -> root.isCited() || !hasProof || stored.schedule().isShort())
+        .filter(
+            root ->
+                root.isCited()
+                    || (!hasProof && root.stepIndexes().contains(lastIndex))
+                    || stored.schedule().isShort())
         .flatMapToInt(root -> root.stepIndexes().intStream())
         .filter(index -> !isRecordingValid || isSettled(stored.schedule().getStep(index).reply()))
         .forEach(indexes::set);
