@@ -23,6 +23,9 @@ That is quadratic, which confines the phase to the first 5,000 steps. Emptying a
 The phase was first a fixed half of the runs. On a build with a crash that clearing triggers, 38 runs of a 45 s campaign
 crashed, and no setting described the cause. It is now a swarm parameter, which avoidance can omit.
 
+The extra prefix checks at first also reported later target failures, and threw on their step index. Campaigns still
+published every bug; only 44% fewer statements and 21 failed seeds on a build with a crash revealed it.
+
 ## Values
 
 Only the round's first key repeats values, so that proofs run through the others, and the round's keys are never reused.

@@ -151,14 +151,9 @@ public final class SeedRunner {
 
   private List<Anomaly> checkPrefix(List<Step> steps) {
     for (int stepIndex : generator.takeClearingSteps()) {
-      checkPrefix(steps.subList(0, Math.min(stepIndex, steps.size())));
+      reportAnomalies(steps.subList(0, Math.min(stepIndex, steps.size())));
     }
-    List<Anomaly> anomalies = Checker.checkSteps(steps, model).anomalies();
-    List<Failure> newFailures = new ArrayList<>();
-    for (Anomaly anomaly : anomalies) {
-      addIfUnreported(anomaly, newFailures);
-    }
-    reportFailures(steps, newFailures);
+    List<Anomaly> anomalies = reportAnomalies(steps);
     executor
         .getStepCountsByFailure()
         .forEach(
@@ -167,6 +162,17 @@ public final class SeedRunner {
                 reportFailures(steps.subList(0, stepCount), List.of(failure));
               }
             });
+    return anomalies;
+  }
+
+  /** Reports the new anomalies of {@code steps}, and returns all of them. */
+  private List<Anomaly> reportAnomalies(List<Step> steps) {
+    List<Anomaly> anomalies = Checker.checkSteps(steps, model).anomalies();
+    List<Failure> newFailures = new ArrayList<>();
+    for (Anomaly anomaly : anomalies) {
+      addIfUnreported(anomaly, newFailures);
+    }
+    reportFailures(steps, newFailures);
     return anomalies;
   }
 

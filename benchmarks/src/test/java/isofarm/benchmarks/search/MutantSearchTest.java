@@ -2,11 +2,27 @@ package isofarm.benchmarks.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import isofarm.benchmarks.search.mutant.Fault;
+import isofarm.benchmarks.search.mutant.MutantInstance;
 import isofarm.benchmarks.search.mutant.Trigger;
+import isofarm.history.proof.TargetFailure;
+import isofarm.history.run.RunParameters;
+import isofarm.history.step.Request;
+import isofarm.history.step.Verb;
+import isofarm.search.RunListener;
+import isofarm.search.RunResult;
+import isofarm.search.SeedRunner;
+import isofarm.target.Instance;
+import isofarm.target.TargetFailureException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -18,6 +34,7 @@ class MutantSearchTest {
       List.of("append", "delete", "scan", "lock", "maintain");
 
   @TempDir Path workDirectory;
+  private int deleteCount;
 
   static Stream<String> listCorrectEngines() {
     return Subject.listMutants(List.of(Trigger.NEVER)).stream().map(Subject::name);
@@ -96,5 +113,36 @@ class MutantSearchTest {
       })
   void findsBugAboveLargeThreshold(String name) throws Exception {
     assertThat(runTrial(name, 10_000_000, List.of()).isMiss()).isFalse();
+  }
+
+  @Test
+  void reportsFailureThatFollowsAClearing() throws Exception {
+    Instance mutant = new MutantInstance(Fault.COMMIT_MISSES_WRITE, Trigger.NEVER);
+    InvocationHandler hangsAtDelete =
+        (proxy, method, arguments) -> {
+          if (method.getName().equals("sendRequest")
+              && ((Request) arguments[1]).verb() == Verb.DELETE
+              && deleteCount++ > 0) {
+            throw TargetFailureException.forTimeout("DELETE", Duration.ofSeconds(1));
+          }
+          return method.invoke(mutant, arguments);
+        };
+    Map<String, List<Integer>> weights =
+        Map.of("clearing", List.of(0, 1), "deletes", List.of(1, 0, 0));
+
+    RunResult result =
+        SeedRunner.runSeed(
+            (Instance)
+                Proxy.newProxyInstance(
+                    getClass().getClassLoader(), new Class<?>[] {Instance.class}, hangsAtDelete),
+            Duration.ZERO,
+            Subject.listMutants(List.of(Trigger.NEVER)).get(0).campaign(),
+            1,
+            new RunParameters(
+                RunParameters.FORMAT, "portfolio", 16, 20_000, Duration.ofHours(1), 1, 0, weights),
+            RunListener.NONE);
+
+    assertThat(result.failure()).isInstanceOf(TargetFailure.Hang.class);
+    assertThat(result.sightingCount()).isEqualTo(1);
   }
 }
