@@ -1,5 +1,7 @@
 # Grouping by symptom
 
+Replaced by [one classifier of cause](cause-classifier.md).
+
 ## The problem
 
 The first group key was the anomaly type and the features that the reduced case needs. With one bug on at a time and 12 s
