@@ -44,8 +44,13 @@ The first five changes were measured together, once, and other modules changed b
 for each. With 7 bugs on the sharded engine, fuzzing went from 3.19 to 7.46 million statements (9.18 million without
 bugs), the first case from 6.6 to 5.2 s, the last group from 62 to 44 s, and the drain from 6 to 2 s.
 
+The last two changes cut the locking engine's drain from the limit of 180 s to 36 s. They raised the stored findings from
+105 to 135 on the stand-in, and from 137 to 138 on the sharded engine, where long histories fill the storage budget.
+Each figure is one run.
+
 ## Not done
 
 - A reduction does not prefer a slot that has a warm instance.
 - The time reserved before a deadline used to grow with the backlog. Back-pressure bounds the reductions, but not the
   publications, so many late groups on a slow target stay pending.
+- A slow reduction still uses up its class's budget. Three of them cut a locking campaign's sample from 146 findings to 66.
