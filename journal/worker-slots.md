@@ -30,4 +30,14 @@ Figures are single runs on 8 cores, with the snapshot stand-in and `lost-update`
 
 ## Slow starts
 
-With a start delay of 2 s on 2 cores, the first case took 34 and 35 s before, and 23 and 29 s with batches of up to four.
+With a start delay of 2 s on 2 cores:
+
+| batch size | seconds to the first case |
+| --- | --- |
+| the previous worker, with one spare | 34, 35 |
+| the count that the last batch's load predicts to fill 80% of the core, at most 4 | 23, 29 |
+| the same, at most 8 | 27, 30, 34 |
+| doubled below 80% load and halved above, at most 8 (chosen) | 19, 20, 22 |
+
+The prediction charged the load of other processes to the starts, which probably kept batches small. The goal, a quarter of
+the previous time, is missed.

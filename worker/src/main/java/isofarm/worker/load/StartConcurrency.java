@@ -8,12 +8,12 @@ import java.util.function.DoubleSupplier;
  * starts that compute would only delay the first.
  */
 public final class StartConcurrency {
-  /** Below 1, so that saturated cores lower the count. */
+  /** The count doubles after a batch with a lower busy share, and halves after any other. */
   private static final double TARGET_BUSY_SHARE = 0.8;
 
   private final DoubleSupplier busyShare;
   private final DoubleSupplier memoryShare;
-  private double busySharePerStart = 1;
+  private int nextCount = 1;
 
   /** Starts up to {@code count} instances at once, and returns how many it started. */
   public interface Starter {
@@ -42,12 +42,15 @@ public final class StartConcurrency {
 
   /** Calls {@code starter} with a count from 1 to {@code maxCount}, and measures its load. */
   public void startBatch(int maxCount, Starter starter) throws InterruptedException {
-    int count = (int) Math.min(maxCount, TARGET_BUSY_SHARE / busySharePerStart);
+    int count = Math.min(maxCount, nextCount);
     boolean overlaps = count > 1 && memoryShare.getAsDouble() > SlotScaler.GROWTH_MEMORY_FLOOR;
     var unused = busyShare.getAsDouble();
     int startedCount = starter.startInstances(overlaps ? count : 1);
     if (startedCount > 0) {
-      busySharePerStart = busyShare.getAsDouble() / startedCount;
+      nextCount =
+          busyShare.getAsDouble() < TARGET_BUSY_SHARE
+              ? Math.max(nextCount, 2 * startedCount)
+              : Math.max(1, startedCount / 2);
     }
   }
 }

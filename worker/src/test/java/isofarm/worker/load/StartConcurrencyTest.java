@@ -9,13 +9,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class StartConcurrencyTest {
   @ParameterizedTest
-  @CsvSource({"1.0, 0.9, 1", "0.3, 0.9, 2", "0.0, 0.9, 4", "0.0, 0.3, 1"})
+  @CsvSource({"1.0, 0.9, 1", "0.7, 0.9, 4", "0.0, 0.3, 1"})
   void overlapsStartsOnlyIfCoreAndMemoryAreFree(double busyShare, double memoryShare, int expected)
       throws InterruptedException {
     StartConcurrency concurrency = new StartConcurrency(() -> busyShare, () -> memoryShare);
     List<Integer> counts = new ArrayList<>();
 
-    for (int batch = 0; batch < 2; batch++) {
+    for (int batch = 0; batch < 4; batch++) {
       concurrency.startBatch(
           4,
           count -> {
@@ -24,6 +24,6 @@ class StartConcurrencyTest {
           });
     }
 
-    assertThat(counts).containsExactly(1, expected);
+    assertThat(counts).startsWith(1).endsWith(expected);
   }
 }
