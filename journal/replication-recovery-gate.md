@@ -88,10 +88,22 @@ confirming peers. The cost is that open replicas keep polling, twice a second. R
 |---|---|---|---|
 | 2 | 2 | 3 | 56,828 |
 | 3 | 1 | 2 | 86,047 |
+| 2 | 3 | 4 | 218,277 |
+| 3 | 2 | 2 | 728,309 |
+| 4 | 1 | 2 | 938,093 |
 
+The test runs the first two rows. I stopped a search with 3 faults, 2 terms and 3 entries before it finished.
 The model has three replicas and atomic exchanges. Five replicas and delayed messages are covered only by the random
 simulation, which now moves replicas too.
 
 Two counterexamples were errors of the model. Its ideal peer confirmed a record that a restricted start elsewhere had
 superseded, so I made the invariant stricter. And a replica could open without a message from the term that committed its
 nonce. The first model had 393,548 states for one fault; it needed a single witness and appends merged with their sending.
+
+## A report without a quorum
+
+`submit --wait` used to exit with 3 after 15 minutes and leave a report in the state `fuzzing`. It now stops waiting at the
+campaign's deadline and reads the most advanced open replica. A closed replica can have an old disk, so it does not answer.
+If no open replica holds as much as the last report, that report stays. Either one gets the state `incomplete`.
+
+With three replicas, killing two gave exit code 1 with the case and the histories; killing all on a clean target gave 3.

@@ -38,8 +38,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -193,6 +197,25 @@ public final class CoordinatorClient implements WorkerApi, ReportSource {
   /** Asks each known replica for its own status. This needs no leader. */
   public List<ReplicaSummary> probeReplicas() {
     return askReplicas(Call.GET_REPLICA);
+  }
+
+  /** Returns a client for stale reads from the most advanced open replica. This needs no leader. */
+  public Optional<CoordinatorClient> findStaleReader() {
+    return transport.listEndpoints().stream()
+        .flatMap(
+            endpoint ->
+                probeReplica(endpoint)
+                    .thenApply(replica -> Stream.of(Map.entry(endpoint, replica)))
+                    .exceptionally(failure -> Stream.empty())
+                    .join())
+        .filter(entry -> entry.getValue().state() != ReplicaSummary.State.CLOSED)
+        .max(Comparator.comparingLong(entry -> entry.getValue().appliedIndex()))
+        .map(
+            entry ->
+                new CoordinatorClient(
+                    new LeaderTransport(transport, entry.getKey()),
+                    retryTimeout,
+                    TrafficLog.DISABLED));
   }
 
   /** Asks one replica for its own status. The future fails if the replica does not answer. */

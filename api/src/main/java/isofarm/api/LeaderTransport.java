@@ -49,9 +49,10 @@ final class LeaderTransport {
   private final String authorization;
   private final HttpClient http;
   private final LeaderLocator locator;
+  private final String querySuffix;
 
   LeaderTransport(List<URI> endpoints, String token, @Nullable SSLContext tls) {
-
+    this.querySuffix = "";
     this.authorization = "Bearer " + token;
     HttpClient.Builder builder =
         HttpClient.newBuilder()
@@ -60,6 +61,14 @@ final class LeaderTransport {
             .connectTimeout(CONNECT_TIMEOUT);
     this.http = (tls == null ? builder : builder.sslContext(tls)).build();
     this.locator = new LeaderLocator(endpoints, this::probeReplica, System::nanoTime);
+  }
+
+  /** Creates a transport that reads the local state of the replica at {@code staleEndpoint}. */
+  LeaderTransport(LeaderTransport parent, URI staleEndpoint) {
+    this.querySuffix = "?stale=true";
+    this.authorization = parent.authorization;
+    this.http = parent.http;
+    this.locator = new LeaderLocator(List.of(staleEndpoint), this::probeReplica, System::nanoTime);
   }
 
   List<URI> listEndpoints() {
@@ -165,7 +174,7 @@ final class LeaderTransport {
   }
 
   private HttpRequest buildRequest(URI endpoint, Call call, Duration timeout) {
-    return HttpRequest.newBuilder(endpoint.resolve(call.path()))
+    return HttpRequest.newBuilder(endpoint.resolve(call.path() + querySuffix))
         .header("Authorization", authorization)
         .timeout(timeout)
         .method(call.method(), call.body())

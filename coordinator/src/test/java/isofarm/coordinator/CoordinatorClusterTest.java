@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import isofarm.api.ApiException;
+import isofarm.api.CoordinatorClient;
 import isofarm.api.CoordinatorUnavailableException;
+import isofarm.api.campaign.CampaignState;
 import isofarm.api.finding.FindingUpload;
 import isofarm.api.status.Member;
 import isofarm.api.status.ReplicaSummary;
@@ -25,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -103,6 +106,30 @@ class CoordinatorClusterTest {
           .hasMessageContaining("r1 is closed");
       cluster.admin.forceColdStart();
       assertThat(cluster.admin.getCase(caseId).label()).isEqualTo(Label.CONFIRMED);
+    }
+  }
+
+  @Test
+  void onlyOpenSurvivorServesIncompleteReportWithoutQuorum() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, false)) {
+      cluster.awaitOpenReplicas();
+      String campaignId = cluster.submitCampaign(CAMPAIGN);
+      String caseId = cluster.publishCase(campaignId);
+      String survivorId = cluster.findLeaderId();
+      Stream.of("r1", "r2", "r3")
+          .filter(id -> !id.equals(survivorId))
+          .forEach(cluster::stopReplica);
+      CoordinatorClient client = cluster.admin.withRetryTimeout(Duration.ofSeconds(1));
+
+      CoordinatorClient reader = client.findStaleReader().orElseThrow();
+      assertThat(reader.getReport(campaignId).summary().state())
+          .isEqualTo(CampaignState.INCOMPLETE);
+      assertThat(reader.getCase(caseId).label()).isEqualTo(Label.CONFIRMED);
+
+      cluster.stopReplica(survivorId);
+      cluster.startReplica(survivorId);
+      assertThat(client.findStaleReader()).isEmpty();
+      assertThatThrownBy(() -> reader.getReport(campaignId)).hasMessageContaining("is closed");
     }
   }
 

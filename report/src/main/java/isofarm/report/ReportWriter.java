@@ -72,6 +72,11 @@ public final class ReportWriter {
     return report;
   }
 
+  /** Rewrites the summaries of {@code written}, the latest report written, as incomplete. */
+  public void markIncomplete(CampaignReport written) throws IOException, InterruptedException {
+    writeFiles(written.markIncomplete(), written.summary().state().hasEnded());
+  }
+
   private void writeFiles(CampaignReport report, boolean includesHistories)
       throws IOException, InterruptedException {
     for (ReportFile file :

@@ -60,6 +60,19 @@ class ReportWriterTest {
   }
 
   @Test
+  void incompleteReportNeverPasses() throws Exception {
+    assertThat(updateReport().at("/verdict/exit_code").asInt()).isZero();
+
+    writer.markIncomplete(source.getReport("c1"));
+
+    JsonNode report = Json.MAPPER.readTree(directory.resolve("report.json").toFile());
+    assertThat(report.get("state").asText()).isEqualTo("incomplete");
+    assertThat(report.at("/verdict/exit_code").asInt()).isEqualTo(3);
+    assertThat(directory.resolve("index.html")).content().contains("no quorum");
+    assertThat(directory.resolve("junit.xml")).content().contains("incomplete");
+  }
+
+  @Test
   void reportJsonHasInterfaceFields() throws Exception {
     source.publishCase(lostUpdate, GroupStatus.NEW, false);
     JsonNode report = updateReport();

@@ -14,10 +14,12 @@ public enum CampaignState {
   FINISHED,
   CANCELLED,
   /** The target could not be set up on any worker. */
-  FAILED;
+  FAILED,
+  /** Only in a report that was made without a quorum, which can lack acknowledged results. */
+  INCOMPLETE;
 
   public boolean hasEnded() {
-    return this == FINISHED || this == CANCELLED || this == FAILED;
+    return this == FINISHED || this == CANCELLED || this == FAILED || this == INCOMPLETE;
   }
 
   @JsonValue

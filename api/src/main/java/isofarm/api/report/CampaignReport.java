@@ -1,5 +1,6 @@
 package isofarm.api.report;
 
+import isofarm.api.campaign.CampaignState;
 import java.util.List;
 
 /**
@@ -17,4 +18,15 @@ public record CampaignReport(
     List<CaseSummary> cases,
     List<FindingSummary> pending,
     List<TargetFailureSummary> targetFailures,
-    List<ProgressSample> progress) {}
+    List<ProgressSample> progress) {
+  /** Returns this report as one that no quorum has confirmed. Its verdict is never a pass. */
+  public CampaignReport markIncomplete() {
+    return new CampaignReport(
+        summary.replaceState(CampaignState.INCOMPLETE),
+        groups,
+        cases,
+        pending,
+        targetFailures,
+        progress);
+  }
+}

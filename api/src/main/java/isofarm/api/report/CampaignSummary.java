@@ -42,4 +42,30 @@ public record CampaignSummary(
     int fuzzingSlotCount,
     long runningTransactionCount,
     int unfinishedTaskCount,
-    TaskResult.@Nullable Failed failure) {}
+    TaskResult.@Nullable Failed failure) {
+  CampaignSummary replaceState(CampaignState newState) {
+    return new CampaignSummary(
+        id,
+        name,
+        newState,
+        build,
+        buildId,
+        bundleHash,
+        isolation,
+        model,
+        submittedAt,
+        startedAt,
+        endedAt,
+        duration,
+        deadline,
+        elapsedSeconds,
+        totals,
+        seeds,
+        findingCount,
+        caseCount,
+        fuzzingSlotCount,
+        runningTransactionCount,
+        unfinishedTaskCount,
+        failure);
+  }
+}

@@ -1,5 +1,6 @@
 package isofarm.cli.campaign;
 
+import isofarm.api.ApiException;
 import isofarm.api.CoordinatorClient;
 import isofarm.api.CoordinatorUnavailableException;
 import isofarm.api.report.CampaignReport;
@@ -14,13 +15,19 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Follows a campaign to its end, keeps its report directory current and prints the result. */
 public final class CampaignFollower {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(15);
+
+  /** Past the campaign's deadline, this still covers an election or a replica's restart. */
+  private static final Duration MIN_OUTAGE_TIMEOUT = Duration.ofSeconds(30);
 
   /** Runs before each poll. */
   public interface Supervisor {
@@ -35,6 +42,7 @@ public final class CampaignFollower {
   private final CoordinatorClient client;
   private final Supervisor supervisor;
   private final ProgressDisplay display = new ProgressDisplay();
+  private @Nullable CampaignReport lastReport;
 
   public CampaignFollower(CoordinatorClient client, Supervisor supervisor) {
     this.client = client.withRetryTimeout(RETRY_TIMEOUT);
@@ -48,19 +56,61 @@ public final class CampaignFollower {
     ReplayCommand replayCommand =
         ReplayCommand.forDirectory(Installation.getProgramName(), outputDirectory, replayOptions);
     ReportWriter writer = new ReportWriter(client, outputDirectory, replayCommand, failOn);
+    try {
+      CampaignReport report = awaitCampaignEnd(writer, campaignId);
+      String cases = awaitReply(source -> ReportText.renderCases(source, report, replayCommand));
+      return printResult(report, cases, outputDirectory, failOn);
+    } catch (CoordinatorUnavailableException outage) {
+      display.eraseStatus();
+      Optional<CoordinatorClient> survivor = client.findStaleReader();
+      try {
+        if (survivor.isPresent() && coversLastReport(survivor.get().getReport(campaignId))) {
+          CampaignReport report =
+              new ReportWriter(survivor.get(), outputDirectory, replayCommand, failOn)
+                  .downloadReport(campaignId);
+          String cases = ReportText.renderCases(survivor.get(), report, replayCommand);
+          return printResult(report, cases, outputDirectory, failOn);
+        }
+      } catch (CoordinatorUnavailableException | ApiException e) {
+        System.err.println("isofarm: cannot read the surviving replica: " + e.getMessage());
+      }
+      if (lastReport == null) {
+        throw outage;
+      }
+      writer.markIncomplete(lastReport);
+      return printResult(lastReport.markIncomplete(), "", outputDirectory, failOn);
+    }
+  }
+
+  /** Returns the exit code. */
+  private int printResult(
+      CampaignReport report, String cases, Path outputDirectory, List<FailOn> failOn) {
+    ReportVerdict verdict = ReportVerdict.judgeReport(report, failOn);
+    display.eraseStatus();
+    if (report.summary().failure() != null && report.summary().totals().seedCount() == 0) {
+      System.err.println("isofarm: " + report.summary().failure().cause());
+    } else {
+      System.out.print(cases + ReportText.renderSummary(report, verdict));
+      System.err.println("report: " + outputDirectory.resolve(ReportPaths.INDEX));
+    }
+    return verdict.getExitCode();
+  }
+
+  /** A replica that was cut off before the outage can hold less than the leader last reported. */
+  private boolean coversLastReport(CampaignReport report) {
+    return lastReport == null
+        || (report.summary().findingCount() >= lastReport.summary().findingCount()
+            && report.summary().caseCount() >= lastReport.summary().caseCount()
+            && report.summary().totals().seedCount() >= lastReport.summary().totals().seedCount());
+  }
+
+  private CampaignReport awaitCampaignEnd(ReportWriter writer, String campaignId)
+      throws IOException, InterruptedException {
     while (true) {
       CampaignReport report = awaitReply(unused -> writer.updateReport(campaignId));
+      lastReport = report;
       if (report.summary().state().hasEnded()) {
-        String cases = awaitReply(source -> ReportText.renderCases(source, report, replayCommand));
-        ReportVerdict verdict = ReportVerdict.judgeReport(report, failOn);
-        display.eraseStatus();
-        if (report.summary().failure() != null && report.summary().totals().seedCount() == 0) {
-          System.err.println("isofarm: " + report.summary().failure().cause());
-        } else {
-          System.out.print(cases + ReportText.renderSummary(report, verdict));
-          System.err.println("report: " + outputDirectory.resolve(ReportPaths.INDEX));
-        }
-        return verdict.getExitCode();
+        return report;
       }
       display.showReport(report);
       // A long campaign needs no fast refresh.
@@ -68,9 +118,21 @@ public final class CampaignFollower {
     }
   }
 
-  /** Returns the reply to {@code query}, waiting for a leader for up to 15 minutes. */
+  static Instant computeOutageDeadline(Instant start, @Nullable Instant campaignDeadline) {
+    Instant latest = start.plus(OUTAGE_TIMEOUT);
+    return campaignDeadline == null || campaignDeadline.isAfter(latest)
+        ? latest
+        : Collections.max(List.of(campaignDeadline, start.plus(MIN_OUTAGE_TIMEOUT)));
+  }
+
+  /**
+   * Returns the reply to {@code query}, waiting for a leader for up to 15 minutes or until the
+   * campaign's deadline.
+   */
   public <T> T awaitReply(Query<T> query) throws IOException, InterruptedException {
-    Instant deadline = Instant.now().plus(OUTAGE_TIMEOUT);
+    Instant deadline =
+        computeOutageDeadline(
+            Instant.now(), lastReport == null ? null : lastReport.summary().deadline());
     while (true) {
       supervisor.superviseProcesses();
       try {

@@ -5,6 +5,7 @@ import static io.javalin.http.HandlerType.GET;
 import io.javalin.http.Context;
 import isofarm.api.ApiException;
 import isofarm.api.ErrorCode;
+import isofarm.api.report.CampaignReport;
 import isofarm.coordinator.leader.ScheduleStore;
 import isofarm.coordinator.leader.Services;
 import isofarm.coordinator.setup.Role;
@@ -14,7 +15,10 @@ import java.io.IOException;
 import java.util.Set;
 import java.util.function.BiFunction;
 
-/** The routes of the read token. Those of the leader are linearizable. */
+/**
+ * The routes of the read token. Those of the leader are linearizable, unless a stale read is
+ * requested.
+ */
 final class ReadRoutes {
   private static final Set<Role> READERS = Set.of(Role.READ);
   private static final Set<Role> EVERYONE = Set.of(Role.READ, Role.WORKER);
@@ -34,7 +38,10 @@ final class ReadRoutes {
     addReportRoute("/v1/campaigns", (reports, unused) -> reports.listCampaigns());
     addReportRoute(
         "/v1/campaigns/{id}/report",
-        (reports, context) -> reports.getReport(context.pathParam("id")));
+        (reports, context) -> {
+          CampaignReport report = reports.getReport(context.pathParam("id"));
+          return isStaleRead(context) ? report.markIncomplete() : report;
+        });
     addReportRoute(
         "/v1/campaigns/{id}/seeds",
         (reports, context) -> reports.getSeeds(context.pathParam("id")));
@@ -118,16 +125,26 @@ final class ReadRoutes {
 
   private <T> void addReadRoute(
       String path, Set<Role> roles, AdmissionLimit limit, Router.Action<T> action) {
-    router.addLeaderRoute(
+    router.addLocalRoute(
         GET,
         path,
         roles,
-        context ->
-            limit.runAdmitted(
-                0,
-                () -> {
-                  services.state().awaitReadBarrier();
-                  return action.handleRequest(context);
-                }));
+        context -> {
+          if (isStaleRead(context)) {
+            services.state().requireOpen();
+            return limit.runAdmitted(0, () -> action.handleRequest(context));
+          }
+          services.state().requireLeader();
+          return limit.runAdmitted(
+              0,
+              () -> {
+                services.state().awaitReadBarrier();
+                return action.handleRequest(context);
+              });
+        });
+  }
+
+  private static boolean isStaleRead(Context context) {
+    return "true".equals(context.queryParam("stale"));
   }
 }

@@ -136,7 +136,7 @@ public final class ReplicatedState {
   }
 
   /** Throws unless the recovery gate is open. */
-  private ReplicaStatus requireOpen() {
+  public ReplicaStatus requireOpen() {
     ReplicaStatus status = replica.getStatus();
     if (!status.isOpen()) {
       throw new ApiException(

@@ -46,6 +46,11 @@ public record ReportVerdict(Outcome outcome, String reason) {
 
   public static ReportVerdict judgeReport(CampaignReport report, Collection<FailOn> failOn) {
     ReportVerdict verdict = decideOutcome(report, failOn);
+    if (report.summary().state() == CampaignState.INCOMPLETE) {
+      return new ReportVerdict(
+          verdict.outcome(),
+          verdict.reason() + " The coordinator had no quorum, so results may be missing.");
+    }
     return report.summary().failure() != null
         ? verdict
         : new ReportVerdict(verdict.outcome(), verdict.reason() + describePassingGroups(report));
