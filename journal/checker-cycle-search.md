@@ -43,3 +43,16 @@ Two quadratic costs were found by reading, and fixed before they were timed:
 - A cycle along interleaved lists had one edge per element, each citing the whole list. Merging only adjacent edges of one list
   does not shorten it. An edge now joins any earlier edge on the same list, so a million appends to five lists give a cycle of
   at most ten edges.
+
+## The extent of each search
+
+| search | extent |
+| --- | --- |
+| whether the graph has a cycle that the model forbids | complete |
+| one cycle per component of each of these subgraphs: ww; ww and wr; no adjacent rw; all edges. Each is repeated with process and with real-time edges | complete, so a flood of write skew cannot hide a G0, a G1c or a snapshot isolation violation |
+| further cycles of a component | bounded: a breadth-first search from every edge of the class's defining type. They share 32,768 steps, and each has at least 48 |
+| a cycle with one rw edge, or with adjacent ones, where those searches find none | bounded: unlimited searches start until they have used 16 steps per vertex |
+| absent keys of a scan that are first written after its transaction ended | the first 64 of each scan |
+| rw edges of a list read that contradicts the longest list | up to 256 diverging elements; the read is reported as `incompatible-order` regardless |
+| forced version orders | among 64 neighboring versions of a key. In `check`, all paths of up to about 2,000 transactions; otherwise those within at least 512 neighboring events, and bounded searches from the version that a distant read returned |
+| anomalies that need forced orders | at least one, outside the transactions of other anomalies |

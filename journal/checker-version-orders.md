@@ -56,3 +56,65 @@ message 75 times, each time on the cut and never on the whole history, and only 
 earlier one had its reply. A transaction's end was the reply to its last statement, not its latest reply. The cut dropped the
 earlier reply, which made a committed deleter unknown. So the verifier was right. The same histories now give no rejection.
 The original history was not available, so this may not be its cause.
+
+## Time against f2a0127, extreme shapes, and misses by model
+
+Each time is a cold process, from its start to its exit: the median and range of three runs. It includes deciding every other
+model. Elle is commit `ccdee6f`, compiled ahead of time, with an 8 GB heap and `:wfr-keys? true`. Its times come from a separate
+run on files with the same parameters, in which it alternated with isofarm f2a0127; f2a0127 also alternated with this version.
+
+The first four files are Jepsen EDN from a simulated multi-version store: 500,000 operations, 32 sessions, and 1,000 active keys
+with Zipf exponent 0.8. `huge-scc` is the file of that name in Elle's repository, with 25,531 operations, checked under
+`strict-serializable`.
+
+| history | isofarm, s | of which checking, s | f2a0127, s | Elle, s | ratio to Elle |
+| --- | --- | --- | --- | --- | --- |
+| list-append, serializable | 1.46 (1.26-1.63) | 0.44 | 1.37 (1.16-1.50) | 22.8 (18.6-28.4) | 16 |
+| list-append, snapshot isolation | 1.39 (1.38-1.59) | 0.39 | 1.28 (1.14-1.43) | 19.6 (17.7-32.7) | 14 |
+| rw-register, serializable | 1.80 (1.76-1.95) | 0.95 | 1.15 (0.97-1.26) | 18.3 (16.6-28.8) | 10 |
+| rw-register, read committed | 1.20 (1.11-1.43) | 0.39 | 1.02 (0.96-1.02) | | |
+| `huge-scc` | 0.62 (0.59-0.66) | 0.10 | 0.53 (0.45-0.54) | 5.5 (5.1-5.9) | 9 |
+
+Registers with blind writes pay for their forced version orders. In the PolySI format, which has no real-time order, checking the
+third file takes 2.0 s, and 5.6 s if its transactions are shuffled and have no sessions (one run each).
+
+Extreme shapes of a million transactions, built, checked under `strict-serializable` and verified, on 2 cores:
+
+```sh
+mvn -pl checker -am test -Dsurefire.failIfNoSpecifiedTests=false -Dtest=ScaleTest -Disofarm.scale.transactions=1000000
+```
+
+| shape | s |
+| --- | --- |
+| a valid chain on one register | 1.1 |
+| one cycle through every transaction | 8.8 |
+| a cycle along five interleaved lists | 5.7 |
+| every transaction reads the initial state of one register and writes it | 15.8 |
+| one component of write skews that hides one G1c | 17.2 |
+
+```sh
+./isofarm fuzz CAMPAIGN --seed 1 --operations 50000 --out run
+benchmarks/run checker --model snapshot-isolation run/history.jsonl
+```
+
+Microseconds per step for one check of a prefix of a run on the stand-in, in a warm JVM: the best round, since other load
+doubles the times. The figures of f2a0127 from the same run are in parentheses.
+
+| steps | correct engine | `lost-update` bug |
+| --- | --- | --- |
+| 20 | 0.12 (0.11) | 0.12 (0.12) |
+| 200 | 0.11 (0.10) | 0.16 (0.12) |
+| 2,000 | 0.60 (0.44) | 1.12 (0.93) |
+| 20,000 | 0.60 (0.51) | 1.03 (0.72) |
+| 78,000 | 0.85 (0.65) | 1.14 (0.92) |
+
+| model | lists | lists with scans | registers | with deletes and scans | with repeated values | with mixed writes |
+| --- | --- | --- | --- | --- | --- | --- |
+| `read-committed` | 0.1% | 0.0% | 0.0% | 1.9% | 0.0% | 32% |
+| `repeatable-read` | 1.1% | 1.4% | 0.5% | 4.6% | 0.8% | 41% |
+| `snapshot-isolation` | 1.6% | 1.7% | 0.5% | 8.1% | 0.9% | 36% |
+| `serializable` | 1.1% | 1.3% | 0.5% | 6.8% | 0.8% | 31% |
+| `strong-session-snapshot-isolation` | 1.5% | 1.6% | 0.4% | 11.0% | 0.9% | 36% |
+| `strong-session-serializable` | 1.1% | 1.3% | 0.4% | 9.7% | 0.8% | 32% |
+| `strong-snapshot-isolation` | 1.5% | 1.6% | 0.4% | 13.8% | 1.0% | 36% |
+| `strict-serializable` | 1.1% | 1.2% | 0.4% | 12.3% | 0.9% | 32% |

@@ -44,3 +44,32 @@ The first floods with 20,000 shapes on an idle machine printed nothing after the
 times, with little CPU use. I suspected a deadlock, a slow disk and the JVM's GC locker in turn, and could reproduce
 nothing on a busy machine, with or without TLS and frequent snapshots. The likely cause is the benchmark: it first records
 a real 500,000-operation run, and without pinning that is several times slower on an idle machine. It now pins that step.
+
+## An accelerated night and replication alone, on version 0.1
+
+`benchmarks/run coordinator night`, without TLS, with the workers and all three replicas on 4 cores of a busy machine.
+
+| Results so far | 1 million | 3 million | 5 million | 7 million | 10 million |
+|---|---|---|---|---|---|
+| Leader's live heap | 98 MB | 97 MB | 96 MB | 92 MB | 104 MB |
+| Leader's resident memory, with a heap limit of 31 GB | 2.7 GB | 2.1 GB | 2.7 GB | 2.7 GB | 2.8 GB |
+| Log and snapshot | 15 MB | 33 MB | 31 MB | 63 MB | 11 MB |
+| Leader's CPU for each result | 305 µs | 227 µs | 229 µs | 238 µs | 217 µs |
+
+A restart of all replicas took 9.5 s after 1 million results and 41 s after 10 million. The machine's load had more than
+doubled meanwhile, and there was less log to read the second time, so these are upper bounds.
+
+### Replication alone
+
+`benchmarks/run replication --seconds 3 --failovers 5 --large-blob 256`, one run, with all three replicas on 4 cores of a
+machine at a load average near 100. An idle machine is faster.
+
+| Load | Commands/s | p50 | p99 | Blob acknowledged in |
+|---|---|---|---|---|
+| 1 caller | 77 | 12 ms | 21 ms | |
+| 400 callers, three intervals | 14,600, 39,900, 30,800 | 9 to 26 ms | 30 to 61 ms | |
+| and a 20 MiB blob a second | 17,700, 30,500, 30,700 | 11 to 20 ms | 32 to 79 ms | 0.4 to 1.7 s |
+| and one 256 MiB blob | 22,500 | 16 ms | 44 ms | 5.1 s |
+
+After SIGKILL of the leader, the next acknowledgement came in 1.4 to 2.2 s. A restarted replica was open after 6 to 15 s
+under that load, and a cold start took 8.6 s.

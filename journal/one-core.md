@@ -127,3 +127,23 @@ measured apart from the gains on this page. The gains that remain visible are in
 The kernel's 23 µs a statement would allow about 85% of the roofline. Reaching 60% takes about 40% off the remaining time, which is
 spread thinly. Sending several statements in one round trip would do it, but the protocol allows one outstanding request
 for each connection and no order between connections, so only the stand-in would gain.
+
+## Times of commands on version 0.1
+
+```sh
+benchmarks/run commands
+```
+
+Wall time with the stand-in, JVM start included. `doctor` and `fuzz` had 8 idle cores. The other rows are single runs
+on the same hardware at a load average over 100, so they are upper bounds.
+
+| command | input | seconds |
+| --- | --- | --- |
+| `doctor` | every feature | 5.5 (5.5-6.6) |
+| `doctor` | blocking, no features | 13.4 (13.4-13.6) |
+| `fuzz` | 4,000 operations | 1.9 (1.8-2.7) |
+| `fuzz` | 200,000 operations | 16.7 (15.3-25.4) |
+| `proxy` with `redis-cli` | 56 transactions | 4.1 |
+| `proxy` with `redis-cli` | 40,016 transactions | 18.3 |
+| `replay`, 1 and 10 runs | 56 transactions | 1.8, 2.6 |
+| `replay`, 1 and 10 runs | 40,016 transactions | 6.3, 12.2 |

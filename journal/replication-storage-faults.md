@@ -43,3 +43,29 @@ Reference counts would have needed a retain and a release call at every place in
 blob, and one missed call loses data or leaks it. The application instead lists what it references, and the replica
 sweeps. A grace period alone would race with a slow commit, so the grace period is counted in epochs that the log
 advances: the same log position expires a receipt and releases its pin.
+
+## Blob receipts and collection
+
+The leader streams a blob to every member and commits the command with the receipts of the first majority. Two checks
+in the state machine reject a command whose blobs may be gone; the leader then collects new receipts.
+
+| A receipt names | It is rejected when | This prevents |
+|---|---|---|
+| the issuer's start nonce | the issuer has registered a later nonce | counting a copy that a rollback removed |
+| a collection epoch | the epoch has advanced twice | a commit racing with the deletion of an unreferenced upload |
+
+Every 2 s, or up to 30 s with very many blobs, each replica compares its files with the blobs that the application references. It fetches the missing ones,
+and deletes unreferenced ones after one to three epochs of 10 minutes. Every read verifies the hash and replaces a
+corrupt copy from a peer. A scrub at each start and every hour verifies all blobs; the gate waits up to 5 s for the
+first one.
+
+## Changes to the behavior of Ratis
+
+| Ratis 3.3.0 | Here | Class |
+|---|---|---|
+| no directory fsync after a vote or a new segment; no fsync of an installed snapshot | fsynced before the reply | `LogDirectorySync`, `RatisStateMachine` |
+| a follower whose log went backwards never catches up | the next index follows the follower's replies | `GatedLogAppender` |
+| linearizable reads can be stale on a deposed leader | reads go through the log | `RaftReplica` |
+| a process pause of 60 s closes the server; snapshots are off | never closes; snapshots are on | `RatisProperties` |
+| a corrupt segment prevents the start | the log is cut there | `LogRepair` |
+| a failed write ends the log or the election thread | the server is replaced within the process | `Supervisor`, `RaftNode` |

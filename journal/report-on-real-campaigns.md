@@ -47,3 +47,22 @@ groups, every request would have fetched them all again. That was not timed; a t
 ## Not solved
 
 Eight bugs gave 44 groups, and the demonstration's three gave 5 to 8. No layout hides that; it is a matter of grouping.
+
+## Times of reports and exports on version 0.1
+
+Wall time of three runs, as median (range), including JVM start. Measured on a 32-core AMD EPYC virtual machine
+with OpenJDK 17, at a load average of 65 to 100 from other work, so a quiet machine is faster. The cluster is three
+replicas on loopback.
+
+| command | input | seconds |
+| --- | --- | --- |
+| `isofarm report` | 8 cases | 1.5 (1.4-1.5) |
+| `isofarm report` | 62 cases in 44 groups, 63 pending findings | 1.5 (1.5-1.5) |
+| `isofarm report --out DIR` | 8 cases | 2.2 (2.1-2.4) |
+| `isofarm report --out DIR` | the larger campaign: 441 files, 53 MB | 6.8 (6.7-8.6) |
+| `GET /dashboard/campaigns/ID/` on a follower | the larger campaign | 0.07 (0.07-0.38) |
+| `isofarm export CASE`, on 2 cores | 2 operations | 1.6 (1.3-1.7) |
+| `isofarm export history.jsonl --format edn`, on 2 cores | 776,000 statements, 139 MB | 9.5 (9.4-9.7) |
+
+The larger campaign is four minutes on six slots, with eight bugs of the stand-in's `snapshot` engine on. `export`
+holds its input and output in memory.

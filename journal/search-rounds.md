@@ -80,3 +80,119 @@ on the mutants, and 1,194 against 1,027 on the stand-in.
 
 Wide scans, padded write sets, colliding keys and the gradual admission of sizes were added for reach and were not
 measured alone.
+
+## The generator's settings in format 2, and what each is for
+
+A run is a sequence of rounds of about 50 statements. A round has its own seed and settings, may preload its keys, and runs
+a few transactions under one strategy. `strategy` in the campaign file selects one for all rounds.
+
+| `strategy` | what it does | weight in `portfolio` |
+| --- | --- | ---: |
+| `cycle` | generates transactions and their order from dependency cycles that the model forbids | 84 |
+| `demotion` | one priority per transaction, with demotions of exponential length | 5 |
+| `pos` | partial order sampling: a statement's priority is redrawn when a conflicting one runs | 5 |
+| `surw` | every order of the transactions' starts and ends is equally likely | 5 |
+| `pct-round` | PCT within a round, with varied depth | 1 |
+| `uniform-round` | a random walk within a round | dense rounds only |
+
+Four more values keep all sessions busy instead of using rounds. They are the benchmark's baselines.
+
+| `strategy` | workload | scheduling |
+| --- | --- | --- |
+| `uniform` | swarm | random walk |
+| `pct` | swarm | PCT over the whole run |
+| `free` | swarm | none; a seed does not fix the run |
+| `jepsen` | list-append, 1 to 4 operations | none; a seed does not fix the run |
+
+#### Cycle rounds
+
+Each edge of the cycle asks for the statement order that would produce it. The target must then block, abort or
+hide a version, and a wrong decision completes the cycle.
+
+About two thirds of the cycle rounds are stars: several cycles that share their first committer, the center. Whatever
+the round sets up around that commit, such as an old snapshot or an overwritten version, then tests several decisions.
+The other rounds have one cycle of 2 to 6 transactions with random edges.
+
+| leaf of a star | tests |
+| --- | --- |
+| lost update | the check for a concurrent write |
+| read skew | that a read ignores an uncommitted version, and then a newer one |
+| fractured read | that a later transaction sees all writes of the center |
+| write skew | the check of the read set, if the model forbids this cycle |
+| read-only anomaly | the same, when a later reader closes the cycle |
+
+| addition | reaches |
+| --- | --- |
+| bystanders, mostly one access to a key of the first committer, right after its commit | a third transaction that overwrites or discards the record of a conflict |
+| a late read, after the writer's commit | conflicts that the reader has to detect |
+| up to 33 replicas of a single cycle's last transaction, each on its own key | every position in a large read set or write set |
+| up to 1,100 padding operations, usually on one side of the contended keys in both operation order and key order | lock escalation, spilled write sets, summarized read sets |
+
+Sizes are admitted gradually within a run, so a bug first shows in a small round. A large round is usually reduced
+to the shortest cycles, so that nothing unrelated aborts it.
+
+#### Dense rounds
+
+4% of the rounds run 10 or 24 short transactions on 2 to 4 keys, and half of those use no optional feature but
+appends. They form lock queues and deadlocks. On a target that blocks, the first one follows as soon as two statements
+have waited.
+
+#### Epochs
+
+An epoch of up to 6,000 steps builds state from useful rounds instead of filler.
+
+| epoch | share | reaches |
+| --- | ---: | --- |
+| rounds are parked with open transactions while later ones run | 55% | old snapshots, many open transactions, bounded records of recent commits |
+| rounds share their keys | 15% | long version chains |
+| neither | 30% | cleanup that runs only with no old transaction open |
+
+#### Build-ups
+
+Engines change algorithm when a structure splits, merges or overflows. About a tenth of the statements go to *build-ups*,
+whose sizes are log-uniform up to 40,000; a shorter run has a lower limit. Several rounds are parked with open
+transactions during one, and up to 100 rounds then run on its rows or versions. Each has a key range of its own.
+
+| build-up | reaches |
+| --- | --- |
+| rows, in scattered, ascending or descending order | page splits, flushes, long scans |
+| rows, of which most or all are then deleted | merges, tombstones |
+| versions of one key | long version chains |
+| commits | bounded records of commits, wrapping counters |
+| operations in one transaction of a cycle | full lock tables |
+| a sleep of up to 2.5 s | timers |
+
+On a target with deletes, a quarter of the runs begin with up to 5,000 steps in which every key is deleted after each round
+or two, so that dozens of rounds start on an empty store.
+
+Each round omits or emphasizes features at random, since a feature that one bug needs often masks another.
+`Parameter.java` lists the levels and weights. Features that the target lacks, or that `disabled_features` names,
+are never drawn.
+
+| group | parameters |
+| --- | --- |
+| transactions | count, concurrency, length, read-only, empty, blind writes, repeated accesses, rollbacks, idle and long-lived ones, bursts of commits, session reuse |
+| disconnects | in a transaction, at a pause point, or after the reply to `COMMIT`; in a racing run also before that reply |
+| keys | count, skew, absent or preloaded, new or recent or cold, a new key among recent ones, lists or registers, extra rows |
+| spelling | scattered, long common suffix, letter case, nested, bytes above 0x7f, colliding hashes; combined with a long common prefix or a high first byte |
+| values | up to 33 KB; on keys of their own round also empty, unchanged, restored or equal values, and appends mixed with puts and deletes |
+| optional features | deletes, narrow and wide scans, locking reads, maintenance tasks, pause points |
+| SQL statement forms | one for all writes of a round, most often the native upsert, or a mix |
+
+### Making wrong decisions provable
+
+- A write to a register that has a version usually follows a read of it, which fixes the version order.
+- A final read follows a round's writes, unless the next round takes over the keys. It samples large write sets too.
+- While a statement is paused, a new transaction reads the keys that it writes, and then reads again or writes.
+- If the model has session or real-time order, a reader of a committer's keys begins right after its reply, on the same
+  session or on another.
+- Maintenance tasks mostly run just after one transaction has ended and while another is open.
+
+| use | rule |
+| --- | --- |
+| order of work | Sightings that lack a feature which nearly all findings of a known group have are reduced first, then those with rare features. |
+| avoidance | If nearly all findings of a group came from rounds with one setting, such as deletes or long keys, 60% of the runs omit it. A fifth of all runs keep the default settings. |
+
+If nearly every transaction above some age aborts, the run keeps later ones below that age: it opens fewer at once
+and parks rounds only briefly. Age is counted in steps. A tenth of the rounds ignore the limit, which corrects a
+wrong inference.

@@ -48,3 +48,53 @@ out, except in CI.
 `BEGIN IMMEDIATE` would run transactions one after another and test nothing. A deferred `BEGIN` in WAL mode lets readers
 overlap a writer, and with no busy timeout no statement blocks, so the shim needs no `waits`. The worry was that 8 to 32
 sessions with one writer would fall below the 10% commit floor. They do not: with default settings 66% committed in a campaign of 12 seeds, and 39% in one of 38 seeds.
+
+## Measurements on version 0.1
+
+Measured with RocksDB 11.8.1, SQLite 3.40.1, OpenJDK 17 and Python 3.11 on a 32-core AMD EPYC virtual machine, at a
+load average of 50 to 125 from other work. Each figure is one run, so read the speeds as lower bounds.
+
+### Checked against the promised level
+
+```sh
+taskset -c 30,31 ./isofarm run examples/rocksdb.yaml --workers 1 --slots 2 --duration 60s
+```
+
+| target | isolation | transactions | commit rate | statements blocked | anomalies |
+| --- | --- | --- | --- | --- | --- |
+| TransactionDB | `snapshot-isolation` | 42,743 | 79% | 2.4% | 0 |
+| TransactionDB | `read-committed` | 43,412 | 99% | 3.1% | 0 |
+| OptimisticTransactionDB | `snapshot-isolation` | 58,324 | 81% | 0 | 0 |
+| OptimisticTransactionDB | `read-committed` | 52,488 | 86% | 0 | 0 |
+| SQLite | `serializable` | 353,244 | 39% | 0 | 0 |
+
+### `isofarm doctor`
+
+| target | start, ms | statements per second | replays that diverged |
+| --- | --- | --- | --- |
+| TransactionDB | 243 | 4,900 | 0 of 13 |
+| OptimisticTransactionDB | 273 | 6,900 | 0 of 12 |
+| SQLite | 262 | 3,700 | 0 of 20 |
+
+### Checked as serializable
+
+With `examples/rocksdb-write-skew.yaml` on two slots, `ShimsIT` has a confirmed, 1-minimal write skew after 28 s on
+TransactionDB and 34 s on OptimisticTransactionDB, including the cluster's start and stop.
+
+## How the RocksDB shim maps the protocol
+
+| protocol | RocksDB | reason |
+| --- | --- | --- |
+| `BEGIN snapshot-isolation` | `setSnapshot`, and that snapshot in the `ReadOptions` | `setSnapshot` alone validates writes, but reads still see the latest data |
+| `BEGIN read-committed` | no snapshot | |
+| `BEGIN serializable` | `-ERR` | RocksDB does not promise it |
+| `APPEND` | `merge` with `StringAppendOperator` | one native write |
+| `SCAN` | the transaction's iterator, then `status()` | it includes buffered writes, and an unchecked error looks like missing keys |
+| `-ABORTED` | `Busy` or `TryAgain`, after discarding the transaction | RocksDB fails only the statement |
+| `-UNKNOWN` | any other error of `commit` | the batch may be in the log |
+| `WAITS` | `getWaitingTxns`, less the holders that have ended | RocksDB lists a waiter until its thread wakes, which is too late |
+| a closed connection | checked every 100 ms during a lock wait | a native wait cannot be interrupted |
+| `MAINTAIN` | `flush`, `compactRange`; automatic compaction is off | background work becomes a step that replays repeat |
+
+When several transactions wait for one key, RocksDB wakes them all and any may get the lock, so long schedules on
+TransactionDB can diverge on replay.

@@ -34,3 +34,14 @@ graph (predicates included), and checks after each step that `WAITS` lists exact
 is acyclic. With `-Dstandin.seedCount=2000`: 24 million steps, 2,180,653 commits and 949,273 blocked
 statements over six combinations of engine and levels, with no violation. It found no fault on its first run
 either, which proves little by itself, so the test also requires the model to detect ten of the bugs.
+
+## Rules that make replies repeatable
+
+Without noise and the two coin-toss bugs, replies depend only on the order of requests:
+
+- The first data statement takes the snapshot.
+- Lock queues are first-in first-out, with upgrades at the front. Waiters continue in the order of their grants.
+- A deadlock is resolved before the next request is read. The victim is the transaction of the cycle that began last.
+- `WAITS` lists each waiter with every conflicting holder and every conflicting waiter ahead of it.
+- Garbage collection runs every 256 commits. A snapshot more than 100,000 commits old is aborted.
+- `RESET` removes the keys and keeps the commit counter.

@@ -47,3 +47,24 @@ where the server took 92.
 An application class-data archive gained 34 ms (145 to 111, serial collector). It was not adopted at first: the archive
 is tied to one JDK build and to the jar's path and modification time, so every worker would have to generate
 and invalidate it. The build now creates one; see [one-core.md](one-core.md).
+
+## Speed on version 0.1
+
+Hardware: AMD EPYC, 32 vCPUs, shared with other load; OpenJDK 17.
+
+```sh
+taskset -c 20 benchmarks/run standin
+```
+
+The client and the server share one core. Each round starts a fresh instance of each server and sends it
+150,000 statements one at a time, warm-up included. The ping-pong server is a JVM that answers `+OK` on one
+blocking socket without parsing. Ranges are over three rounds.
+
+| server | statements per second | share of ping-pong in the same round | peak resident, MiB |
+| --- | --- | --- | --- |
+| ping-pong | 42,400-45,000 | 1 | 46 |
+| `snapshot` | 35,100-40,800 | 0.78-0.94 | 42-43 |
+| `serializable` | 34,800-38,300 | 0.78-0.90 | 43 |
+| `locking` | 36,100-39,600 | 0.80-0.91 | 42 |
+
+From process start to the first reply takes 107 ms on one core (median of 21; 102 to 156 ms).

@@ -24,3 +24,21 @@ expected to be free of aborts only about 14% of the time.
 
 An unknown commit is applied or rolled back at once. The protocol also allows it to take effect later, which
 the stand-in never does.
+
+## Calibration on version 0.1
+
+```sh
+mvn -pl standin -am test -Dsurefire.failIfNoSpecifiedTests=false -Dtest='NoiseProcessTest,PairRarityTest' \
+  -Dstandin.replayCount=20000 -Dstandin.transactionCount=3000000
+```
+
+The counts are written to `standin/build/surefire-reports/*-output.txt`.
+
+| switch | 10-statement replays that diverged, of 20,000 |
+| --- | --- |
+| `--drift 3` | 3.05% |
+| `--drift 10` | 10.06% |
+| `--drift 30` | 30.22% |
+
+In 3 million read-modify-write transactions on 8 sessions, `pair-common` gives 610,026 lost updates and
+`pair-rare` 653, a ratio of 934. The ratio is lower in workloads with more single-key transactions.
