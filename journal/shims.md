@@ -81,6 +81,38 @@ taskset -c 30,31 ./isofarm run examples/rocksdb.yaml --workers 1 --slots 2 --dur
 With `examples/rocksdb-write-skew.yaml` on two slots, `ShimsIT` has a confirmed, 1-minimal write skew after 28 s on
 TransactionDB and 34 s on OptimisticTransactionDB, including the cluster's start and stop.
 
+## Measurements on version 0.1
+
+Measured with RocksDB 11.8.1, SQLite 3.40.1, OpenJDK 17 and Python 3.11 on a 32-core AMD EPYC virtual machine, at a
+load average of 50 to 125 from other work. Each figure is one run, so read the speeds as lower bounds.
+
+### Checked against the promised level
+
+```sh
+taskset -c 30,31 ./isofarm run examples/rocksdb.yaml --workers 1 --slots 2 --duration 60s
+```
+
+| target | isolation | transactions | commit rate | statements blocked | anomalies |
+| --- | --- | --- | --- | --- | --- |
+| TransactionDB | `snapshot-isolation` | 42,743 | 79% | 2.4% | 0 |
+| TransactionDB | `read-committed` | 43,412 | 99% | 3.1% | 0 |
+| OptimisticTransactionDB | `snapshot-isolation` | 58,324 | 81% | 0 | 0 |
+| OptimisticTransactionDB | `read-committed` | 52,488 | 86% | 0 | 0 |
+| SQLite | `serializable` | 353,244 | 39% | 0 | 0 |
+
+### `isofarm doctor`
+
+| target | start, ms | statements per second | replays that diverged |
+| --- | --- | --- | --- |
+| TransactionDB | 243 | 4,900 | 0 of 13 |
+| OptimisticTransactionDB | 273 | 6,900 | 0 of 12 |
+| SQLite | 262 | 3,700 | 0 of 20 |
+
+### Checked as serializable
+
+With `examples/rocksdb-write-skew.yaml` on two slots, `ShimsIT` has a confirmed, 1-minimal write skew after 28 s on
+TransactionDB and 34 s on OptimisticTransactionDB, including the cluster's start and stop.
+
 ## How the RocksDB shim maps the protocol
 
 | protocol | RocksDB | reason |

@@ -43,45 +43,3 @@ shard, so the bug would have depended on one naming scheme. The hash is now mixe
 The published reports cited in the docs were looked up after the faults were written, from excerpts. They show
 that the fault class occurs; the stand-in does not reproduce their code. Bugs without a citation are plausible
 faults of the mechanism with no report found.
-
-## The development bugs
-
-Size is operations/transactions of the smallest known case, which is the script
-`standin/src/test/resources/bugs/NAME.txt`. A stamp is the timestamp of a key's last committed write. The last
-column names a published report of the same or a closely related fault, where one was found; the other bugs are
-instances of general fault classes.
-
-| `snapshot` bug | fault | size | compare |
-| --- | --- | --- | --- |
-| `lost-update` | validation skips keys that the transaction read | 4/2 | [TiDB 10075](https://github.com/pingcap/tidb/issues/10075) |
-| `read-skew` | before its first write, a transaction's first read of a key ignores the snapshot | 4/2 | |
-| `delete-erases-stamp` | a committed delete removes the key's stamp | 5/3 | [Turso 5572](https://github.com/tursodatabase/turso/pull/5572) |
-| `abort-erases-stamp` | an aborted transaction removes the stamps of the keys that it wrote | 5/3 | |
-| `last-commit-only` | validation sees only the latest commit, so an unrelated commit hides a conflict | 5/3 | |
-| `timestamp-wraparound` | validation compares 8-bit timestamps | 259/257 | |
-| `last-shard-unchecked` | validation skips one of 64 hash shards of the keys | 4/2 | |
-| `coin-toss` | validation misses each conflict with probability 0.5, as in a data race | 4/2 | |
-| `process-coin-toss` | validation is off in half of all processes, as with an uninitialized flag | 4/2 | |
-| `pair-common` | validation checks only the first written key | 5/2 | |
-| `pair-rare` | the first written key is validated by a 9-bit checksum; same signature as `pair-common`, about 1,000 times rarer | 4/2 | |
-| `gc-ignores-readers` | the `gc` task ignores the snapshots of transactions without writes | 3/2 | [TiDB 10945](https://github.com/pingcap/tidb/issues/10945) |
-| `publish-before-install` | a commit's timestamp is visible before its versions are installed; needs pause points | 4/2 | [Turso 5136](https://github.com/tursodatabase/turso/issues/5136) |
-| `locking-read-latest` | a locking read returns the latest version instead of aborting | 3/2 | InnoDB at repeatable read |
-| `scan-page-refresh` | a scan reads rows after the fourth at the latest timestamp | 7/3 | |
-
-| `serializable` bug | fault | size | compare |
-| --- | --- | --- | --- |
-| `write-skew` | the certifier requires three distinct transactions in a dangerous structure | 4/2 | H2 at serializable |
-| `read-only-uncertified` | read-only transactions bypass the certifier | 5/3 | |
-| `phantom` | a scan marks the returned keys and not its range | 4/2 | [SlateDB 1711](https://github.com/slatedb/slatedb/issues/1711), [Badger 2057](https://github.com/dgraph-io/badger/issues/2057) |
-| `newest-writer-only` | a read conflicts only with the key's newest writer | 5/3 | [PostgreSQL 12.3](https://postgr.es/m/db7b729d-0226-d162-a126-8a8ab2dc4443@jepsen.io) |
-| `promotion-drops-last-key` | promoting more than 16 read markers to a range omits the greatest key | 20/2 | |
-| `truncated-read-marker` | read markers keep only the first 32 bytes of a key | 4/2 | |
-
-| `locking` bug | fault | size | compare |
-| --- | --- | --- | --- |
-| `early-lock-release` | shared locks are released after each statement | 3/2 | |
-| `group-grant-overrun` | granting a group of queued readers also grants the writer behind them | 4/3 | |
-| `victim-clears-holders` | aborting a deadlock victim drops the holders of the lock that it waited for | 6/3 | |
-| `empty-range-unlocked` | a scan of an empty range takes no range lock | 3/2 | [SlateDB 1711](https://github.com/slatedb/slatedb/issues/1711) |
-| `unlock-before-undo` | `ROLLBACK` releases its locks before undoing; needs pause points; its smallest case is an aborted read, not a cycle | 2/2 | |
