@@ -76,6 +76,17 @@ public final class Shrinker {
   }
 
   /**
+   * Reduces {@code checkpoint}, or else {@code finding}: a checkpoint can have failed by chance.
+   */
+  public Optional<ReducedFinding> resumeReduction(
+      Counterexample finding, @Nullable Counterexample checkpoint, int effort)
+      throws InterruptedException {
+    Optional<ReducedFinding> reduced =
+        checkpoint == null ? Optional.empty() : reduceFinding(checkpoint, effort);
+    return reduced.isPresent() ? reduced : reduceFinding(finding, effort);
+  }
+
+  /**
    * Makes a case of the first that fails on a fresh instance: {@code checkpoint}, {@code reduced},
    * or a new reduction of {@code finding}. Returns nothing if none does, or if 1-minimality stays
    * undecided.
@@ -123,8 +134,7 @@ public final class Shrinker {
       Counterexample finding, @Nullable Counterexample checkpoint) throws InterruptedException {
     Optional<ReducedFinding> reduced = Optional.empty();
     for (int effort = 0; effort < ATTEMPT_COUNT && reduced.isEmpty(); effort++) {
-      reduced = checkpoint == null ? reduced : reduceFinding(checkpoint, effort);
-      reduced = reduced.isPresent() ? reduced : reduceFinding(finding, effort);
+      reduced = resumeReduction(finding, checkpoint, effort);
     }
     Optional<MinimalCase> result = Optional.empty();
     for (int effort = 0;

@@ -56,6 +56,17 @@ class ClaimsTest {
     assertThat(result.replays()).isEqualTo(new ReplayCounts(10, 10 - missCount));
   }
 
+  @Test
+  void findingCountsNoHitThatNeededARetriedTransaction() throws Exception {
+    String blindWriters = Scripts.createFiller("key", 300).replaceAll("\\d GET \\w+; ", "");
+    Finding longFinding = buggy.recordFinding(blindWriters + LOST_UPDATE);
+
+    LabeledSchedule result = LabelSeries.labelFinding(longFinding, buggy.setDrift(0.04));
+
+    assertThat(result.label()).isEqualTo(Label.FLAKY);
+    assertThat(result.replays().hits()).isLessThan(9);
+  }
+
   @ParameterizedTest
   @CsvSource({"0, 20, CONFIRMED", "1, 29, CONFIRMED", "4, 56, CONFIRMED", "6, 20, FLAKY"})
   void eachMissLengthensTheSeries(int missCount, int runCount, Label expected) throws Exception {

@@ -6,6 +6,7 @@ import isofarm.execution.replay.Replayer;
 import isofarm.execution.replay.Traces;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.Label;
+import isofarm.history.finding.ReplayCounts;
 import isofarm.shrinker.LabeledSchedule;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.statistics.SequentialTest;
@@ -79,7 +80,7 @@ public final class LabelSeries {
     while (series.runCount < FINDING_RUN_COUNT) {
       runner.collectFreshReplays(recording.schedule(), 1).forEach(series::addReplay);
     }
-    return series.toLabeledSchedule();
+    return series.toLabeledSchedule(new ReplayCounts(series.runCount, series.plainHitCount));
   }
 
   /** A series without a hit continues, because a published case must have failed. */
@@ -132,12 +133,16 @@ public final class LabelSeries {
   }
 
   LabeledSchedule toLabeledSchedule() {
+    return toLabeledSchedule(trial.getCounts());
+  }
+
+  private LabeledSchedule toLabeledSchedule(ReplayCounts counts) {
     Label passedLabel =
         typicalRecording.failure().isConfirmable() ? Label.CONFIRMED : Label.WITNESSED;
     return new LabeledSchedule(
         typicalRecording.toCounterexample(),
         isPassed() ? passedLabel : Label.FLAKY,
-        trial.getCounts(),
+        counts,
         targetLog);
   }
 }

@@ -28,15 +28,15 @@ record FindingTasks(CoordinatorLink link, SlotInstances instances, Replayer repl
   private static final Logger LOGGER = LoggerFactory.getLogger(FindingTasks.class);
 
   TaskResult reduceFinding(Task.Reduce task) throws InterruptedException {
-    Counterexample start =
-        task.hasCheckpoint() ? downloadCheckpoint(task) : downloadFinding(task).counterexample();
+    Counterexample finding = downloadFinding(task).counterexample();
+    Counterexample checkpoint = task.hasCheckpoint() ? downloadCheckpoint(task) : null;
     try (CheckpointSender sender = new CheckpointSender(link, task)) {
       Shrinker shrinker = createShrinker(sender);
       return createResult(
           task,
           shrinker,
           shrinker
-              .reduceFinding(start, task.missCount())
+              .resumeReduction(finding, checkpoint, task.missCount())
               .map(reduced -> new TaskResult.Reduced(reduced.counterexample(), reduced.cause())));
     }
   }
