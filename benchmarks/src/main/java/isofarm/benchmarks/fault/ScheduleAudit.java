@@ -70,6 +70,12 @@ final class ScheduleAudit {
                     null,
                     0,
                     ""));
+        verdict.checkRule(
+            "P2 the verifier accepts a checkpoint's proof",
+            ProofVerifier.verifyProof(
+                    checkpoint.steps(), sibling.origin().model(), checkpoint.anomaly())
+                .isEmpty(),
+            file);
         audits.add(
             () ->
                 new Outcome(

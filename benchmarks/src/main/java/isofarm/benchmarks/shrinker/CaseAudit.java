@@ -1,6 +1,7 @@
 package isofarm.benchmarks.shrinker;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import isofarm.base.Json;
 import isofarm.checker.Checker;
 import isofarm.checker.verifier.ProofVerifier;
@@ -41,9 +42,36 @@ public final class CaseAudit {
    * with any anomaly. The checker can name a checkpoint's cycle differently.
    */
   public boolean provesOn(List<String> standinCommand, Anomaly stored) throws IOException {
-    List<Step> history = replaySchedule(standinCommand, steps);
-    return ProofVerifier.verifyProof(history, model, stored).isEmpty()
-        && !Checker.checkSteps(history, model).anomalies().isEmpty();
+    for (List<JsonNode> schedule : listRecordedOutcomes()) {
+      List<Step> history = replaySchedule(standinCommand, schedule);
+      if (ProofVerifier.verifyProof(history, model, stored).isEmpty()
+          && !Checker.checkSteps(history, model).anomalies().isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns the schedules that repeat the noise of the recording on a target without noise. A timer
+   * abort becomes a ROLLBACK, and a commit with an unknown outcome is tried with both outcomes.
+   */
+  private List<List<JsonNode>> listRecordedOutcomes() {
+    List<List<JsonNode>> schedules = new ArrayList<>(List.of(new ArrayList<>(steps)));
+    for (int index = 0; index < steps.size(); index++) {
+      String reply = steps.get(index).path("reply").asText();
+      if (reply.startsWith("-UNKNOWN") || reply.equals("-ABORTED timer expired")) {
+        ObjectNode rollback = steps.get(index).deepCopy();
+        rollback.putArray("request").add("ROLLBACK");
+        for (List<JsonNode> schedule : List.copyOf(schedules)) {
+          if (reply.startsWith("-UNKNOWN")) {
+            schedules.add(new ArrayList<>(schedule));
+          }
+          schedule.set(index, rollback);
+        }
+      }
+    }
+    return schedules;
   }
 
   /**

@@ -82,7 +82,10 @@ final class LabelCheck {
 
   /** Only in a long case does the replayer retry transactions, and such a hit earns no label. */
   private static boolean isLong(JsonNode size) {
-    return size.path("operation_count").asInt() + 2 * size.path("transaction_count").asInt() > 120;
+    return size.path("operation_count").asInt()
+            + size.path("maintenance_count").asInt()
+            + 2 * size.path("transaction_count").asInt()
+        >= 140;
   }
 
   /** A series has 20 runs, and 9 more for each miss, up to 60. That of a hang has at least 5. */
