@@ -68,13 +68,13 @@ Real processes on loopback, with the stand-in.
 ## Defects
 
 1. **Findings that were never labeled (P3).** Since b9e6dbf only a group's first finding was replayed in full: 7 of 25
-   had no label. The author of that change reverted it in d97428d while this run was in progress.
+   had no label. That change was reverted in d97428d while this run was in progress.
 2. **A triage reported no progress while it screened.** With `max_instances`, screening can take a sixth of the run's
    length, so a run of over an hour could lose its lease on a healthy worker. With the limit scaled to 12 s, both seeds of
    a campaign were fenced and abandoned. Each replay now counts as progress, and the same campaign completed both.
 3. **Shrinks that were lost (P5).** The drill's 31 findings were all `changed-reread`, and the 25 whose full history was
    replayed failed in 10 of 10. Each cut gave a cycle in place of the violation, which the shrink counted as a miss. Of 14
-   such findings from local runs, 2 ended that way and one timed out. The shrinker's author fixed this in 10b3350 for
+   such findings from local runs, 2 ended that way and one timed out. This was fixed in 10b3350 for
    findings of over 100 steps, and 7b70446 covers the shorter ones. The three local findings now give confirmed cases of 3
    operations. The drill was not repeated.
 4. **Open: a run that is told to end keeps its slot through its triage,** whose budget is the run's length. The shrink

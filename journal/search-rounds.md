@@ -188,10 +188,14 @@ are never drawn.
   session or on another.
 - Maintenance tasks mostly run just after one transaction has ended and while another is open.
 
+### Uses of fingerprints
+
 | use | rule |
 | --- | --- |
 | order of work | Sightings that lack a feature which nearly all findings of a known group have are reduced first, then those with rare features. |
 | avoidance | If nearly all findings of a group came from rounds with one setting, such as deletes or long keys, 60% of the runs omit it. A fifth of all runs keep the default settings. |
+
+### Lifetime limits
 
 If nearly every transaction above some age aborts, the run keeps later ones below that age: it opens fewer at once
 and parks rounds only briefly. Age is counted in steps. A tenth of the rounds ignore the limit, which corrects a

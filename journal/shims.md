@@ -40,7 +40,7 @@ temporary file.
 
 The module is in the reactor, so that lint and tests cover it, but nothing depends on it: its 92 MB jar stays out of the
 archive and of the launcher's build. It shares no code with the product, not even RESP framing, so that a copy stands
-alone. The end-to-end tests are in `cli`, next to the process helper. They skip RocksDB when `-pl` leaves the module
+alone. The end-to-end tests are in `cli`, next to `IsofarmProcess`. They skip RocksDB when `-pl` leaves the module
 out, except in CI.
 
 ## SQLite

@@ -57,3 +57,14 @@ search for failing removals and two classifications add statements.
 A repeated trace used to be the evidence, and a build that answers `-UNKNOWN` every time repeats its trace very well. Absence
 now needs settled statements and a serial run. The first version wanted all transactions to commit in one serial run, which
 failed correct builds that abort half of their commits at random; each transaction now has to commit in some run.
+
+## Time to a campaign's first case, against f2a0127
+
+`isofarm run` on 2 cores, on the stand-in with `lost-update` and `--start-delay`. The figures are seconds from the command's
+start to the first case file, in three alternating runs of each version. The goal of a quarter is missed.
+
+| start delay | `f2a0127` | now |
+| --- | --- | --- |
+| none | 21, 20, 22 | 13, 14, 16 |
+| 1 s | 33, 30, 33 | 25, 27, 23 |
+| 4 s | 67, 69, 71 | 37, 48, 45 |
