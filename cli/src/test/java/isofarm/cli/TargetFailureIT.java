@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import isofarm.base.Json;
 import isofarm.cli.IsofarmProcess.Result;
+import isofarm.history.format.FindingFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,7 +34,7 @@ class TargetFailureIT {
     try (IsofarmProcess fuzz =
         startIsofarm(
             directory, "fuzz", campaign, "--seed", 5, "--operations", 500_000, "--out", "out")) {
-      await().atMost(TIMEOUT).ignoreExceptions().until(this::hasFinding);
+      await().atMost(TIMEOUT).ignoreExceptions().until(this::hasLostUpdate);
       fuzz.getHandle()
           .children()
           .filter(child -> child.info().commandLine().orElse("").contains("StandinMain"))
@@ -50,9 +51,18 @@ class TargetFailureIT {
     }
   }
 
-  private boolean hasFinding() throws IOException {
+  private boolean hasLostUpdate() throws IOException {
     try (Stream<Path> files = Files.list(directory.resolve("out"))) {
-      return files.anyMatch(file -> file.toString().endsWith(".finding"));
+      for (Path file : files.filter(path -> path.toString().endsWith(".finding")).toList()) {
+        if (FindingFormat.decodeFinding(Files.readAllBytes(file))
+            .counterexample()
+            .failure()
+            .anomaly()
+            .equals("lost-update")) {
+          return true;
+        }
+      }
+      return false;
     }
   }
 
