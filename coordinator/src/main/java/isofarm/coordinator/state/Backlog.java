@@ -75,6 +75,7 @@ final class Backlog {
         Comparator.comparing((Candidate each) -> each.job.taskIds.isEmpty())
             .thenComparingInt(each -> each.job.missCount)
             .thenComparing(each -> !each.hasCheckpoint())
+            .thenComparing(each -> !each.finding.upload.confirmable())
             .thenComparing(each -> each.getSchedule().size());
 
     boolean hasCheckpoint() {
@@ -94,11 +95,13 @@ final class Backlog {
     final List<Candidate> candidates = new ArrayList<>();
     final Set<String> reliableVariants = new HashSet<>();
     final Set<String> flakyCaseIds = new HashSet<>();
+    final Map<String, Label> labelsByCaseId = new HashMap<>();
 
     /** The publications that gave no case, or one that 1-minimality moved to another cause. */
     int missCount;
 
     void addCase(FindingRecord finding, Cause cause) {
+      labelsByCaseId.put(finding.id, finding.getCase().label());
       if (finding.getCase().label() == Label.FLAKY
           && finding.getCase().schedule().size().operationCount() <= MAX_REPEATED_OPERATION_COUNT) {
         flakyCaseIds.add(finding.id);
@@ -240,6 +243,9 @@ final class Backlog {
     // A flaky case is a result, so it leaves only one further attempt at a reliable one.
     int attemptCount =
         group.missCount + (FIRST_RESULT_ATTEMPT_COUNT - 1) * group.flakyCaseIds.size();
+    // A witnessed case leaves one attempt at a case with a cycle, which can be confirmed.
+    boolean needsCycle =
+        List.copyOf(group.labelsByCaseId.values()).equals(List.of(Label.WITNESSED));
     group.candidates.sort(Candidate.ORDER);
     for (Candidate candidate : group.candidates) {
       boolean isFirst = servedVariants.isEmpty() && attemptCount < FIRST_RESULT_ATTEMPT_COUNT;
@@ -248,6 +254,10 @@ final class Backlog {
       } else if (!hasFailed(candidate.job())) {
         servedVariants.add(candidate.cause().variant());
         int missCount = candidate.job().missCount;
+        if (needsCycle && group.missCount == 0 && candidate.finding().upload.confirmable()) {
+          isFirst = true;
+          needsCycle = false;
+        }
         Task task =
             new Task.Publish(
                 0,
