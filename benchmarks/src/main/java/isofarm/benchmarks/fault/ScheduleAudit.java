@@ -80,7 +80,10 @@ final class ScheduleAudit {
             () ->
                 new Outcome(
                     "P5 a stored checkpoint fails",
-                    audit.provesOn(buildCommandWithoutNoise(sibling), checkpoint.anomaly()),
+                    audit.provesOn(buildCommandWithoutNoise(sibling), checkpoint.anomaly())
+                        || (sibling.origin().target().command().contains("--background-gc")
+                            && audit.provesWithTimer(
+                                buildCommandWithoutNoise(sibling), checkpoint.anomaly())),
                     file));
       }
     }

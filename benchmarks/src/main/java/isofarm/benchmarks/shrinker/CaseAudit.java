@@ -42,7 +42,30 @@ public final class CaseAudit {
    * with any anomaly. The checker can name a checkpoint's cycle differently.
    */
   public boolean provesOn(List<String> standinCommand, Anomaly stored) throws IOException {
-    for (List<JsonNode> schedule : listRecordedOutcomes()) {
+    return provesAny(standinCommand, stored, listRecordedOutcomes());
+  }
+
+  /** As {@link #provesOn}, with one run of the gc task at any index, in place of a timer's. */
+  public boolean provesWithTimer(List<String> standinCommand, Anomaly stored) throws IOException {
+    ObjectNode task = Json.MAPPER.createObjectNode();
+    task.put(
+        "session",
+        1 + steps.stream().mapToInt(step -> step.path("session").asInt()).max().orElse(0));
+    task.putArray("request").add("MAINTAIN").add("gc");
+    List<List<JsonNode>> schedules = new ArrayList<>();
+    for (int index = steps.size() - 1; index > 0; index--) {
+      for (List<JsonNode> schedule : listRecordedOutcomes()) {
+        schedule.add(index, task);
+        schedules.add(schedule);
+      }
+    }
+    return provesAny(standinCommand, stored, schedules);
+  }
+
+  private boolean provesAny(
+      List<String> standinCommand, Anomaly stored, List<List<JsonNode>> schedules)
+      throws IOException {
+    for (List<JsonNode> schedule : schedules) {
       List<Step> history = replaySchedule(standinCommand, schedule);
       if (ProofVerifier.verifyProof(history, model, stored).isEmpty()
           && !Checker.checkSteps(history, model).anomalies().isEmpty()) {

@@ -41,6 +41,9 @@ final class Backlog {
    */
   private static final int REQUIRED_RETRY_COUNT = 3;
 
+  /** As many as {@code isofarm shrink} makes. */
+  private static final int RESUMED_ATTEMPT_COUNT = 4;
+
   private static final long FIRST_RETRY_DELAY_MILLIS = 1_000;
   private static final int MAX_RETRY_DOUBLINGS = 12;
 
@@ -55,7 +58,7 @@ final class Backlog {
   record Entry(Task task, Priority priority, JobRecord job) {
     /** The drain of a resumed campaign waits for the first attempts at every job (P5). */
     Entry promoteForResumption() {
-      return priority.isRequired() || job.missCount >= FIRST_RESULT_ATTEMPT_COUNT
+      return priority.isRequired() || job.missCount >= RESUMED_ATTEMPT_COUNT
           ? this
           : new Entry(task, Priority.FIRST_RETRY, job);
     }
