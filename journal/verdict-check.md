@@ -1,0 +1,60 @@
+# Independent check of the verdicts
+
+Release f2a0127 passed many broken builds. After the rules were rewritten, they were checked from outside, through the command line.
+
+## The property test
+
+`NightSequenceIT` runs random sequences of `isofarm run` on a Python server with 6 correct behaviors, 8 anomalies, 5 target
+failures and 3 unusable builds. Nights vary the bundle, `--fail-on` and muting, and some end in a drain timeout or SIGKILL. A
+sequence has one anomaly and one target failure, so the oracle attributes a group to its bug without the classifier.
+
+| state of the code | sequences finished | failed | causes |
+| --- | --- | --- | --- |
+| before the first four fixes below | 15 | 9 | 7 without a fuzzed statement, 1 crash finding never absent, 1 drain timeout |
+| with some of them | 16 | 3 | 2 drain timeouts, 1 starved night |
+| with all | 39 | 0 | |
+
+Sequences that were still running when a series was stopped are not counted, which omits some of the slowest.
+
+Two assertions were wrong. A night whose drain times out at once abandons its seeds, so the test requires issued seeds, not
+recorded statements (3 of those 7). An overloaded machine sent 2 statements in 5 s, for which exit code 3 is right; such a night
+is now repeated with a longer duration. The default seeds were chosen for coverage and time: 150 s on two loaded cores.
+
+## Wrong verdicts found and fixed
+
+| input | verdict | fix |
+| --- | --- | --- |
+| a correct build after a failing night, on 1 or 2 slots | retests used the whole duration: no seed, exit 3 | retests leave slots for seeds |
+| a new bug on a night that is killed | `still-failing` on the next, so `--fail-on new,regressed` never failed | a cancelled campaign is not a report |
+| a correct build that aborts 30-50% of its commits | `replay`, `retest` and the export exited 3 | serial evidence is per transaction |
+| a long crash finding, on a correct build with 3% unknown commits | inconclusive on every later night | only the failing transaction must settle |
+| the export of a read skew, on a server that drops every commit | exit 0 | its serial run reads every written key |
+
+## Other checks
+
+| check | result |
+| --- | --- |
+| PostgreSQL 12.3, 18.6, 12.3 at serializable, 60 s each | `new`, `fixed`, `regressed`; exit codes 1, 0, 1 |
+| the same with generator format 2, on 3 loaded cores | 1, **3**, 1: one of 8 pending findings, of up to 17,084 operations, was not retested within a drain timeout of 3 minutes |
+| 47 campaigns of 10 s on another faulty server | 16 working builds exit 0; 31 broken or unusable ones exit 1 or 3. On overloaded machines, a repeat missed 3 intermittent faults in 2 to 5 seeds and left 2 working builds inconclusive; 25 s on idle ones decided all 5 |
+| `replay`, `retest` and export of 4 cases on 25 builds | right after the fixes, apart from the limits below |
+| an output directory of f2a0127 with pending findings, then the bug and its fix | `still-failing`, `fixed`, one group id |
+| 230 MiB of free disk | exit 3, 9 sightings lost |
+| a clock jump of 2 hours for 5 s | fuzzing continued |
+| every single removal from 13 stand-in cases, by a plain client | no anomaly remained |
+| 8 public bug histories, `history.txt`, Elle's model names, skipped operations, excluded keys | as expected (model-labelled) |
+| H2 collations, padded keys, H2 1.4.200, a foreign `index.html`, a 600 MiB string | exit 2 with the cause |
+| `max_instances: 1`, forked daemons, `--out` in the bundle, 30 MiB replies, `noexec`, tar links, SQL settings | no overlap, leak, growth or false hang |
+| 210 re-saved variants of campaign, case and history files | no wrong verdict; each refusal names the file and cause |
+
+## Remaining limits
+
+- Each unreduced pending finding costs over 20 process starts on every later night. Short drains under a flood accumulated 131 in
+  four nights, and retesting them can outlast `drain_timeout`, which gives exit 3 on a correct build.
+- Until they are reduced, the findings of one bug form a provisional group for each anomaly name, up to 19. A name that is first
+  seen on a later night is `new`.
+- Absence needs a strictly serializable serial run. A target whose reads always lag can pass a campaign, but never a retest.
+- A retest exercises only its case. A build whose scans fail passes a case without scans, and one that drops half of its commits
+  passed a read skew.
+- At read committed, a `DELETE` without effect passes, since that model permits stale reads.
+- SQL campaigns send no `DELETE` below serializable, so none finds PostgreSQL's duplicate row at repeatable read.
