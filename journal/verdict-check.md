@@ -35,7 +35,7 @@ is now repeated with a longer duration. The default seeds were chosen for covera
 | check | result |
 | --- | --- |
 | PostgreSQL 12.3, 18.6, 12.3 at serializable, 60 s each | `new`, `fixed`, `regressed`; exit codes 1, 0, 1 |
-| the same with generator format 2, on 3 loaded cores | 1, **3**, 1: one of 8 pending findings, of up to 17,084 operations, was not retested within a drain timeout of 3 minutes |
+| the same with generator format 2, on 3 loaded cores | 1, **3**, 1: one of 8 pending findings, of up to 17,084 operations, was not retested within a drain timeout of 3 minutes. A fourth night on 18.6 with the default timeout exited 0 after 236 s, with both groups `fixed` |
 | 47 campaigns of 10 s on another faulty server | 16 working builds exit 0; 31 broken or unusable ones exit 1 or 3. On overloaded machines, a repeat missed 3 intermittent faults in 2 to 5 seeds and left 2 working builds inconclusive; 25 s on idle ones decided all 5 |
 | `replay`, `retest` and export of 4 cases on 25 builds | right after the fixes, apart from the limits below |
 | an output directory of f2a0127 with pending findings, then the bug and its fix | `still-failing`, `fixed`, one group id |
