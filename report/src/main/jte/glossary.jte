@@ -1,13 +1,13 @@
 <details class="glossary">
   <summary>What these terms mean</summary>
   <dl class="facts">
-    <div><dt>sighting</dt><dd>one anomaly in one run</dd></div>
+    <div><dt>sighting</dt><dd>one anomaly, crash, hang or error reply in one run</dd></div>
     <div><dt>finding</dt><dd>a sighting that was saved with its full history; it is pending until it has been shrunk to a case</dd></div>
     <div><dt>group</dt><dd>cases that probably share a cause; one bug can give several groups</dd></div>
-    <div><dt>confirmed</dt><dd>a cycle of observed reads and writes that reproduced in 20 of 20, or 36 of 40, replays on fresh instances</dd></div>
+    <div><dt>confirmed</dt><dd>a cycle of observed reads and writes that reproduced in at least 9 of 10 replays on fresh instances</dd></div>
     <div><dt>flaky</dt><dd>the proof holds, but replays reproduced it less often</dd></div>
     <div><dt>witnessed</dt><dd>a proved violation that has no cycle of reads and writes, such as a read of an aborted write</dd></div>
-    <div><dt>1-minimal</dt><dd>removing any one operation, transaction or maintenance step no longer gives the anomaly, so a step that the proof does not cite is a clue to the cause</dd></div>
+    <div><dt>1-minimal</dt><dd>removing any one operation, transaction or maintenance step leaves no failure of any type, so a step that the proof does not cite is a clue to the cause</dd></div>
     <div><dt>ww, wr, rw</dt><dd>why one transaction precedes another: the second replaced what the first wrote (ww), read what the first wrote (wr), or replaced what the first read (rw)</dd></div>
   </dl>
 </details>
