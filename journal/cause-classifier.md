@@ -66,3 +66,11 @@ gave 286 for 258.
 - Filler is replaced by `MAINTAIN` only if it may precede the conflict, so that an overflowing conflict window does not join a flush
   bug. A bug that needs many earlier commits can still do so.
 - A counter that survives `RESET` makes a late bug look plain on a reused process, where it hides others of its phenomenon.
+
+## Hash collisions
+
+On 80 cores, four stand-in bugs gave 10 groups. Six were `pair-rare`, a collision of checksums over a key and a commit counter.
+Whatever step happened to set the counter is necessary by experiment, so each finding had other needs. The commit "Give a bug
+that needs rare keys one group" ranked "none of 24 renamings reproduces it" above those needs. It joined two such collisions in a
+test, but also moved `last-shard-unchecked` out of its group, depending on the renamings. Any threshold splits the bugs whose
+share of keys lies near it, and this one would have been fitted to two stand-in bugs, so the next commit removed it.

@@ -2,14 +2,10 @@ package isofarm.shrinker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import isofarm.checker.Checker;
-import isofarm.config.ConsistencyModel;
-import isofarm.config.IsolationLevel;
 import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.Counterexample;
-import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
@@ -40,30 +36,6 @@ class CauseClassifierTest {
       assertThat(classifyCase(reduced, build, build).key())
           .as("seed %d", seed)
           .isEqualTo(expectedKey);
-    }
-  }
-
-  @Test
-  void hashCollisionIsOneCauseWhateverStepsSetItUp() throws Exception {
-    InMemoryBuild build = InMemoryBuild.withBugs(Bug.PAIR_RARE);
-    for (String setUp : List.of("", "3 PUT a 1; 3 COMMIT; 3 PUT b 2; 3 COMMIT;")) {
-      Counterexample reduced = recordCollision(build, setUp + Scripts.LOST_UPDATE);
-
-      assertThat(classifyCase(reduced, build, build).key()).isEqualTo("missed-conflict+rare-keys");
-    }
-  }
-
-  private static Counterexample recordCollision(InMemoryBuild build, String script) {
-    for (int index = 0; ; index++) {
-      List<Step> schedule =
-          Scripts.parseScript(
-              script.replace("account", "k" + index), IsolationLevel.SNAPSHOT_ISOLATION);
-      List<Step> steps = build.replaySchedule(schedule, ReplayMode.FRESH).join().steps();
-      List<Anomaly> anomalies =
-          Checker.checkSteps(steps, ConsistencyModel.SNAPSHOT_ISOLATION).anomalies();
-      if (!anomalies.isEmpty()) {
-        return new Counterexample(steps, anomalies.get(0));
-      }
     }
   }
 

@@ -7,7 +7,6 @@ import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.cause.Minimizer.CandidateTest;
 import isofarm.shrinker.cause.Need.Kind;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -21,9 +20,6 @@ final class Analysis {
 
   /** The keys are irrelevant if they can have each of these prefixes instead of their own bytes. */
   private static final List<String> KEY_PREFIXES = List.of("q", "key-", "m");
-
-  /** A bug in one of four shards misses this many renamings once in 1,000 times. */
-  private static final int RARE_KEY_TRIAL_COUNT = 24;
 
   /** Brings a key close to the limit of the protocol, 256 bytes. */
   private static final String LONG_KEY_PADDING = "x".repeat(230);
@@ -185,23 +181,13 @@ final class Analysis {
     } else if (isIntermittent()) {
       needs.add(new Need(Kind.CHANCE));
     } else if (dependsOnKeys) {
-      needs.add(new Need(classifyKeyDependence()));
+      needs.add(
+          new Need(
+              findMissingPrefix(LONG_KEY_PADDING).isEmpty()
+                  ? Kind.LONG_KEYS
+                  : Kind.PARTICULAR_KEYS));
     }
     return new Explanation(current, needs);
-  }
-
-  /** If hardly any other keys will do, other steps may only keep a counter or a hash in place. */
-  private Kind classifyKeyDependence() throws InterruptedException {
-    if (findMissingPrefix(LONG_KEY_PADDING).isEmpty()) {
-      return Kind.LONG_KEYS;
-    }
-    for (int index = 0; index < RARE_KEY_TRIAL_COUNT; index++) {
-      String prefix = Integer.toHexString(HashCommon.mix(index + 1));
-      if (experiments.findHit(KeyEdits.renameKeys(current.trace(), prefix), 1).isPresent()) {
-        return Kind.PARTICULAR_KEYS;
-      }
-    }
-    return Kind.RARE_KEYS;
   }
 
   /** Names every task that can replace the last MAINTAIN step, since one may include another. */

@@ -32,7 +32,6 @@ record Need(Kind kind, String qualifier, String phrase) {
     LARGE_TRANSACTION(Rank.STATE, "a transaction with many operations"),
     DEADLOCK(Rank.STATE, "an abort during a lock wait"),
     LOCK_WAIT(Rank.STATE, "a lock wait"),
-    RARE_KEYS(Rank.STATE, "rare keys, as in a hash collision"),
     MANY_OPERATIONS(Rank.STATE, "many operations of other transactions"),
 
     EMPTY_VALUE(Rank.STATE, "an empty value"),
