@@ -111,7 +111,11 @@ public final class ShrinkCommand implements Callable<Integer> {
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     Case published =
         result.schedule().toCase(caseId, groupId, origin, result.minimality(), seconds);
-    directory.publishCase(published, campaignName);
+    Case retained =
+        result.retained() == null
+            ? null
+            : result.retained().toCase(caseId, groupId, origin, null, seconds);
+    directory.publishCase(published, retained, campaignName);
     List<String> options = List.of("--campaign", campaignFile.toString());
     System.out.print(
         CaseText.renderCase(
@@ -125,11 +129,10 @@ public final class ShrinkCommand implements Callable<Integer> {
               + directory.writeConfirmed(
                   result.confirmed().toCase(caseId, groupId, origin, null, seconds)));
     }
-    if (result.retained() != null) {
+    if (retained != null) {
       System.out.println(
           "  A larger schedule has another cause; replay it after the fix: "
-              + directory.writeRetained(
-                  result.retained().toCase(caseId, groupId, origin, null, seconds)));
+              + directory.getRetainedFile());
     }
   }
 

@@ -52,15 +52,17 @@ public final class ShrinkDirectory {
     return file;
   }
 
-  /** Writes the larger schedule whose cause differs from the case's, and returns its file. */
-  public Path writeRetained(Case retained) throws IOException {
-    Path file = directory.resolve(ReportPaths.getRetainedFile(caseId));
-    CaseFormat.writeCase(file, retained);
-    return file;
+  public Path getRetainedFile() {
+    return directory.resolve(ReportPaths.getRetainedFile(caseId));
   }
 
-  /** Writes the case file, adds the case to report.json and removes the checkpoint. */
-  public void publishCase(Case published, String campaignName) throws IOException {
+  /**
+   * Writes the case file, adds the case to report.json and removes the checkpoint.
+   *
+   * @param retained a larger schedule whose cause differs from the case's
+   */
+  public void publishCase(Case published, @Nullable Case retained, String campaignName)
+      throws IOException {
     CaseFormat.writeCase(directory.resolve(ReportPaths.getCaseFile(caseId)), published);
     Path reportFile = directory.resolve(ReportPaths.JSON);
     ObjectNode report =
@@ -70,17 +72,22 @@ public final class ShrinkDirectory {
     ArrayNode cases = report.withArrayProperty("cases");
     cases.removeIf(entry -> entry.path("id").asText().equals(caseId));
     Counterexample counterexample = published.counterexample();
-    cases
-        .addObject()
-        .put("id", caseId)
-        .put("group", published.group())
-        .put("anomaly", counterexample.failure().anomaly())
-        .put("label", published.label().toString())
-        .put("minimal", published.minimality() != null)
-        .put("transaction_count", counterexample.countTransactions())
-        .put("operation_count", counterexample.countOperations())
-        .put("published_after_seconds", published.publishedAfterSeconds())
-        .put("file", ReportPaths.getCaseFile(caseId));
+    ObjectNode summary =
+        cases
+            .addObject()
+            .put("id", caseId)
+            .put("group", published.group())
+            .put("anomaly", counterexample.failure().anomaly())
+            .put("label", published.label().toString())
+            .put("minimal", published.minimality() != null)
+            .put("transaction_count", counterexample.countTransactions())
+            .put("operation_count", counterexample.countOperations())
+            .put("published_after_seconds", published.publishedAfterSeconds())
+            .put("file", ReportPaths.getCaseFile(caseId));
+    if (retained != null) {
+      CaseFormat.writeCase(getRetainedFile(), retained);
+      summary.put("retained_file", ReportPaths.getRetainedFile(caseId));
+    }
     DurableFiles.writeAtomically(reportFile, (report.toPrettyString() + "\n").getBytes(UTF_8));
     Files.deleteIfExists(checkpointFile);
   }
