@@ -16,10 +16,6 @@
     </dependency>
     <dependency>
       <groupId>isofarm</groupId>
-      <artifactId>isofarm-checker</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>isofarm</groupId>
       <artifactId>isofarm-standin</artifactId>
       <scope>test</scope>
     </dependency>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>isofarm</groupId>
-      <artifactId>isofarm-config</artifactId>
+      <artifactId>isofarm-base</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.ratis</groupId>

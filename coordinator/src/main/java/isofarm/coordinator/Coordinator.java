@@ -2,9 +2,9 @@ package isofarm.coordinator;
 
 import isofarm.api.status.Member;
 import isofarm.base.InvalidInputException;
+import isofarm.base.TimeSource;
 import isofarm.coordinator.http.ApiServer;
 import isofarm.coordinator.http.Authenticator;
-import isofarm.coordinator.leader.LeaderClock;
 import isofarm.coordinator.leader.LeaderLoop;
 import isofarm.coordinator.leader.ReplicatedState;
 import isofarm.coordinator.leader.Services;
@@ -65,8 +65,7 @@ public final class Coordinator implements AutoCloseable {
     try {
       Services services =
           Services.createServices(
-              new ReplicatedState(
-                  replica, machine, config, LeaderClock.SYSTEM, settings.timeouts()),
+              new ReplicatedState(replica, machine, config, TimeSource.SYSTEM, settings.timeouts()),
               config,
               directory.openClient(Role.READ));
       ApiServer server =

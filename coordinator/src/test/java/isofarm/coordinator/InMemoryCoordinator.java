@@ -20,8 +20,8 @@ import isofarm.api.work.ReplayBatch;
 import isofarm.api.work.ReplayBatchReply;
 import isofarm.api.work.ResultStatus;
 import isofarm.api.work.TaskReport;
+import isofarm.base.TimeSource;
 import isofarm.coordinator.command.Timeouts;
-import isofarm.coordinator.leader.LeaderClock;
 import isofarm.coordinator.leader.LeaderLoop;
 import isofarm.coordinator.leader.ReplicatedState;
 import isofarm.coordinator.leader.Services;
@@ -43,7 +43,7 @@ import java.util.concurrent.CompletionException;
  * call waits: each {@code maxWait} is replaced by zero. {@link #getServices} has the long polls as
  * futures.
  */
-public final class InMemoryCoordinator implements WorkerApi, LeaderClock {
+public final class InMemoryCoordinator implements WorkerApi, TimeSource {
   public static final Instant START = Instant.parse("2027-01-01T00:00:00Z");
 
   private final StateMachine machine = new StateMachine();

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * One finished run.
  *
  * @param anomalies the anomalies that {@code steps} as a whole prove
- * @param sightingCount how many anomalies the listener received; a prefix can prove one that later
- *     steps make ambiguous
+ * @param sightingCount how many failures the listener received; a prefix can prove an anomaly that
+ *     later steps make ambiguous
  * @param failure the failure that ended the run, or else its first error reply, or else null
  * @param targetLog the end of the target's log
  */

@@ -9,6 +9,7 @@ import isofarm.api.work.TaskReport;
 import isofarm.api.work.TaskResult;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
+import isofarm.base.TimeSource;
 import isofarm.worker.build.SlotBuilds;
 import isofarm.worker.load.StartConcurrency;
 import isofarm.worker.outbox.CoordinatorLink;
@@ -34,7 +35,7 @@ final class Slot implements AutoCloseable {
   private final int index;
   private final WorkerContext context;
   private final WorkerState state;
-  private final WorkerClock clock;
+  private final TimeSource clock;
   private final SlotBuilds builds;
   private final TaskRunner runner;
   private final OfflineFuzzer offlineFuzzer;

@@ -3,6 +3,7 @@ package isofarm.worker;
 import isofarm.api.CoordinatorClient;
 import isofarm.api.TrafficLog;
 import isofarm.api.WorkerApi;
+import isofarm.base.TimeSource;
 import isofarm.config.TargetSpec;
 import isofarm.target.Target;
 import isofarm.target.Targets;
@@ -22,7 +23,7 @@ import java.util.random.RandomGenerator;
 public record WorkerEnvironment(
     WorkerApi api,
     TrafficLog trafficLog,
-    WorkerClock clock,
+    TimeSource clock,
     RandomGenerator random,
     BiFunction<TargetSpec, Path, Target> targetOpener) {
   /** Longer than a leader change, so that only a real outage starts offline fuzzing. */
@@ -32,7 +33,7 @@ public record WorkerEnvironment(
     return new WorkerEnvironment(
         client.withRetryTimeout(OUTAGE_TIMEOUT),
         client.getTrafficLog(),
-        WorkerClock.SYSTEM,
+        TimeSource.SYSTEM,
         new SecureRandom(),
         Targets::openTarget);
   }

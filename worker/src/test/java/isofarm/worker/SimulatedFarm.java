@@ -18,6 +18,7 @@ import isofarm.api.work.ResultStatus;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskReport;
 import isofarm.api.work.TaskResult;
+import isofarm.base.TimeSource;
 import isofarm.config.Campaign;
 import isofarm.config.CampaignFile;
 import isofarm.coordinator.InMemoryCoordinator;
@@ -55,7 +56,7 @@ import java.util.stream.IntStream;
  * Real workers and the real coordinator on one thread, in virtual time. A seed chooses the order of
  * the workers' steps and the faults of their requests.
  */
-final class SimulatedFarm implements WorkerClock, AutoCloseable {
+final class SimulatedFarm implements TimeSource, AutoCloseable {
   private static final int SLOT_COUNT = 2;
   private static final Duration STEP_TIME = Duration.ofMillis(100);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);

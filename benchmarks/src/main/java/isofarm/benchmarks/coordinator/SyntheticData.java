@@ -142,13 +142,7 @@ final class SyntheticData {
 
   static FindingUpload createUpload(Fingerprint fingerprint, long seed, Counterexample history) {
     RunOrigin origin =
-        new RunOrigin(
-            seed,
-            Json.MAPPER.createObjectNode(),
-            "build",
-            CAMPAIGN.target(),
-            CAMPAIGN.isolation(),
-            CAMPAIGN.model());
+        RunOrigin.forCampaign(CAMPAIGN, seed, Json.MAPPER.createObjectNode(), "build");
     return new FindingUpload(
         fingerprint, FindingFormat.encodeFinding(new Finding(origin, history)), "host", "", null);
   }

@@ -45,13 +45,8 @@ final class SeedLoop {
         guide.acceptFeedback(parameters, result.feedback());
         total = total.addCounts(result.statistics());
         consumer.accept(
-            new RunOrigin(
-                seed,
-                Json.MAPPER.valueToTree(parameters),
-                instance.getInfo().build(),
-                campaign.target(),
-                campaign.isolation(),
-                campaign.model()),
+            RunOrigin.forCampaign(
+                campaign, seed, Json.MAPPER.valueToTree(parameters), instance.getInfo().build()),
             result);
       }
     }

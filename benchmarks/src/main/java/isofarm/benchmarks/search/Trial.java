@@ -93,13 +93,8 @@ final class Trial implements RunListener {
       return null;
     }
     RunOrigin origin =
-        new RunOrigin(
-            campaignSeed,
-            Json.MAPPER.createObjectNode(),
-            subject.name(),
-            campaign.target(),
-            campaign.isolation(),
-            campaign.model());
+        RunOrigin.forCampaign(
+            campaign, campaignSeed, Json.MAPPER.createObjectNode(), subject.name());
     Finding finding = new Finding(origin, firstCounterexample);
     ExecutorService thread = Executors.newSingleThreadExecutor();
     try (LocalTarget target = new LocalTarget(subject.openTarget(workDirectory), 1, 0)) {

@@ -18,13 +18,14 @@ import picocli.CommandLine.Option;
 /** The options with which a command reaches a cluster. */
 public final class ClusterOptions {
   static final String DEFAULT_DIRECTORY = "${env:ISOFARM_CONFIG:-isofarm-cluster}";
+  static final String DIRECTORY_DESCRIPTION =
+      "A configuration directory from `init` (default: ISOFARM_CONFIG, or ./isofarm-cluster).";
 
   @Option(
       names = "--config",
       paramLabel = "DIR",
       defaultValue = DEFAULT_DIRECTORY,
-      description =
-          "A configuration directory from `init` (default: ISOFARM_CONFIG, or ./isofarm-cluster).")
+      description = DIRECTORY_DESCRIPTION)
   private Path directory = Path.of("");
 
   @Option(

@@ -39,8 +39,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
       names = "--config",
       paramLabel = "DIR",
       defaultValue = ClusterOptions.DEFAULT_DIRECTORY,
-      description =
-          "A configuration directory from `init` (default: ISOFARM_CONFIG, or ./isofarm-cluster).")
+      description = ClusterOptions.DIRECTORY_DESCRIPTION)
   private Path configDirectory = Path.of("");
 
   @Option(

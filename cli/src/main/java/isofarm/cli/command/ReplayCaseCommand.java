@@ -138,7 +138,7 @@ public final class ReplayCaseCommand implements Callable<Integer> {
   private static InetSocketAddress parseAddress(String text) {
     int separator = text.lastIndexOf(':');
     String port = text.substring(separator + 1);
-    if (!port.matches("[1-9]\\d{0,4}") || Integer.parseInt(port) > 65_535) {
+    if (!port.matches("[1-9]\\d{0,4}") || Integer.parseInt(port) > PortNumber.MAX_PORT) {
       throw new InvalidInputException(
           "--attach: expected [HOST:]PORT with a port from 1 to 65535, got '" + text + "'");
     }

@@ -29,14 +29,7 @@ final class RunOutput {
       Path outputDirectory, Campaign campaign, long seed, RunParameters parameters, String build) {
     this.outputDirectory = outputDirectory;
     this.parameters = parameters;
-    origin =
-        new RunOrigin(
-            seed,
-            Json.MAPPER.valueToTree(parameters),
-            build,
-            campaign.target(),
-            campaign.isolation(),
-            campaign.model());
+    origin = RunOrigin.forCampaign(campaign, seed, Json.MAPPER.valueToTree(parameters), build);
   }
 
   FindingWriter createFindingWriter() {

@@ -8,8 +8,6 @@ import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Finding;
-import isofarm.history.finding.Label;
-import isofarm.history.finding.ReplayCounts;
 import isofarm.history.format.CaseFormat;
 import isofarm.history.format.FindingFormat;
 import isofarm.report.table.ReportPaths;
@@ -56,20 +54,11 @@ public final class ReportCases {
     return new Content(cases, report.path("pending").size(), skippedCount);
   }
 
-  /** Returns a pending finding as a case without a series. One without a group forms its own. */
+  /** A pending finding without a group forms its own. */
   private static Case readPending(JsonNode entry, Path file) {
     Finding finding = FindingFormat.readFinding(file);
     String id = entry.path("id").asText();
-    return new Case(
-        id,
-        entry.path("group").asText(id),
-        finding.origin(),
-        finding.counterexample(),
-        Label.FLAKY,
-        new ReplayCounts(0, 0),
-        null,
-        0,
-        "");
+    return Case.forPendingFinding(id, entry.path("group").asText(id), finding, "");
   }
 
   /** Returns the earlier campaigns' cases that may fail on the report's build, then its own. */

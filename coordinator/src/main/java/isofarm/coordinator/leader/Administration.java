@@ -25,7 +25,6 @@ import java.util.stream.Collectors;
 
 /** The operations of the admin token. Each blocks until it is committed. */
 public final class Administration {
-  private static final int MAX_NAME_LENGTH = 256;
   private static final int MAX_NOTE_LENGTH = 16_384;
   private static final Duration MAX_DURATION = Duration.ofDays(3650);
   private static final Instant MAX_DEADLINE = Instant.parse("9999-01-01T00:00:00Z");
@@ -39,7 +38,7 @@ public final class Administration {
   }
 
   public Identifier submitCampaign(Submission submission) {
-    Inputs.requireName("idempotency_key", submission.idempotencyKey(), 4 * MAX_NAME_LENGTH);
+    Inputs.requireName("idempotency_key", submission.idempotencyKey(), 4 * Inputs.MAX_NAME_LENGTH);
     validateCampaign(submission.campaign());
     boolean reopens =
         submission.resume()
@@ -89,7 +88,7 @@ public final class Administration {
   }
 
   private static void validateCampaign(Campaign campaign) {
-    Inputs.requireName("campaign.name", campaign.name(), MAX_NAME_LENGTH);
+    Inputs.requireName("campaign.name", campaign.name(), Inputs.MAX_NAME_LENGTH);
     // Every later lease request asks the guide, so a campaign that it refuses must not get in.
     SearchGuide.validateStrategy(campaign.search().strategy());
     RunParameters unused = new SearchGuide(campaign).chooseParameters(0);

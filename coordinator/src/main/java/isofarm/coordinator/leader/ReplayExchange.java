@@ -4,6 +4,7 @@ import isofarm.api.work.ReplayBatch;
 import isofarm.api.work.ReplayBatchReply;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
+import isofarm.base.TimeSource;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -43,7 +44,7 @@ final class ReplayExchange {
 
   private record Key(long ownerTaskId, long replayId) {}
 
-  ReplayExchange(LeaderClock clock) {
+  ReplayExchange(TimeSource clock) {
     this.polls = new WaitQueue<>(clock);
   }
 

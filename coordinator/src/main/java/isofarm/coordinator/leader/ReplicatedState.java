@@ -6,6 +6,7 @@ import isofarm.api.ApiLimits;
 import isofarm.api.ErrorCode;
 import isofarm.api.status.Member;
 import isofarm.base.Json;
+import isofarm.base.TimeSource;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.CommandResult;
 import isofarm.coordinator.command.LogEntry;
@@ -37,7 +38,7 @@ public final class ReplicatedState {
   /** A pause of the leader adds at most this to the cluster clock, so that no worker expires. */
   private static final long MAX_STEP_MILLIS = 5_000;
 
-  private final LeaderClock clock;
+  private final TimeSource clock;
   private final Timeouts timeouts;
   private long lastStepMillis;
   private final Replica replica;
@@ -51,7 +52,7 @@ public final class ReplicatedState {
       Replica replica,
       StateMachine machine,
       ClusterConfig config,
-      LeaderClock clock,
+      TimeSource clock,
       Timeouts timeouts) {
     this.clock = clock;
     this.timeouts = timeouts;
@@ -64,7 +65,7 @@ public final class ReplicatedState {
     return replica;
   }
 
-  LeaderClock getClock() {
+  TimeSource getClock() {
     return clock;
   }
 

@@ -10,9 +10,7 @@ import isofarm.coordinator.state.StateView;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
-import isofarm.history.finding.Label;
 import isofarm.history.finding.Minimality;
-import isofarm.history.finding.ReplayCounts;
 import isofarm.history.format.StepCodec;
 import isofarm.replication.BlobHash;
 import isofarm.replication.ReplicationException;
@@ -106,15 +104,10 @@ public final class ScheduleStore {
     }
     Counterexample schedule =
         finding.checkpoint() == null ? readReducedSchedule(findingId) : readBestSchedule(findingId);
-    return new Case(
+    return Case.forPendingFinding(
         findingId,
         finding.groupId(),
-        finding.upload().origin(),
-        schedule,
-        Label.FLAKY,
-        new ReplayCounts(0, 0),
-        null,
-        0,
+        new Finding(finding.upload().origin(), schedule),
         finding.upload().targetLog());
   }
 

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /** One {@link SearchGuide} for each campaign that is fuzzing. */
 public final class SearchSteering {
@@ -61,8 +60,7 @@ public final class SearchSteering {
     Steering steering = campaigns.get(campaignId);
     String key = fingerprint.key();
     if (steering != null
-        && Stream.of(TargetFailure.Crash.NAME, TargetFailure.Hang.NAME)
-            .anyMatch(name -> key.startsWith(name + ":"))
+        && TargetFailure.FATAL_NAMES.stream().anyMatch(name -> key.startsWith(name + ":"))
         && steering.fatalSightings.size() < MAX_FATAL_SIGHTING_COUNT
         && steering.fatalSightings.add(fingerprint)) {
       steering.fatalGroups.put(

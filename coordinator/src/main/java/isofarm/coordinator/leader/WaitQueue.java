@@ -1,5 +1,6 @@
 package isofarm.coordinator.leader;
 
+import isofarm.base.TimeSource;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,12 +12,12 @@ import java.util.function.Predicate;
 final class WaitQueue<T> {
   private static final Duration MAX_WAIT = Duration.ofSeconds(30);
 
-  private final LeaderClock clock;
+  private final TimeSource clock;
   private final Set<Waiter<T>> waiters = new LinkedHashSet<>();
 
   private record Waiter<T>(T request, long endNanos, CompletableFuture<Boolean> wakeUp) {}
 
-  WaitQueue(LeaderClock clock) {
+  WaitQueue(TimeSource clock) {
     this.clock = clock;
   }
 

@@ -39,7 +39,7 @@ final class FindingRules {
   static ScheduleSize saveCheckpoint(FarmState state, Command.SaveCheckpoint checkpoint) {
     FindingRecord finding = state.getFinding(checkpoint.findingId());
     if (finding.publishedCase == null) {
-      CampaignRecord campaign = state.getCampaign(finding.upload.campaignId());
+      CampaignRecord campaign = state.getCampaign(finding);
       int previousCount = finding.checkpointCount;
       finding.offerCheckpoint(checkpoint.schedule(), checkpoint.taskId());
       Lease lease = state.leases.get(checkpoint.taskId());
@@ -109,7 +109,7 @@ final class FindingRules {
         LeaseRules.completeJob(state, task);
       }
     }
-    CampaignRecord owner = state.getCampaign(finding.upload.campaignId());
+    CampaignRecord owner = state.getCampaign(finding);
     owner.jobs.remove(Task.Reduce.formatJobId(id));
     owner.jobs.remove(Task.Publish.formatJobId(id));
     owner.findingIds.remove(id);

@@ -166,7 +166,7 @@ final class LeaseRules {
       return state.leases.containsKey(replay.ownerTaskId());
     }
     if (grant.task() instanceof Task.Retest retest) {
-      return isOpenRetest(state, campaign, retest);
+      return RetestRules.isOpenRetest(campaign, retest);
     }
     FindingRecord finding = state.findings.get(((Task.FindingTask) grant.task()).findingId());
     if (finding == null) {
@@ -178,11 +178,6 @@ final class LeaseRules {
     return grant.task() instanceof Task.Publish
         ? finding.publishedCase == null
         : finding.confirmation == null;
-  }
-
-  static boolean isOpenRetest(FarmState state, CampaignRecord campaign, Task.Retest retest) {
-    return RetestRules.listOpenRetests(campaign).stream()
-        .anyMatch(open -> open.getJobId().equals(retest.getJobId()));
   }
 
   private static Task.Fuzz takeSeed(CampaignRecord campaign, Task.Fuzz task, boolean isNew) {

@@ -58,7 +58,7 @@ final class ResultRules {
       campaign.seeds.recordFailure(number, fuzz.seed(), abandon.cause());
       LeaseRules.completeJob(state, fuzz);
     } else if (abandon.task() instanceof Task.Retest retest
-        && LeaseRules.isOpenRetest(state, campaign, retest)) {
+        && RetestRules.isOpenRetest(campaign, retest)) {
       RetestRules.recordFailure(state, retest, abandon.cause());
       LeaseRules.completeJob(state, retest);
     }

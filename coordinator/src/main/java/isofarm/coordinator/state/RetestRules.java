@@ -27,6 +27,11 @@ final class RetestRules {
         .toList();
   }
 
+  static boolean isOpenRetest(CampaignRecord campaign, Task.Retest retest) {
+    return listOpenRetests(campaign).stream()
+        .anyMatch(open -> open.getJobId().equals(retest.getJobId()));
+  }
+
   static void recordRetest(FarmState state, Task.Retest task, TaskResult.Retested result) {
     state
         .getCampaign(task.campaignId())

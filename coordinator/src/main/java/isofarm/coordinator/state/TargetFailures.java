@@ -7,19 +7,16 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** Lists a campaign's crashes and hangs by fingerprint key, with the first finding of each. */
 final class TargetFailures {
-  private static final Set<String> TYPES =
-      Set.of(TargetFailure.Crash.NAME, TargetFailure.Hang.NAME);
 
   private TargetFailures() {}
 
   static List<FindingRecord> listExamples(FarmState state, CampaignRecord campaign) {
     Map<String, FindingRecord> examples = new LinkedHashMap<>();
     for (FindingRecord finding : state.listFindings(campaign.findingIds)) {
-      if (TYPES.contains(finding.upload.anomaly())) {
+      if (TargetFailure.FATAL_NAMES.contains(finding.upload.anomaly())) {
         examples.putIfAbsent(finding.upload.fingerprint().key(), finding);
       }
     }

@@ -12,7 +12,6 @@ import isofarm.execution.RandomTransactionSource;
 import isofarm.execution.TestTargets;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
-import isofarm.history.step.KeyPrefix;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
@@ -262,7 +261,7 @@ class ScheduleReplayTest {
     try (Target target =
             Targets.openTarget(TestTargets.createThreadedSpec(LONG_TIMEOUT), workDirectory);
         Instance instance = target.startInstance()) {
-      String packedKey = KeyPrefix.forRange(1).text() + "x";
+      String packedKey = "_1_x";
       ScheduleReplay.replaySchedule(
           instance,
           parseSteps("1 BEGIN\n1 PUT " + packedKey + " 1\n1 COMMIT"),

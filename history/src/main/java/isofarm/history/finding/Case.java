@@ -17,4 +17,18 @@ public record Case(
     ReplayCounts replays,
     @Nullable Minimality minimality,
     double publishedAfterSeconds,
-    String targetLog) {}
+    String targetLog) {
+  /** Returns a pending finding as a case without a replay series, which a retest can take. */
+  public static Case forPendingFinding(String id, String group, Finding finding, String targetLog) {
+    return new Case(
+        id,
+        group,
+        finding.origin(),
+        finding.counterexample(),
+        Label.FLAKY,
+        new ReplayCounts(0, 0),
+        null,
+        0,
+        targetLog);
+  }
+}

@@ -1,6 +1,7 @@
 package isofarm.history.finding;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.IsolationLevel;
 import isofarm.config.TargetSpec;
@@ -18,6 +19,12 @@ public record RunOrigin(
     TargetSpec target,
     IsolationLevel isolation,
     ConsistencyModel model) {
+  public static RunOrigin forCampaign(
+      Campaign campaign, long seed, JsonNode parameters, String build) {
+    return new RunOrigin(
+        seed, parameters, build, campaign.target(), campaign.isolation(), campaign.model());
+  }
+
   /** Returns the origin of a schedule that was recorded again on {@code newTarget}. */
   public RunOrigin withTarget(TargetSpec newTarget, String newBuild) {
     return new RunOrigin(seed, parameters, newBuild, newTarget, isolation, model);

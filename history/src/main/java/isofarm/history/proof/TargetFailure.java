@@ -3,10 +3,14 @@ package isofarm.history.proof;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
+import java.util.Set;
 
 /** A failure that the executor observes directly, under every model. */
 @JsonIgnoreProperties(value = "anomaly", allowGetters = true)
 public sealed interface TargetFailure extends Failure {
+  /** The names of the failures that end a run. */
+  Set<String> FATAL_NAMES = Set.of(Crash.NAME, Hang.NAME);
+
   /** Returns one sentence without run-specific values. */
   String cause();
 

@@ -10,14 +10,9 @@ import java.util.List;
 public record KeyPrefix(String text) {
   public static final KeyPrefix NONE = new KeyPrefix("");
 
-  /** Returns the prefix of range {@code index}. No such prefix starts with another. */
-  public static KeyPrefix forRange(int index) {
-    return new KeyPrefix("_" + Integer.toString(index, Character.MAX_RADIX) + "_");
-  }
-
   /**
    * Returns the prefix that replaces reset number {@code resetCount} on a target without RESET. It
-   * is disjoint from every {@link #forRange} prefix, which a schedule may use before the first
+   * is disjoint from the prefixes {@code _N_}, which a stored schedule may use before the first
    * reset.
    */
   public static KeyPrefix forReset(int resetCount) {

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Offers the sample and the spooled findings of one campaign, and uploads those that the
- * coordinator admits. What it cannot reach the coordinator with goes to the spool.
+ * coordinator admits. During an outage, the sample goes to the spool.
  */
 record SightingSender(String campaignId, SightingSample sample, CoordinatorLink link, Spool spool) {
   private static final Logger LOGGER = LoggerFactory.getLogger(SightingSender.class);

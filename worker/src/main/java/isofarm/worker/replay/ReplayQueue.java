@@ -1,9 +1,9 @@
 package isofarm.worker.replay;
 
+import isofarm.base.TimeSource;
 import isofarm.execution.replay.Replay;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Step;
-import isofarm.worker.WorkerClock;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -45,7 +45,7 @@ final class ReplayQueue {
   /** The content of the next exchange with the coordinator. */
   record Changes(List<Entry> added, List<Long> cancelledIds, List<Long> awaitedIds) {}
 
-  private final WorkerClock clock;
+  private final TimeSource clock;
   private final Map<Long, Entry> entries = new LinkedHashMap<>();
   private final Map<Long, Long> postNanosById = new LinkedHashMap<>();
   private final Set<Long> localOnlyIds = new HashSet<>();
@@ -57,7 +57,7 @@ final class ReplayQueue {
   private boolean isHelperCountStale = true;
   private boolean isLocalSlotIdle = true;
 
-  ReplayQueue(WorkerClock clock) {
+  ReplayQueue(TimeSource clock) {
     this.clock = clock;
   }
 

@@ -2,12 +2,12 @@ package isofarm.worker.replay;
 
 import isofarm.api.work.ReplayBatch;
 import isofarm.api.work.ReplayBatchReply;
+import isofarm.base.TimeSource;
 import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Step;
 import isofarm.target.DaemonThreadFactory;
-import isofarm.worker.WorkerClock;
 import isofarm.worker.outbox.CoordinatorLink;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,7 +29,7 @@ public final class SpreadReplayer implements Replayer, AutoCloseable {
   private static final Duration POLL_WAIT = ReplayQueue.MIN_REMOTE_DURATION.dividedBy(2);
 
   private final LocalSlot local;
-  private final WorkerClock clock;
+  private final TimeSource clock;
   private final Runnable onReplayed;
   private final ReplayQueue queue;
   private final List<Thread> threads = new ArrayList<>();
@@ -50,7 +50,7 @@ public final class SpreadReplayer implements Replayer, AutoCloseable {
   }
 
   /** Creates a replayer that uses only {@code local} until {@link #startExchange} is called. */
-  public SpreadReplayer(LocalSlot local, WorkerClock clock, Runnable onReplayed) {
+  public SpreadReplayer(LocalSlot local, TimeSource clock, Runnable onReplayed) {
     this.local = local;
     this.clock = clock;
     this.onReplayed = onReplayed;

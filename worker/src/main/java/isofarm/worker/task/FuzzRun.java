@@ -33,13 +33,11 @@ final class FuzzRun implements RunListener {
     this.held = held;
     this.instance = instance;
     origin =
-        new RunOrigin(
+        RunOrigin.forCampaign(
+            campaign,
             task.seed(),
             Json.MAPPER.valueToTree(task.parameters().withCurrentFormat()),
-            instance.getInfo().build(),
-            campaign.target(),
-            campaign.isolation(),
-            campaign.model());
+            instance.getInfo().build());
     startNanos = runner.clock().getNanos();
   }
 
@@ -72,7 +70,6 @@ final class FuzzRun implements RunListener {
         run.statistics(),
         run.feedback(),
         sightingCounts,
-        run.failure() instanceof TargetFailure.Crash
-            || run.failure() instanceof TargetFailure.Hang);
+        run.failure() != null && TargetFailure.FATAL_NAMES.contains(run.failure().anomaly()));
   }
 }

@@ -3,11 +3,11 @@ package isofarm.worker.task;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.WorkerIdentity;
+import isofarm.base.TimeSource;
 import isofarm.config.Campaign;
 import isofarm.search.RunResult;
 import isofarm.search.SeedRunner;
 import isofarm.target.Instance;
-import isofarm.worker.WorkerClock;
 import isofarm.worker.build.SlotBuilds;
 import isofarm.worker.build.SlotInstances;
 import isofarm.worker.outbox.CoordinatorLink;
@@ -22,7 +22,7 @@ public record TaskRunner(
     Outbox outbox,
     SlotBuilds builds,
     WorkerIdentity worker,
-    WorkerClock clock) {
+    TimeSource clock) {
 
   public TaskResult runTask(Task task, HeldTask held) throws IOException, InterruptedException {
     if (task instanceof Task.Fuzz fuzz) {

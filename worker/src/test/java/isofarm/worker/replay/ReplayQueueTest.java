@@ -2,9 +2,9 @@ package isofarm.worker.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import isofarm.base.TimeSource;
 import isofarm.execution.replay.Replay;
 import isofarm.history.run.ReplayMode;
-import isofarm.worker.WorkerClock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-class ReplayQueueTest implements WorkerClock {
+class ReplayQueueTest implements TimeSource {
   private static final Duration SLOW = Duration.ofSeconds(1);
 
   private final ReplayQueue queue = new ReplayQueue(this);

@@ -7,9 +7,9 @@ import isofarm.api.TrafficLog;
 import isofarm.api.WorkerApi;
 import isofarm.api.work.ReplayBatch;
 import isofarm.api.work.ReplayBatchReply;
+import isofarm.base.TimeSource;
 import isofarm.execution.replay.Replay;
 import isofarm.history.run.ReplayMode;
-import isofarm.worker.WorkerClock;
 import isofarm.worker.outbox.CoordinatorLink;
 import java.lang.reflect.Proxy;
 import java.util.List;
@@ -36,7 +36,7 @@ class SpreadReplayerTest {
             localLatch.await();
             return createReplay("local");
           },
-          WorkerClock.SYSTEM,
+          TimeSource.SYSTEM,
           progress::incrementAndGet);
 
   @AfterEach

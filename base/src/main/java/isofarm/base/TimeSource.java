@@ -1,12 +1,12 @@
-package isofarm.worker;
+package isofarm.base;
 
 import java.time.Duration;
 import java.time.Instant;
 
-/** The worker's only source of time. */
-public interface WorkerClock {
-  WorkerClock SYSTEM =
-      new WorkerClock() {
+/** The monotonic clock and the wall clock, which simulations replace. */
+public interface TimeSource {
+  TimeSource SYSTEM =
+      new TimeSource() {
         @Override
         public long getNanos() {
           return System.nanoTime();
