@@ -38,7 +38,7 @@ public final class JepsenWriter {
 
   private JepsenWriter(List<Step> steps) {
     for (Step step : steps) {
-      if (step.request().verb() == Verb.APPEND) {
+      if (step.hasVerb(Verb.APPEND)) {
         listKeys.add(step.request().first());
       }
     }
