@@ -62,9 +62,4 @@ public interface WorkerApi {
 
   /** Returns the schedule of a retest task: a case, a retained schedule or a pending finding. */
   Case getRetestCase(String findingId, boolean retained) throws InterruptedException;
-
-  Case getCase(String caseId) throws InterruptedException;
-
-  /** Returns the smallest confirmed schedule of a case that has a {@code confirmedSize}. */
-  Case getConfirmedCase(String caseId) throws InterruptedException;
 }

@@ -215,16 +215,6 @@ public final class InMemoryCoordinator implements WorkerApi, TimeSource {
     return callService(() -> services.schedules().readReducedSchedule(findingId));
   }
 
-  @Override
-  public Case getCase(String caseId) {
-    return callService(() -> services.schedules().readCase(caseId));
-  }
-
-  @Override
-  public Case getConfirmedCase(String caseId) {
-    return callService(() -> services.schedules().readConfirmedCase(caseId));
-  }
-
   private interface ServiceCall<T> {
     T runCall() throws IOException;
   }

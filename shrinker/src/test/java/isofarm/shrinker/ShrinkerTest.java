@@ -312,7 +312,7 @@ class ShrinkerTest {
             step.request().equals(Request.ROLLBACK)
                 ? new Step(step.session(), Request.COMMIT, new Reply.Failure("ABORTED timer"), 0)
                 : step);
-    Finding finding = quiet.createFinding(new Counterexample(steps, recorded.anomaly()));
+    Finding finding = quiet.createFinding(new Counterexample(steps, recorded.failure()));
 
     for (int seed = 0; seed < 25; seed++) {
       Replayer noisy = InMemoryBuild.withBugs(Bug.ABORT_ERASES_STAMP).setDrift(0.3).setSeed(seed);

@@ -8,7 +8,7 @@ public enum CampaignState {
   /** No task has been leased yet, and the campaign's clock has not started. */
   QUEUED,
   FUZZING,
-  /** No new seed is issued; outstanding seeds, shrinks, confirmations and retests finish. */
+  /** No new seed is issued; outstanding seeds, reductions, first cases and retests finish. */
   DRAINING,
   /** All work is done, or the drain timeout or the deadline has passed. */
   FINISHED,

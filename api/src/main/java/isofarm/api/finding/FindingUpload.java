@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param finding the seed, schedule, history and proof in {@code FindingFormat} form
  * @param host the machine that ran the seed
- * @param targetLog the end of the target's log after a crash or a hang; otherwise empty
+ * @param targetLog the end of the target's log after a failure of the target; otherwise empty
  * @param sightedAt when the worker saw the failure; it serves only latency figures
  */
 public record FindingUpload(

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param elapsedSeconds the time since the first lease, draining included
  * @param fuzzingSlotCount the slots that hold a fuzz task
  * @param runningTransactionCount the transactions of the leased seeds, which {@code totals} lacks
- * @param unfinishedTaskCount the shrinks, confirmations and retests that are queued or leased; in
- *     an ended campaign, those that resuming it would run
+ * @param unfinishedTaskCount the queued or leased reductions, publications and retests that a drain
+ *     waits for
  * @param failure why the campaign's state is {@code FAILED}
  */
 public record CampaignSummary(

@@ -12,6 +12,7 @@ public interface ReportSource {
 
   Case getCase(String caseId) throws InterruptedException;
 
+  /** Returns the smallest confirmed schedule of a case that has a {@code confirmedSize}. */
   Case getConfirmedCase(String caseId) throws InterruptedException;
 
   Case getRetestCase(String findingId, boolean retained) throws InterruptedException;

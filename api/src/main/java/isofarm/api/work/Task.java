@@ -138,7 +138,7 @@ public sealed interface Task {
   /**
    * Replay an earlier campaign's schedule on this campaign's build.
    *
-   * @param retained whether to replay the finding's reduced schedule instead of its case
+   * @param retained whether to replay the finding's retained schedule instead of its case
    * @param controlCampaignId the campaign on whose build an absent schedule is replayed too
    * @param uploadsReproduction whether a reproduction is uploaded as a finding of this campaign
    */

@@ -8,6 +8,7 @@ import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Label;
 import isofarm.history.format.CaseFormat;
+import isofarm.history.proof.Anomaly;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,12 +41,12 @@ final class ScheduleAudit {
       verdict.checkRule(
           "P2 the verifier accepts a case's proof",
           ProofVerifier.verifyProof(
-                  schedule.steps(), published.origin().model(), schedule.anomaly())
+                  schedule.steps(), published.origin().model(), (Anomaly) schedule.failure())
               .isEmpty(),
           file);
       verdict.checkRule(
           "P2 a confirmed case has a cycle of read and write edges",
-          published.label() != Label.CONFIRMED || schedule.anomaly().isConfirmable(),
+          published.label() != Label.CONFIRMED || schedule.failure().isConfirmable(),
           file);
       audits.add(() -> new Outcome("P5 a published case fails", audit.failsOn(command), file));
       audits.add(
@@ -73,17 +74,18 @@ final class ScheduleAudit {
         verdict.checkRule(
             "P2 the verifier accepts a checkpoint's proof",
             ProofVerifier.verifyProof(
-                    checkpoint.steps(), sibling.origin().model(), checkpoint.anomaly())
+                    checkpoint.steps(), sibling.origin().model(), (Anomaly) checkpoint.failure())
                 .isEmpty(),
             file);
         audits.add(
             () ->
                 new Outcome(
                     "P5 a stored checkpoint fails",
-                    audit.provesOn(buildCommandWithoutNoise(sibling), checkpoint.anomaly())
+                    audit.provesOn(
+                            buildCommandWithoutNoise(sibling), (Anomaly) checkpoint.failure())
                         || (sibling.origin().target().command().contains("--background-gc")
                             && audit.provesWithTimer(
-                                buildCommandWithoutNoise(sibling), checkpoint.anomaly())),
+                                buildCommandWithoutNoise(sibling), (Anomaly) checkpoint.failure())),
                     file));
       }
     }

@@ -1,7 +1,6 @@
 package isofarm.history.finding;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
@@ -9,10 +8,6 @@ import java.util.List;
 
 /** A recorded schedule and the failure that it showed. */
 public record Counterexample(List<Step> steps, @JsonProperty("anomaly") Failure failure) {
-  /** Returns {@code failure}, which must be an anomaly. */
-  public Anomaly anomaly() {
-    return (Anomaly) failure;
-  }
 
   public int countOperations() {
     return (int) steps.stream().filter(Step::isOperation).count();

@@ -91,7 +91,9 @@ public final class Workload {
     return List.copyOf(oldRows.subList(startIndex, Math.min(oldRows.size(), startIndex + count)));
   }
 
-  /** Returns a value that is unique in the run and at least {@code minimumSize} bytes long. */
+  /**
+   * Returns a value that is unique in the run, padded to {@code requestedSize} within the budget.
+   */
   String createValue(int requestedSize) {
     paddingByteCount += requestedSize;
     int minimumSize = paddingByteCount <= PADDING_BYTE_BUDGET ? requestedSize : 0;
