@@ -180,6 +180,48 @@ class RetestTest {
   }
 
   @Test
+  void buildThatDropsHalfOfItsCommitsIsNeverAbsent() throws Exception {
+    for (int seed = 0; seed < 50; seed++) {
+      ReplayReport report = replayOnce(createDiscardingBuild(seed, Reply.OK));
+
+      assertThat(report.outcome()).isNotEqualTo(Outcome.ABSENT);
+    }
+  }
+
+  @Test
+  void buildThatAbortsHalfOfItsCommitsIsAbsent() throws Exception {
+    for (int seed = 0; seed < 50; seed++) {
+      assertThat(replayOnce(createDiscardingBuild(seed, new Reply.Failure("ABORTED"))).outcome())
+          .isEqualTo(Outcome.ABSENT);
+    }
+  }
+
+  /** In serial runs, rolls back half of the commits and answers them with {@code commitReply}. */
+  private Replayer createDiscardingBuild(int seed, Reply commitReply) {
+    SplittableRandom random = new SplittableRandom(seed);
+    InMemoryBuild fixed = oldBuild.withoutBugs();
+    UnaryOperator<Step> discardCommit =
+        step ->
+            step.hasVerb(Verb.COMMIT) && random.nextBoolean()
+                ? new Step(step.session(), Request.ROLLBACK, Reply.OK, 0)
+                : step;
+    UnaryOperator<Step> restoreCommit =
+        step ->
+            step.hasVerb(Verb.ROLLBACK)
+                ? new Step(step.session(), Request.COMMIT, commitReply, 0)
+                : step;
+    return new SynchronousReplayer(
+        (schedule, mode) -> {
+          if (schedule.equals(finding.counterexample().steps())) {
+            return fixed.replaySchedule(schedule, mode).join();
+          }
+          Replay replay =
+              fixed.replaySchedule(schedule.stream().map(discardCommit).toList(), mode).join();
+          return replay.withSteps(replay.steps().stream().map(restoreCommit).toList());
+        });
+  }
+
+  @Test
   void correctBuildWithDriftIsFixed() throws Exception {
     for (int seed = 0; seed < 20; seed++) {
       Replayer noisy = oldBuild.withoutBugs().setDrift(0.7).setSeed(seed);

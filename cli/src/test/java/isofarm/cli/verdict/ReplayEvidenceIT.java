@@ -61,6 +61,7 @@ class ReplayEvidenceIT {
     "lost-update, ALL_OUTCOMES_UNKNOWN, 3, inconclusive",
     "lost-update, ALL_CONNECTIONS_DROP, 3, inconclusive",
     "lost-update, ALL_WRITERS_ABORT, 3, inconclusive",
+    "read-skew, DROPPED_COMMITS, 3, inconclusive",
     "read-skew, ALL_COMMITS_DROPPED, 3, inconclusive",
     "read-skew, EMPTY_SNAPSHOTS, 3, inconclusive"
   })

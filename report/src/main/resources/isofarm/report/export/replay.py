@@ -63,6 +63,10 @@ class ServerFailure(Exception):
     """The server crashed, hung, or gave a reply that no correct server gives."""
 
 
+class SerialReadMismatch(Exception):
+    """A read without concurrency contradicts the acknowledged commits."""
+
+
 class Connection:
     def __init__(self, port: int, timeout: float) -> None:
         self.socket = socket.create_connection(("127.0.0.1", port), timeout)
@@ -347,7 +351,10 @@ def list_serial_transactions() -> list[list[list[str]]]:
 
 
 def find_serial_difference(connection: Connection, prefix: str) -> str | None:
-    """Commits the transactions one at a time, and describes the first unexpected reply."""
+    """Commits the transactions one at a time, and describes the first error reply.
+
+    Raises SerialReadMismatch if a read returns an unexpected value.
+    """
     committed_rows: dict[bytes, bytes] = {}
     for requests in list_serial_transactions():
         for attempt in range(1, SERIAL_ATTEMPT_COUNT + 1):
@@ -357,7 +364,10 @@ def find_serial_difference(connection: Connection, prefix: str) -> str | None:
                 if are_equivalent(reply, "-ABORTED") and attempt < SERIAL_ATTEMPT_COUNT:
                     break
                 if reply != compute_reply(request, rows):
-                    return f"without concurrency, {request[0]} got {abbreviate_value(reply)}"
+                    difference = f"without concurrency, {request[0]} got {abbreviate_value(reply)}"
+                    if isinstance(reply, str):
+                        return difference
+                    raise SerialReadMismatch(difference)
             else:
                 committed_rows = rows
                 break
@@ -462,6 +472,7 @@ def judge_replay(replay: Replay, serial_prefix: str) -> str | None:
 
 def replay_case(arguments: argparse.Namespace) -> int:
     problems = []
+    mismatches = []
     was_blocked = False
     for run_index in range(arguments.runs):
         with contextlib.ExitStack() as resources:
@@ -477,14 +488,17 @@ def replay_case(arguments: argparse.Namespace) -> int:
             except ServerFailure as failure:
                 print(*replay.lines, f"reproduced: {failure}", sep="\n")
                 return 1
+            except SerialReadMismatch as mismatch:
+                problem = str(mismatch)
+                mismatches.append(problem)
             was_blocked = replay.trust_waits
             if run_index == 0:
                 print(*replay.lines, sep="\n")
             if problem:
                 problems.append(problem)
     # A correct server may abort or time out now and then.
-    if 2 * len(problems) >= arguments.runs:
-        print(f"inconclusive: {problems[0]}", file=sys.stderr)
+    if mismatches or 2 * len(problems) >= arguments.runs:
+        print(f"inconclusive: {(mismatches or problems)[0]}", file=sys.stderr)
         return 3
     print(f"not reproduced: no {ANOMALY} in {arguments.runs} runs")
     return 0

@@ -166,6 +166,23 @@ class PythonScriptTest {
   }
 
   @Test
+  void droppedCommitsInOneSerialRunAreInconclusive() throws Exception {
+    Path script = exportScript(Cases.parseSteps(LOST_UPDATE));
+    // The stand-in has no such defect, so the script's second serial run sends ROLLBACK for COMMIT.
+    Files.writeString(
+        script,
+        Files.readString(script)
+            .replaceFirst(
+                "def add_prefix.*\n",
+                "$0    if (request, prefix) == (['COMMIT'], '!1;'): return ['ROLLBACK']\n"));
+
+    Result result = runScript(script, buildCommand("--engine snapshot"));
+
+    assertThat(result.exitCode()).as(result.output()).isEqualTo(3);
+    assertThat(result.output()).contains("without concurrency, GET got None");
+  }
+
+  @Test
   void serverThatDoesNotStartIsInconclusive() throws Exception {
     Result result =
         runScript(exportScript(Cases.parseSteps(LOST_UPDATE)), buildCommand("--engine unknown"));

@@ -1,5 +1,7 @@
 package isofarm.shrinker.retest;
 
+import static isofarm.shrinker.retest.SerialRun.isSettled;
+
 import isofarm.config.ConsistencyModel;
 import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
@@ -9,7 +11,6 @@ import isofarm.history.finding.ReplayCounts;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
 import isofarm.history.proof.TargetFailure;
-import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.shrinker.retest.ReplayReport.Divergence;
 import isofarm.shrinker.retest.ReplayReport.Outcome;
@@ -104,10 +105,6 @@ public final class ReplaySeries {
     return indexes;
   }
 
-  private static boolean isSettled(Reply reply) {
-    return !(reply instanceof Reply.Failure) || Reply.isAborted(reply);
-  }
-
   /** Replays once, which can show a failure but not its absence. */
   public ReplayReport replayOnce() throws InterruptedException {
     addRuns(1);
@@ -141,13 +138,35 @@ public final class ReplaySeries {
       Replay replay = runner.collectFreshReplays(serial.getSchedule(), 1).get(0);
       recordFailures(serial.getSchedule(), replay);
       String serialDoubt = serial.addReplay(replay);
+      if (serial.hasMissedCommit()) {
+        return serialDoubt;
+      }
       if (serialDoubt == null) {
-        // The chance aborts that a short serial run met also hide the failure in as many runs.
-        return addAbsentRuns(stored.schedule().isShort() ? attemptCount : 1);
+        // One serial run of a long schedule already checks many commits.
+        return stored.schedule().isShort() ? repeatRuns(serial, attemptCount) : null;
       }
       doubt = SERIAL_TEST.decide(0, attemptCount) == Decision.LOW ? serialDoubt : null;
     }
     return doubt;
+  }
+
+  /**
+   * Repeats {@code serial} to detect intermittently dropped commits; returns any doubt. Random
+   * aborts that made {@code attemptCount} serial runs necessary also hide a failure in as many
+   * runs, so it multiplies the run counts of both schedules.
+   */
+  private @Nullable String repeatRuns(SerialRun serial, int attemptCount)
+      throws InterruptedException {
+    String doubt = addAbsentRuns(attemptCount);
+    if (doubt != null || hasFailed()) {
+      return doubt;
+    }
+    int runCount = attemptCount * (SERIAL_TEST.countMissesToLow(0, 0) - 1);
+    for (Replay replay : runner.collectFreshReplays(serial.getSchedule(), runCount)) {
+      recordFailures(serial.getSchedule(), replay);
+      serial.addReplay(replay);
+    }
+    return serial.hasMissedCommit() ? SerialRun.MISSED_COMMIT : null;
   }
 
   /** Replays until {@code factor} times the absent runs that the test needs; returns any doubt. */

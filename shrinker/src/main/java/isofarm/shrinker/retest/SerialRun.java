@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * by aborting or ignoring every write does not pass it.
  */
 final class SerialRun {
+  static final String MISSED_COMMIT = "without concurrency, a read missed an earlier commit";
+
   private static final int SESSION = 1;
 
   /** The final transaction reads no more keys than this, so that chance seldom aborts it. */
@@ -29,6 +31,7 @@ final class SerialRun {
 
   private final Schedule serial;
   private final BitSet committedIds = new BitSet();
+  private boolean hasMissedCommit;
 
   SerialRun(Schedule schedule) {
     serial = createSchedule(schedule);
@@ -73,7 +76,8 @@ final class SerialRun {
     if (!Checker.checkSteps(recorded.getSteps(), ConsistencyModel.STRICT_SERIALIZABLE)
         .anomalies()
         .isEmpty()) {
-      return "without concurrency, a read missed an earlier commit";
+      hasMissedCommit |= recorded.getSteps().stream().allMatch(step -> isSettled(step.reply()));
+      return MISSED_COMMIT;
     }
     String doubt = null;
     for (Transaction transaction :
@@ -89,6 +93,15 @@ final class SerialRun {
       }
     }
     return doubt;
+  }
+
+  /** Returns whether any replay without an unknown outcome had an incorrect read. */
+  boolean hasMissedCommit() {
+    return hasMissedCommit;
+  }
+
+  static boolean isSettled(Reply reply) {
+    return !(reply instanceof Reply.Failure) || Reply.isAborted(reply);
   }
 
   static String describeFailedStep(Step step) {
