@@ -29,6 +29,13 @@ is now repeated with a longer duration. The default seeds were chosen for covera
 | a correct build that aborts 30-50% of its commits | `replay`, `retest` and the export exited 3 | serial evidence is per transaction |
 | a long crash finding, on a correct build with 3% unknown commits | inconclusive on every later night | only the failing transaction must settle |
 | the export of a read skew, on a server that drops every commit | exit 0 | its serial run reads every written key |
+| a read skew, on a server that drops half of its commits | absent, since the serial run was retried until it passed | 20 serial runs, of which none may miss a commit |
+
+## Retests of unreduced findings
+
+They were retested on every later night even after an absence, and each that showed another anomaly added a finding. Keeping
+one absent finding per group gave a wrong exit code in 4 of 1,000 sequences of `NightSimulationTest`. The policy therefore keeps
+the 8 most recent others too.
 
 ## Other checks
 
@@ -49,12 +56,11 @@ is now repeated with a longer duration. The default seeds were chosen for covera
 
 ## Remaining limits
 
-- Each unreduced pending finding costs over 20 process starts on every later night. Short drains under a flood accumulated 131 in
-  four nights, and retesting them can outlast `drain_timeout`, which gives exit 3 on a correct build.
+- Each unreduced pending finding costs over 20 process starts on the first correct build. Short drains under a flood accumulated
+  131 in four nights, and retesting them can outlast `drain_timeout`. That gives exit 3 until later nights have retested the rest.
 - Until they are reduced, the findings of one bug form a provisional group for each anomaly name, up to 19. A name that is first
   seen on a later night is `new`.
 - Absence needs a strictly serializable serial run. A target whose reads always lag can pass a campaign, but never a retest.
-- A retest exercises only its case. A build whose scans fail passes a case without scans, and one that drops half of its commits
-  passed a read skew.
+- A retest exercises only its case. A build whose scans fail passes a case without scans.
 - At read committed, a `DELETE` without effect passes, since that model permits stale reads.
 - SQL campaigns send no `DELETE` below serializable, so none finds PostgreSQL's duplicate row at repeatable read.

@@ -1,8 +1,8 @@
 package isofarm.coordinator.state;
 
 import isofarm.api.campaign.CampaignState;
-import isofarm.api.report.FindingState;
 import isofarm.api.work.Task;
+import isofarm.api.work.Verdict;
 import isofarm.coordinator.command.CampaignPlan;
 import isofarm.coordinator.command.Command;
 import java.util.ArrayList;
@@ -22,6 +22,9 @@ final class RetestPolicy {
           .thenComparing(row -> !row.isCase())
           .thenComparing(row -> row.retests().isEmpty())
           .thenComparing(row -> row.finding().getBestSchedule().size());
+
+  /** An absent unreduced finding may have its own cause, but a flood leaves over 100 of one bug. */
+  private static final int MAX_EXTRA_ABSENT_COUNT = 8;
 
   private RetestPolicy() {}
 
@@ -44,11 +47,13 @@ final class RetestPolicy {
 
   /**
    * Returns the schedules that a campaign at {@code campaignIndex} retests: one for each variant of
-   * each group, and every pending or retained one until it is absent or has a successor.
+   * each group, and every pending or retained one until it is absent or has a successor. Of the
+   * absent unreduced findings, it returns one per group and a limited number of the most recent.
    */
   static List<ScheduleRow> selectRows(FarmState state, String campaignName, int campaignIndex) {
     VerdictMatrix matrix = new VerdictMatrix(state, campaignName);
     List<ScheduleRow> selected = new ArrayList<>();
+    List<ScheduleRow> extraAbsentRows = new ArrayList<>();
     for (GroupHistory group : matrix.listGroups()) {
       List<ScheduleRow> rows = new ArrayList<>();
       for (FindingRecord finding : group.listFindings(campaignIndex)) {
@@ -59,27 +64,39 @@ final class RetestPolicy {
       }
       rows.removeIf(row -> !row.isCase() && row.hasSuccessor(state));
       rows.sort(REPRESENTATIVE_ORDER);
+      List<ScheduleRow> absentRows =
+          rows.stream()
+              .filter(row -> isUnreducedAndAbsent(matrix, row))
+              .sorted(Comparator.comparing(row -> !row.isFixed()))
+              .toList();
+      absentRows.stream().limit(1).forEach(selected::add);
+      absentRows.stream().skip(1).forEach(extraAbsentRows::add);
+      rows.removeAll(absentRows);
       Set<List<Object>> variantKeys = new HashSet<>();
       Set<List<Object>> reliableKeys = new HashSet<>();
       for (ScheduleRow row : rows) {
         boolean isFirst = variantKeys.add(row.getVariantKey());
         boolean isFirstReliable = row.isReliableCase() && reliableKeys.add(row.getVariantKey());
-        if (isFirst
-            || isFirstReliable
-            || (!row.isCase() && !row.isAbsent())
-            || isUnexamined(state, row.finding())) {
+        if (isFirst || isFirstReliable || (!row.isCase() && !row.isAbsent())) {
           selected.add(row);
         }
       }
     }
+    extraAbsentRows.stream()
+        .sorted(REPRESENTATIVE_ORDER)
+        .limit(MAX_EXTRA_ABSENT_COUNT)
+        .forEach(selected::add);
     return selected;
   }
 
-  /** An equal fingerprint does not prove an equal cause, so nothing stands for such a finding. */
-  private static boolean isUnexamined(FarmState state, FindingRecord finding) {
-    return finding.findLatestCause().isEmpty()
-        && state.getBacklog(state.getCampaign(finding)).getState(finding)
-            != FindingState.NOT_REPRODUCED;
+  /** Returns whether {@code row} has no cause, and its last decisive retest counts as absent. */
+  private static boolean isUnreducedAndAbsent(VerdictMatrix matrix, ScheduleRow row) {
+    return row.finding().findLatestCause().isEmpty()
+        && row.retests().stream()
+                .map(matrix::evaluateRetest)
+                .filter(verdict -> verdict == Verdict.ABSENT || verdict == Verdict.REPRODUCED)
+                .reduce(Verdict.UNUSABLE, (earlier, later) -> later)
+            == Verdict.ABSENT;
   }
 
   private static Task.Retest createTask(FarmState state, CampaignRecord campaign, ScheduleRow row) {

@@ -169,6 +169,37 @@ class VerdictMatrixTest {
   }
 
   @Test
+  void unreducedFindingsAreAllRetestedUntilAbsentAndThenLimited() {
+    startNight();
+    IntStream.range(0, 30).forEach(index -> farm.addFinding("c1", "fingerprint" + index));
+    String groupId = getGroup().id();
+
+    retestOnNextNight(repeatVerdict(UNUSABLE, 30));
+    retestOnNextNight(repeatVerdict(ABSENT, 30));
+    retestOnNextNight(repeatVerdict(ABSENT, 9));
+    assertThat(listStatuses()).containsExactly(groupId + " fixed");
+    retestOnNextNight(repeatVerdict(REPRODUCED, 9));
+    assertThat(listStatuses()).containsExactly(groupId + " regressed");
+  }
+
+  @Test
+  void uploadsOfOtherAnomaliesDoNotDoubleRetests() {
+    startNight();
+    IntStream.range(0, 30).forEach(index -> farm.addFinding("c1", "fingerprint" + index));
+    startNight();
+    for (Task.Retest task : nights.listRetests()) {
+      nights.reportVerdict(task, OTHER_FAILURE, farm.addFinding("c2", "retest"));
+    }
+
+    startNight();
+
+    assertThat(nights.listRetests())
+        .hasSize(39)
+        .filteredOn(task -> task.findingId().startsWith("c2"))
+        .hasSize(30);
+  }
+
+  @Test
   void unclassifiedFindingJoinsOnlyGroupThatFailsOnItsBuild() {
     startNight();
     publishCase("fingerprint", "key");
@@ -307,6 +338,10 @@ class VerdictMatrixTest {
     }
     assertThat(nights.getReport().summary().unfinishedTaskCount()).isZero();
     return tasks;
+  }
+
+  private static Verdict[] repeatVerdict(Verdict verdict, int count) {
+    return IntStream.range(0, count).mapToObj(unused -> verdict).toArray(Verdict[]::new);
   }
 
   private String uploadReproduction(Task.Retest task) {
