@@ -55,3 +55,52 @@ a long schedule, and the shrink goes on under the checker's type. The 14 smalles
 - The tail of the acknowledgements is the wait for triage in a long run, not the upload, whose median is 1.2 s.
 - A dead worker costs 60 s by P4, which leaves 30 s of the goal for triage and two partial shrinks.
 - The leader needs 2 cores in the drill and 1 without findings. Its profile there was not taken.
+
+## Version 0.1 on separate machines
+
+These runs used the path from sighting to case that the [job queue](job-queue.md) replaced. The campaigns are in
+`benchmarks/farm/`.
+
+### Correct engines
+
+There was no finding in the 130 million transactions above. The `snapshot` and `locking` engines have had fewer: the three
+engines together gave none in a further 21 million, with `benchmarks/run campaign` on an earlier build.
+
+### The drill
+
+`drill.yaml` on 400 workers: a common and a rare bug in runs of 500,000 operations, with 1.2 million sightings. The leader
+lost power after 25 s, and a follower was partitioned for 30 s. Forty workers were killed, 13 of them while shrinking.
+[`check-record`](../docs/testing.md#on-a-cluster) found no violation of P1 to P4 in 110,164 calls, and all 96 cases fail and are
+1-minimal. P5 was violated: 31 shrinks ended as not reproduced, and the 25 of those findings that had a label failed in every
+replay. That defect is fixed, but the drill has not been repeated.
+
+| seconds from a sighting to | findings | p50 | p99 | worst | goal at p99 |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| its acknowledgement | 134 | 8.9 | 59 | 60 | |
+| its published case | 86 | 25 | 94 | 94 | 30 |
+| its published case, if its worker died | 10 | 88 | 196 | 196 | 90 |
+
+Both goals are missed. A sighting waits for triage on its worker's one core, late in a run for most of a minute, and a dead
+worker's lease lasts 60 s. The first lost update and the first read skew were published 10 and 11 s after their sightings.
+
+The power loss left the workers without a reply for 4.2 s. An upload took 1.2 s at the median and 10 s at worst. The leader
+used about 2 cores, and 3.3 at the peak. The two bugs gave 10 groups. Five findings were still queued at the end.
+
+### A slow target
+
+`slow.yaml` on 48 workers: 100 ms statements, 30 s starts, one instance each. The bug's first confirmed case was published
+8.9 minutes after its sighting, within the goal of 15. Two more followed at 12.1 and 13.4 minutes. The other ten findings
+of the same bug were still pending after 15 minutes.
+
+### A long case
+
+`long-case.yaml`: a Python server whose bug needs 2,000 earlier commits. Each shrink ends at a 1-minimal case of 2,004
+operations, after about 10,000 replays on new processes.
+
+| slots | operations of the finding | seconds |
+| --- | ---: | ---: |
+| one, by `isofarm shrink --slots 1` on one core of a busy 32-core machine | 29,746 | 5,653 |
+| 32 workers, with all other findings deleted | 29,746 and 37,904 | 466 and 468 |
+
+That is 12 times sooner; the goal is 10. The minimality check runs at 45 replays a second. The rest is mostly rounds
+that depend on each other.

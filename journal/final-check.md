@@ -27,7 +27,7 @@ from their checkpoints. Most findings are the test's copies, which are saved and
 
 ## The drill on 400 nodes
 
-The record of the [drill](../docs/performance/farm.md#the-drill), which ran 7e04c38, was checked with `check-record --replay`
+The record of the [drill](farm-scale.md#the-drill), which ran 7e04c38, was checked with `check-record --replay`
 on that build's stand-in: 400 worker logs, 110,164 calls and 167,079 rule applications.
 
 | | Result |

@@ -44,3 +44,9 @@ One run each, with 20 s of fuzzing and a 40 s drain, on 3 cores of a loaded mach
 
 Each of the 8 best cases was attributed to exactly one bug. f2a0127 publishes no crash or error reply, which explains 4 of
 the 8 misses.
+
+## A third anomaly of the unmutated JE build
+
+With the generator of format 2, one campaign on `je-clean` proved a real anomaly, once in 8.8 million statements. A transaction
+deletes the absent key `b` and the present key `c`; another inserts `b` without waiting and commits; the first then scans `b`. It was
+not reproduced without the adapter, and the adapter does not avoid it, so a JE build can have this one extra group.
