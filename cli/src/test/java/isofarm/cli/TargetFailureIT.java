@@ -53,7 +53,7 @@ class TargetFailureIT {
 
   private boolean hasLostUpdate() throws IOException {
     try (Stream<Path> files = Files.list(directory.resolve("out"))) {
-      for (Path file : files.filter(path -> path.toString().endsWith(".finding")).toList()) {
+      for (Path file : files.filter(path -> path.toString().endsWith("lost-update.finding")).toList()) {
         if (FindingFormat.decodeFinding(Files.readAllBytes(file))
             .counterexample()
             .failure()
