@@ -34,7 +34,7 @@ class TargetFailureIT {
     try (IsofarmProcess fuzz =
         startIsofarm(
             directory, "fuzz", campaign, "--seed", 5, "--operations", 500_000, "--out", "out")) {
-      await().atMost(TIMEOUT).ignoreExceptions().until(this::hasLostUpdate);
+      await().atMost(TIMEOUT).ignoreExceptions().until(this::hasSecondLostUpdate);
       fuzz.getHandle()
           .children()
           .filter(child -> child.info().commandLine().orElse("").contains("StandinMain"))
@@ -51,9 +51,11 @@ class TargetFailureIT {
     }
   }
 
-  private boolean hasLostUpdate() throws IOException {
+  /** Later writes of this seed make its first lost update ambiguous in the whole history. */
+  private boolean hasSecondLostUpdate() throws IOException {
     try (Stream<Path> files = Files.list(directory.resolve("out"))) {
-      for (Path file : files.filter(path -> path.toString().endsWith("lost-update.finding")).toList()) {
+      for (Path file :
+          files.filter(path -> path.toString().endsWith("lost-update.finding")).toList()) {
         if (FindingFormat.decodeFinding(Files.readAllBytes(file))
             .counterexample()
             .failure()
