@@ -77,17 +77,19 @@ public final class CaseAudit {
 
   /**
    * Returns the schedules that repeat the noise of the recording on a target without noise. A timer
-   * abort becomes a ROLLBACK, and a commit with an unknown outcome is tried with both outcomes.
+   * abort or a dropped connection becomes a ROLLBACK, and a commit with an unknown outcome is tried
+   * with both outcomes.
    */
   private List<List<JsonNode>> listRecordedOutcomes() {
     List<List<JsonNode>> schedules = new ArrayList<>(List.of(new ArrayList<>(steps)));
     for (int index = 0; index < steps.size(); index++) {
       String reply = steps.get(index).path("reply").asText();
-      if (reply.startsWith("-UNKNOWN") || reply.equals("-ABORTED timer expired")) {
+      boolean isUnanswered = reply.startsWith("-UNKNOWN") || reply.startsWith("-CLOSED");
+      if (isUnanswered || reply.equals("-ABORTED timer expired")) {
         ObjectNode rollback = steps.get(index).deepCopy();
         rollback.putArray("request").add("ROLLBACK");
         for (List<JsonNode> schedule : List.copyOf(schedules)) {
-          if (reply.startsWith("-UNKNOWN")) {
+          if (isUnanswered && getCommand(steps.get(index)).equals("COMMIT")) {
             schedules.add(new ArrayList<>(schedule));
           }
           schedule.set(index, rollback);
