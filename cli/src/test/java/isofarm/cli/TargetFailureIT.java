@@ -10,10 +10,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import isofarm.base.Json;
 import isofarm.cli.IsofarmProcess.Result;
 import isofarm.history.format.FindingFormat;
+import isofarm.history.format.ScheduleFormat;
+import isofarm.history.step.Action;
+import isofarm.history.step.Step;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,23 +52,23 @@ class TargetFailureIT {
               runIsofarm(directory, "check", "out/history.jsonl", "--model", "snapshot-isolation")
                   .stdout())
           .contains("lost-update");
+      assertThat(listActions(ScheduleFormat.readHistory(directory.resolve("out/history.jsonl"))))
+          .startsWith(
+              listActions(
+                  FindingFormat.readFinding(directory.resolve("out/1-lost-update.finding"))
+                      .counterexample()
+                      .steps()));
     }
+  }
+
+  private static Action[] listActions(List<Step> steps) {
+    return steps.stream().map(Step::action).toArray(Action[]::new);
   }
 
   /** Later writes of this seed make its first lost update ambiguous in the whole history. */
   private boolean hasSecondLostUpdate() throws IOException {
     try (Stream<Path> files = Files.list(directory.resolve("out"))) {
-      for (Path file :
-          files.filter(path -> path.toString().endsWith("lost-update.finding")).toList()) {
-        if (FindingFormat.decodeFinding(Files.readAllBytes(file))
-            .counterexample()
-            .failure()
-            .anomaly()
-            .equals("lost-update")) {
-          return true;
-        }
-      }
-      return false;
+      return files.filter(file -> file.toString().endsWith("lost-update.finding")).count() >= 2;
     }
   }
 

@@ -84,6 +84,12 @@ class CauseClassifierTest {
   }
 
   @Test
+  void crashUnderPlainTransactionsGetsNoNeed() throws Exception {
+    assertThat(classifyFailure(new TargetFailure.Crash("exit code 134"), Verb.COMMIT).key())
+        .isEqualTo("crash");
+  }
+
+  @Test
   void errorRepliesAreSeparatedByText() throws Exception {
     TargetFailure corrupt = new TargetFailure.ErrorReply("index corrupted");
     assertThat(classifyFailure(corrupt, Verb.DELETE).key())

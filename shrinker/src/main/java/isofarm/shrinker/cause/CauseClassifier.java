@@ -6,12 +6,14 @@ import isofarm.history.finding.Cause;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
+import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.cause.DeviationFinder.Deviation;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -19,6 +21,9 @@ import java.util.Set;
 
 /** Finds the {@link Cause} of counterexamples of one build. Thread-safe. */
 public final class CauseClassifier {
+  /** 40 statements: several times as many as a reduced crash has. */
+  private static final int PLAIN_TRANSACTION_COUNT = 10;
+
   private final ConsistencyModel model;
   private final List<String> tasks;
   private final Baseline baseline = new Baseline();
@@ -39,6 +44,9 @@ public final class CauseClassifier {
       throws InterruptedException {
     Failure failure = reduced.failure();
     Trace trace = recordWithoutRandomAborts(reduced, replayer);
+    if (failure instanceof TargetFailure.Crash && failsUnderPlainLoad(failure, trace, replayer)) {
+      return CauseFormatter.formatCause(failure, List.of());
+    }
     Optional<Cause> cause = classifyPhenomenon(failure, trace, replayer);
     if (cause.isPresent()) {
       return cause.get();
@@ -55,6 +63,39 @@ public final class CauseClassifier {
     // With less concurrency, the minimal schedule can show a phenomenon that was ambiguous.
     return classifyPhenomenon(failure, result.get().occurrence().trace(), replayer)
         .orElse(CauseFormatter.formatCause(failure, result.get().needs()));
+  }
+
+  private static Optional<Request> findBegin(Trace trace) {
+    return trace.getSteps().stream()
+        .filter(step -> step.hasVerb(Verb.BEGIN))
+        .map(Step::request)
+        .findFirst();
+  }
+
+  /**
+   * If any statement can crash the target by chance, every removal lowers the rate, and so every
+   * step would seem needed.
+   */
+  private boolean failsUnderPlainLoad(Failure failure, Trace trace, Replayer replayer)
+      throws InterruptedException {
+    Optional<Request> begin = findBegin(trace);
+    if (begin.isEmpty()) {
+      return false;
+    }
+    List<Step> steps = new ArrayList<>();
+    for (int index = 0; index < PLAIN_TRANSACTION_COUNT; index++) {
+      for (Request request :
+          List.of(
+              begin.get(),
+              new Request(Verb.GET, "k" + index, ""),
+              new Request(Verb.PUT, "k" + index, "1"),
+              Request.COMMIT)) {
+        steps.add(new Step(1, request, Reply.OK, 0));
+      }
+    }
+    return new Experiments(replayer, ReplayMode.ACCELERATED, Oracle.forFailure(failure, model))
+        .findHit(steps, 1)
+        .isPresent();
   }
 
   /** A random abort can add a phenomenon that the failure does not need. */
@@ -74,11 +115,7 @@ public final class CauseClassifier {
   /** Classifies the first phenomenon in {@code trace} that the build usually prevents. */
   private Optional<Cause> classifyPhenomenon(Failure failure, Trace trace, Replayer replayer)
       throws InterruptedException {
-    Optional<Request> begin =
-        trace.getSteps().stream()
-            .filter(step -> step.hasVerb(Verb.BEGIN))
-            .map(Step::request)
-            .findFirst();
+    Optional<Request> begin = findBegin(trace);
     if (!(failure instanceof Anomaly) || begin.isEmpty()) {
       return Optional.empty();
     }
