@@ -12,7 +12,7 @@ import java.util.Set;
 /**
  * Parses histories such as {@code 1:r:x 2:w:x:5 2:c 1:r:x:5 1:c}. A token is the session, a verb
  * and its arguments: r (key, result), l (locking read), w, a (key, element), d, s (start, end,
- * rows), c (commit), u (unknown commit), x (rollback). BEGIN is implicit.
+ * rows), c (commit), u (unknown commit), x (rollback). w0 and d0 affect no row. BEGIN is implicit.
  */
 final class Notation {
   private Notation() {}
@@ -42,9 +42,9 @@ final class Notation {
         switch (verb) {
           case "r" -> new Request(Verb.GET, first, "");
           case "l" -> new Request(Verb.GETFORUPDATE, first, "");
-          case "w" -> new Request(Verb.PUT, first, second);
+          case "w", "w0" -> new Request(Verb.PUT, first, second);
           case "a" -> new Request(Verb.APPEND, first, second + ",");
-          case "d" -> new Request(Verb.DELETE, first, "");
+          case "d", "d0" -> new Request(Verb.DELETE, first, "");
           case "s" -> new Request(Verb.SCAN, first, second);
           case "x" -> Request.ROLLBACK;
           default -> Request.COMMIT;
@@ -53,6 +53,7 @@ final class Notation {
         switch (verb) {
           case "r", "l" -> arguments.size() < 2 ? Reply.NIL : new Reply.Value(second);
           case "s" -> new Reply.Rows(arguments.subList(2, arguments.size()));
+          case "w0", "d0" -> Reply.UNCHANGED;
           case "u" -> new Reply.Failure("UNKNOWN timeout");
           default -> Reply.OK;
         };

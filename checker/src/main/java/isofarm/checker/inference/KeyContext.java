@@ -152,16 +152,25 @@ final class KeyContext {
         }
         return;
       }
-      boolean isPhantom =
-          getAntiDependencyType(previous) != EdgeType.RW
-              || getAntiDependencyType(read) != EdgeType.RW;
-      reportViolation(
-          isPhantom ? Violation.CHANGED_RESCAN : Violation.CHANGED_REREAD, previous, read);
+      reportViolation(classifyChangedRead(previous, read), previous, read);
     }
     lastResult = result;
     externalReads.add(read);
     externalVersions.add(version);
     externalUpdates.add(update);
+  }
+
+  private Violation classifyChangedRead(int previous, int read) {
+    if (history.isUnchangedWrite(
+        history.getTransaction(previous), history.getOperation(previous))) {
+      return history.getValue(previous) == NONE
+          ? Violation.READ_AFTER_DELETE
+          : Violation.READ_AFTER_PUT;
+    }
+    return getAntiDependencyType(previous) == EdgeType.RW
+            && getAntiDependencyType(read) == EdgeType.RW
+        ? Violation.CHANGED_REREAD
+        : Violation.CHANGED_RESCAN;
   }
 
   /** Orders the external reads by version, for the three getters below. Returns their number. */

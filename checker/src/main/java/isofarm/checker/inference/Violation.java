@@ -20,9 +20,11 @@ public enum Violation {
    * that permit phantoms permit this too: the delete may have found no row, and so locked none.
    */
   READ_AFTER_DELETE("internal"),
+  /** A put that affected no row, and its transaction's later read of another state. */
+  READ_AFTER_PUT("internal"),
   /**
-   * A delete as above, its transaction's later append, and a read that shows that the append
-   * extended a value.
+   * A delete as in {@link #READ_AFTER_DELETE}, its transaction's later append, and a read that
+   * shows that the append extended a value.
    */
   APPEND_AFTER_DELETE("internal"),
   /**
@@ -63,7 +65,11 @@ public enum Violation {
   public boolean isForbiddenBy(ModelRules rules) {
     return switch (this) {
       case CHANGED_REREAD -> rules.includesAntiDependency(EdgeType.RW);
-      case CHANGED_RESCAN, READ_AFTER_DELETE, APPEND_AFTER_DELETE, APPEND_AFTER_READ ->
+      case CHANGED_RESCAN,
+          READ_AFTER_DELETE,
+          READ_AFTER_PUT,
+          APPEND_AFTER_DELETE,
+          APPEND_AFTER_READ ->
           rules.includesAntiDependency(EdgeType.PREDICATE_RW);
       default -> true;
     };

@@ -163,6 +163,8 @@ public final class ProofText {
           case "dirty-update" -> first + " did not commit, yet a committed append follows its own";
           case "internal" -> "The read does not reflect the earlier writes of " + first;
           case "read-after-delete" -> first + " read a value after it deleted the key";
+          case "read-after-put" ->
+              first + " did not read the value of its own put, which affected no row";
           case "append-after-delete" ->
               "The append extended a value that " + first + " had deleted";
           case "append-after-read" ->

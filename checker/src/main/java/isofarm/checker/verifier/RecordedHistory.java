@@ -31,6 +31,9 @@ interface RecordedHistory {
    */
   Optional<Scan> findScan(long id, int operation);
 
+  /** Returns whether an existing read operation is a write that affected no row. */
+  boolean isUnchangedWrite(long id, int operation);
+
   @Nullable Summary findTransaction(long id);
 
   /** Rejects an {@code id} that names no transaction. */

@@ -1,5 +1,7 @@
 package isofarm.checker.verifier;
 
+import isofarm.checker.verifier.RecordedHistory.Scan;
+import isofarm.checker.verifier.RecordedHistory.Summary;
 import isofarm.history.proof.Observation;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
@@ -72,7 +74,7 @@ final class RecordedSteps implements RecordedHistory {
   private static void addAccesses(
       Transaction transaction, String key, boolean includesReads, List<Observation> accesses) {
     for (int index = 0; index < transaction.operations().size(); index++) {
-      Statement operation = transaction.operations().get(index);
+      Statement operation = transaction.operations().get(index).toEffect();
       Verb verb = operation.request().verb();
       if ((includesReads || verb.isWrite()) && coversKey(operation, key)) {
         accesses.add(
@@ -117,5 +119,10 @@ final class RecordedSteps implements RecordedHistory {
           new Observation(id, operation, request.verb(), cells.get(index), cells.get(index + 1)));
     }
     return Optional.of(new Scan(request, rows));
+  }
+
+  @Override
+  public boolean isUnchangedWrite(long id, int operation) {
+    return transactions.getTransaction(id).operations().get(operation).isUnchangedWrite();
   }
 }

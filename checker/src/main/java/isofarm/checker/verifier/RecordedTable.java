@@ -1,5 +1,7 @@
 package isofarm.checker.verifier;
 
+import isofarm.checker.verifier.RecordedHistory.Scan;
+import isofarm.checker.verifier.RecordedHistory.Summary;
 import isofarm.history.proof.Observation;
 import isofarm.history.table.History;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -76,5 +78,10 @@ final class RecordedTable implements RecordedHistory {
                     && scan.rows().get(0).operation() == operation)
         .map(scan -> new Scan(scan.request(), scan.rows()))
         .findFirst();
+  }
+
+  @Override
+  public boolean isUnchangedWrite(long id, int operation) {
+    return history.isUnchangedWrite(transactionOfId.get(id), operation);
   }
 }

@@ -14,11 +14,13 @@ import java.util.Objects;
 
 /** Verifies a violation that has no cycle. */
 final class WitnessVerifier {
+  private final RecordedHistory history;
   private final KeyEvidence evidence;
   private final Anomaly anomaly;
 
   WitnessVerifier(KeyIndex keys, Anomaly anomaly) {
     this.anomaly = anomaly;
+    history = keys.getHistory();
     evidence = new KeyEvidence(keys, anomaly.proof().observations());
   }
 
@@ -30,10 +32,8 @@ final class WitnessVerifier {
           case "intermediate-read" -> hasForm("G1b", "wwr") && showsIntermediateRead();
           case "dirty-update" -> hasForm("dirty-update", "wwr") && showsDirtyUpdate();
           case "internal" -> hasForm("internal", "wr") && showsInternal() && hasWrittenValue();
-          case "read-after-delete" ->
-              hasForm("internal", "wr")
-                  && showsInternal()
-                  && !hasWrittenValue()
+          case "read-after-delete", "read-after-put" ->
+              showsInvisibleWrite(model)
                   && forbidsPhantoms(model)
                   && forbidsPhantoms(anomaly.weakestViolatedModel());
           case "append-after-delete", "append-after-read" ->
@@ -106,6 +106,15 @@ final class WitnessVerifier {
 
   private boolean showsInternal() {
     return precedes(getCited(0), getCited(1)) && !evidence.reflectsOwnWrites(getCited(1));
+  }
+
+  private boolean showsInvisibleWrite(ConsistencyModel model) {
+    if (anomaly.anomaly().equals("read-after-delete") != (getCited(0).value() == null)) {
+      return false;
+    }
+    return history.isUnchangedWrite(getCited(0).transaction(), getCited(0).operation())
+        ? hasForm("internal", "rr") && showsChangedReread(model)
+        : hasForm("internal", "wr") && showsInternal() && !hasWrittenValue();
   }
 
   private boolean hasWrittenValue() {

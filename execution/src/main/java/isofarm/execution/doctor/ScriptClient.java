@@ -87,7 +87,7 @@ final class ScriptClient {
   void expectReply(int session, Request request, Reply expected)
       throws RuleViolation, InterruptedException {
     Reply reply = callStatement(session, request);
-    if (!reply.equals(expected)) {
+    if (!reply.equals(expected) && !(request.verb().isWrite() && reply.equals(Reply.UNCHANGED))) {
       throw createViolation(request, describeReply(expected), reply);
     }
   }

@@ -85,7 +85,8 @@ public final class JepsenWriter {
   private String formatOperations(Event event) {
     boolean hasResults = event.isCompletion() && event.transaction().isCommitted();
     StringJoiner operations = new StringJoiner(" ", "[", "]");
-    for (Statement operation : event.transaction().operations()) {
+    for (Statement statement : event.transaction().operations()) {
+      Statement operation = statement.toEffect();
       Request request = operation.request();
       String key = formatAtom(request.first());
       if (request.verb() == Verb.APPEND) {

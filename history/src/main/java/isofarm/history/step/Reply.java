@@ -7,6 +7,9 @@ public sealed interface Reply {
   Reply OK = new Status("OK");
   Reply NIL = new Nil();
 
+  /** A PUT or DELETE that affected no row, because the key had the requested state already. */
+  Reply UNCHANGED = new Status("OK 0 rows");
+
   /** The connection was lost or closed before the reply. The session number is not used again. */
   Reply CLOSED = new Failure("CLOSED");
 

@@ -3,6 +3,7 @@ package isofarm.history.table;
 import isofarm.history.proof.Observation;
 import isofarm.history.step.Outcome;
 import isofarm.history.step.Verb;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -38,6 +39,9 @@ public final class History {
   private int transactionCount;
   private int committedCount;
   private final BitSet partialTransactions = new BitSet();
+
+  /** Holds the transaction in the high half and the operation in the low half. */
+  private final LongOpenHashSet unchangedWrites = new LongOpenHashSet();
 
   private int[] accessTransactions = new int[INITIAL_CAPACITY];
   private int[] accessOperations = new int[INITIAL_CAPACITY];
@@ -122,6 +126,11 @@ public final class History {
   /** Records that a write of the transaction that is being added may have had no effect. */
   void markPartial() {
     partialTransactions.set(transactionCount);
+  }
+
+  /** Records that a read of the transaction that is being added is a write of no row. */
+  void markUnchangedWrite(int operation) {
+    unchangedWrites.add((long) transactionCount << Integer.SIZE | operation);
   }
 
   /** Declares that the values of {@code key} are strings, which appends extend. */
@@ -249,6 +258,11 @@ public final class History {
     return partialTransactions.get(transaction);
   }
 
+  /** Returns whether {@code operation} of {@code transaction} is a write that affected no row. */
+  public boolean isUnchangedWrite(int transaction, int operation) {
+    return unchangedWrites.contains((long) transaction << Integer.SIZE | operation);
+  }
+
   public int getAccessStart(int transaction) {
     return transaction == 0 ? 0 : accessEnds[transaction - 1];
   }
@@ -259,6 +273,11 @@ public final class History {
 
   public int getAccessCount() {
     return accessCount;
+  }
+
+  /** Returns the index of the operation of {@code access} in its transaction. */
+  public int getOperation(int access) {
+    return accessOperations[access];
   }
 
   public int getTransaction(int access) {

@@ -93,7 +93,8 @@ public final class StepTabulator {
   }
 
   private void classifyKeys(Transaction transaction) {
-    for (Statement operation : transaction.operations()) {
+    for (Statement statement : transaction.operations()) {
+      Statement operation = statement.toEffect();
       Verb verb = operation.request().verb();
       if (verb == Verb.SCAN || (verb.isRead() && !transaction.isCommitted())) {
         continue;
@@ -133,7 +134,11 @@ public final class StepTabulator {
     List<Statement> operations = transaction.operations();
     Set<KeyState> deletedKeys = null;
     for (int index = 0; index < operations.size(); index++) {
-      Statement operation = operations.get(index);
+      Statement statement = operations.get(index);
+      if (statement.isUnchangedWrite()) {
+        history.markUnchangedWrite(index);
+      }
+      Statement operation = statement.toEffect();
       Request request = operation.request();
       if (request.verb().isWrite()) {
         addWrite(index, operation);
@@ -164,7 +169,8 @@ public final class StepTabulator {
    */
   private Set<KeyState> listDeletedKeys(List<Statement> operations) {
     Set<KeyState> accessedKeys = new LinkedHashSet<>();
-    for (Statement operation : operations) {
+    for (Statement statement : operations) {
+      Statement operation = statement.toEffect();
       if (operation.request().verb() != Verb.SCAN) {
         addIfDeleted(keyOfStep[operation.stepIndex()], accessedKeys);
       } else if (operation.reply() instanceof Reply.Rows rows) {

@@ -25,7 +25,9 @@ final class ReplyShapes {
       if (!(reply instanceof Reply.Value || reply instanceof Reply.Nil)) {
         throw createViolation(verb.name(), "a bulk string or nil", reply);
       }
-    } else if (verb != Verb.COMMIT && !reply.equals(Reply.OK)) {
+    } else if (verb != Verb.COMMIT
+        && !reply.equals(Reply.OK)
+        && !((verb == Verb.PUT || verb == Verb.DELETE) && reply.equals(Reply.UNCHANGED))) {
       // Any reply to COMMIT is allowed: all but +OK and -ABORTED mean an unknown outcome.
       throw createViolation(verb.name(), "+OK", reply);
     }
