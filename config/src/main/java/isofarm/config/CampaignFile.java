@@ -21,6 +21,7 @@ public final class CampaignFile {
           "target",
           "isolation",
           "model",
+          "faults",
           "sessions",
           "duration",
           "drain_timeout",
@@ -50,7 +51,11 @@ public final class CampaignFile {
     YamlSection root = YamlSection.readFile(file, KEYS);
     Path directory = requireNonNull(file.toAbsolutePath().normalize().getParent());
     TargetSpec target =
-        TargetSection.readTarget(root.requireSection("target", TargetSection.KEYS), directory);
+        TargetSection.readTarget(
+            root.requireSection("target", TargetSection.KEYS),
+            directory,
+            root.readList("faults", FaultType::parseName));
+    PlaceholderRules.checkFaults(root, target);
     IsolationLevel isolation = root.requireValue("isolation", IsolationLevel::parseName);
     if (isolation == IsolationLevel.REPEATABLE_READ && target.protocol() == Protocol.RESP) {
       throw root.describeKeyError(

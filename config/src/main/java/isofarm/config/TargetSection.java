@@ -3,21 +3,18 @@ package isofarm.config;
 import isofarm.base.InvalidInputException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Reads the {@code target} section of a campaign file. */
 final class TargetSection {
-  private static final Pattern MISSPELLED_DATA_DIRECTORY =
-      Pattern.compile("(?<!\\$)\\{(data-?dir|data[-_]?directory|DATA_?DIR)}");
 
   static final List<String> KEYS =
       List.of(
           "protocol",
+          "nodes",
+          "cores",
           "command",
           "env",
           "bin_dir",
@@ -30,7 +27,7 @@ final class TargetSection {
 
   private TargetSection() {}
 
-  static TargetSpec readTarget(YamlSection section, Path fileDirectory) {
+  static TargetSpec readTarget(YamlSection section, Path fileDirectory, List<FaultType> faults) {
     Optional<Path> bundle =
         section.findValue("bundle", text -> resolveExistingPath(fileDirectory, text));
     Path directory = bundle.filter(Files::isDirectory).orElse(fileDirectory);
@@ -54,8 +51,12 @@ final class TargetSection {
                 .findValue("stop_timeout", ScalarParsers::parseTimeout)
                 .orElse(TargetSpec.DEFAULT_STOP_TIMEOUT),
             section.findValue("max_instances", ScalarParsers::parseCount).orElse(null),
-            bundle.map(Path::toString).orElse(null));
+            bundle.map(Path::toString).orElse(null),
+            section.findValue("nodes", ScalarParsers::parseCount).orElse(1),
+            section.findValue("cores", ScalarParsers::parseCount).orElse(null),
+            faults);
     validateTarget(section, target);
+    PlaceholderRules.checkTarget(section, target);
     return target;
   }
 
@@ -76,21 +77,9 @@ final class TargetSection {
           "command",
           "neither command nor env contains \"{port}\", so the target cannot learn its port");
     }
-    rejectMisspelledPlaceholder(section, "command", target.command());
-    rejectMisspelledPlaceholder(section, "env", target.env().values());
     if (target.binDir() != null || !target.settings().isEmpty()) {
       throw section.describeKeyError(
           target.binDir() != null ? "bin_dir" : "settings", "applies only to SQL protocols");
-    }
-  }
-
-  /** Passed on literally, such a word would make all instances share one directory. */
-  private static void rejectMisspelledPlaceholder(
-      YamlSection section, String key, Collection<String> words) {
-    Matcher matcher = MISSPELLED_DATA_DIRECTORY.matcher(String.join(" ", words));
-    if (matcher.find()) {
-      throw section.describeKeyError(
-          key, "unknown placeholder " + matcher.group() + "; expected {data_dir}");
     }
   }
 

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * @param settings server settings of a SQL target
  * @param maxInstances the limit on simultaneous instances per worker; null means no limit
  * @param bundle the directory or archive that {@code submit} ships to the workers
+ * @param nodes how many processes of the command make up one instance
+ * @param cores the cores of one instance; null lets isofarm choose
+ * @param faults the faults that the target promises to tolerate
  */
 public record TargetSpec(
     Protocol protocol,
@@ -30,10 +33,19 @@ public record TargetSpec(
     Duration statementTimeout,
     Duration stopTimeout,
     @Nullable Integer maxInstances,
-    @Nullable String bundle) {
+    @Nullable String bundle,
+    int nodes,
+    @Nullable Integer cores,
+    List<FaultType> faults) {
   public static final Duration DEFAULT_START_TIMEOUT = Duration.ofSeconds(60);
   public static final Duration DEFAULT_STATEMENT_TIMEOUT = Duration.ofSeconds(10);
   public static final Duration DEFAULT_STOP_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Applies the defaults of the components that format 1 lacks. */
+  public TargetSpec {
+    nodes = Math.max(1, nodes);
+    faults = requireNonNullElse(faults, List.<FaultType>of()).stream().distinct().sorted().toList();
+  }
 
   /** Returns a RESP target with default settings that starts in the current directory. */
   public static TargetSpec forCommand(List<String> command) {
@@ -48,7 +60,10 @@ public record TargetSpec(
         DEFAULT_STATEMENT_TIMEOUT,
         DEFAULT_STOP_TIMEOUT,
         null,
-        null);
+        null,
+        1,
+        null,
+        List.of());
   }
 
   /** Returns the number of a worker's slots that one instance occupies. */
@@ -74,6 +89,27 @@ public record TargetSpec(
         statementTimeout,
         stopTimeout,
         maxInstances,
-        null);
+        null,
+        nodes,
+        cores,
+        faults);
+  }
+
+  public TargetSpec withNodesAndFaults(int nodeCount, List<FaultType> faultTypes) {
+    return new TargetSpec(
+        protocol,
+        command,
+        directory,
+        env,
+        binDir,
+        settings,
+        startTimeout,
+        statementTimeout,
+        stopTimeout,
+        maxInstances,
+        bundle,
+        nodeCount,
+        cores,
+        faultTypes);
   }
 }

@@ -8,6 +8,7 @@ import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
+import isofarm.target.Driver;
 import isofarm.target.Feature;
 import isofarm.target.Instance;
 import isofarm.target.TargetFailureException;
@@ -29,7 +30,7 @@ public final class Executor {
   /** How many stalls without a reply in between are resolved before they count as a hang. */
   private static final int MAX_CONSECUTIVE_STALLS = 2;
 
-  private final Instance instance;
+  private final Driver driver;
   private final StatementSource source;
   private final Sessions sessions;
   private final QuiescenceDetector detector;
@@ -52,20 +53,20 @@ public final class Executor {
 
   /** Creates an executor that uses and trains {@code timeout} if the target has no wait probe. */
   public Executor(Instance instance, StatementSource source, AdaptiveTimeout timeout) {
-    this.instance = instance;
+    driver = instance.getDriver();
     this.source = source;
-    sessions = new Sessions(instance);
+    sessions = new Sessions(driver);
     detector =
-        instance.getInfo().features().contains(Feature.WAITS)
-            ? new ProbingDetector(instance, sessions, source)
-            : new TimeoutDetector(instance, sessions, source, timeout);
+        driver.getInfo().features().contains(Feature.WAITS)
+            ? new ProbingDetector(driver, sessions, source)
+            : new TimeoutDetector(driver, sessions, source, timeout);
   }
 
   /** Connects {@code sessionNumbers} in order, without recording a step. A failure ends the run. */
   public void openSessions(Collection<Integer> sessionNumbers) throws InterruptedException {
     try {
       for (int session : sessionNumbers) {
-        instance.openSession(session);
+        driver.openSession(session);
       }
     } catch (TargetFailureException e) {
       terminalFailure = e.getFailure();
@@ -182,7 +183,7 @@ public final class Executor {
       }
     } else if (sessions.getOutstanding().isEmpty()) {
       // The target may have crashed after its last reply.
-      instance.checkHealth();
+      driver.checkHealth();
       isFinished = true;
     } else {
       awaitBlockedStatements();
@@ -199,13 +200,13 @@ public final class Executor {
     } else if (action instanceof Action.Disconnect) {
       sessions.closeSession(sessions.getSession(session));
     } else if (action instanceof Action.Connect connect && connect.node() == 1) {
-      instance.openSession(session);
+      driver.openSession(session);
     } else {
       throw new InvalidInputException("the target does not support the step " + action);
     }
     // The round trip lets the target notice a closed connection, and shows a crash that a timer
     // caused.
-    instance.checkHealth();
+    driver.checkHealth();
     detector.awaitWakeUps(stepIndex);
     recordReplies();
   }
@@ -215,16 +216,16 @@ public final class Executor {
     if (sessions.getOutstanding().size() > 1) {
       source.acceptSlowDeadlock();
     }
-    if (sessions.pollReplies(instance.getStatementTimeout().toNanos())) {
+    if (sessions.pollReplies(driver.getStatementTimeout().toNanos())) {
       consecutiveStallCount = 0;
       return;
     }
-    instance.checkHealth();
+    driver.checkHealth();
     List<Session> waiters = sessions.getOutstanding();
     Session latest = waiters.get(waiters.size() - 1);
     if (!sessions.hasPossibleHolder(latest) || ++consecutiveStallCount > MAX_CONSECUTIVE_STALLS) {
       throw TargetFailureException.forTimeout(
-          latest.request.verb().name(), instance.getStatementTimeout());
+          latest.request.verb().name(), driver.getStatementTimeout());
     }
     // Any of the waiters may be deadlocked, so all but the earliest are cancelled. A sole waiter is
     // too.
@@ -250,7 +251,7 @@ public final class Executor {
     }
     answered.clear();
     if (hasLostConnection) {
-      instance.checkHealth();
+      driver.checkHealth();
     }
   }
 

@@ -2,7 +2,7 @@ package isofarm.execution;
 
 import isofarm.history.step.Reply;
 import isofarm.history.step.Verb;
-import isofarm.target.Instance;
+import isofarm.target.Driver;
 import isofarm.target.TargetFailureException;
 import isofarm.target.WaitGraph;
 import java.util.List;
@@ -21,7 +21,7 @@ final class ProbingDetector implements QuiescenceDetector {
   private static final long STALE_HOLDER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long SHORT_DEADLOCK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private final Instance instance;
+  private final Driver driver;
   private final Sessions sessions;
   private final StatementSource source;
   private final ProbeDelay probeDelay;
@@ -33,12 +33,12 @@ final class ProbingDetector implements QuiescenceDetector {
   /** False once the target has kept naming a holder whose transaction had ended. */
   private boolean hasAccurateHolders = true;
 
-  ProbingDetector(Instance instance, Sessions sessions, StatementSource source) {
+  ProbingDetector(Driver driver, Sessions sessions, StatementSource source) {
     this.source = source;
-    this.instance = instance;
+    this.driver = driver;
     this.sessions = sessions;
-    probeDelay = new ProbeDelay(instance.getPollResolution().toNanos());
-    statementTimeoutNanos = instance.getStatementTimeout().toNanos();
+    probeDelay = new ProbeDelay(driver.getPollResolution().toNanos());
+    statementTimeoutNanos = driver.getStatementTimeout().toNanos();
     deadlockTimeoutNanos = statementTimeoutNanos;
   }
 
@@ -91,14 +91,14 @@ final class ProbingDetector implements QuiescenceDetector {
     long startNanos = System.nanoTime();
     for (int probeCount = 1; ; probeCount++) {
       long elapsedNanos = System.nanoTime() - startNanos;
-      WaitGraph graph = instance.probeWaits();
+      WaitGraph graph = driver.probeWaits();
       probeDelay.recordProbe(System.nanoTime() - startNanos - elapsedNanos);
       Session running = findRunningSession(graph);
       Session victim = running == null ? findDeadlockVictim(graph) : null;
       if (running == null && victim == null && !awaitsStaleHolder(graph, elapsedNanos)) {
         return true;
       }
-      if (victim != null && instance.resolveDeadlock(victim.number)) {
+      if (victim != null && driver.resolveDeadlock(victim.number)) {
         awaitVictimReply(victim);
         return false;
       }
@@ -111,7 +111,7 @@ final class ProbingDetector implements QuiescenceDetector {
       }
       if (running != null && elapsedNanos > statementTimeoutNanos) {
         throw TargetFailureException.forTimeout(
-            running.request.verb().name(), instance.getStatementTimeout());
+            running.request.verb().name(), driver.getStatementTimeout());
       }
       if (victim != null && elapsedNanos > deadlockTimeoutNanos) {
         deadlockTimeoutNanos = Math.min(deadlockTimeoutNanos, SHORT_DEADLOCK_TIMEOUT_NANOS);
@@ -160,7 +160,7 @@ final class ProbingDetector implements QuiescenceDetector {
     while (victim.isOutstanding) {
       if (!sessions.pollReplies(statementTimeoutNanos)) {
         throw TargetFailureException.forTimeout(
-            "a cancelled " + victim.request.verb(), instance.getStatementTimeout());
+            "a cancelled " + victim.request.verb(), driver.getStatementTimeout());
       }
     }
   }

@@ -2,14 +2,14 @@ package isofarm.execution;
 
 import isofarm.history.step.Reply;
 import isofarm.history.step.Verb;
-import isofarm.target.Instance;
+import isofarm.target.Driver;
 import isofarm.target.ReplyConsumer;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The sessions of a run: sends their requests and collects their replies. */
 final class Sessions implements ReplyConsumer {
-  private final Instance instance;
+  private final Driver driver;
   private final StatementValidator validator;
 
   /** Indexed by session number. */
@@ -21,9 +21,9 @@ final class Sessions implements ReplyConsumer {
   /** The sessions with an unrecorded reply, in session order. */
   private final List<Session> answered = new ArrayList<>();
 
-  Sessions(Instance instance) {
-    this.instance = instance;
-    validator = new StatementValidator(instance.getInfo());
+  Sessions(Driver driver) {
+    this.driver = driver;
+    validator = new StatementValidator(driver.getInfo());
   }
 
   Session getSession(int number) {
@@ -65,7 +65,7 @@ final class Sessions implements ReplyConsumer {
     }
     session.isRaced = release.raced();
     session.releaseNanos = System.nanoTime();
-    instance.sendRequest(session.number, release.request());
+    driver.sendRequest(session.number, release.request());
     session.isOutstanding = true;
     session.state.acceptRequest(release.request());
     outstanding.add(session);
@@ -73,12 +73,12 @@ final class Sessions implements ReplyConsumer {
 
   /** Collects replies, waiting up to {@code timeoutNanos}, and returns whether there was one. */
   boolean pollReplies(long timeoutNanos) throws InterruptedException {
-    return instance.pollReplies(timeoutNanos, this);
+    return driver.pollReplies(timeoutNanos, this);
   }
 
   /** Closes the connection of {@code session}, which cancels its outstanding statement, if any. */
   void closeSession(Session session) throws InterruptedException {
-    instance.closeSession(session.number);
+    driver.closeSession(session.number);
     if (session.isOutstanding) {
       acceptReply(session.number, Reply.CLOSED);
     } else {

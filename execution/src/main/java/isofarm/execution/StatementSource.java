@@ -20,6 +20,9 @@ public interface StatementSource {
 
   void acceptReply(int session, Reply reply);
 
+  /** Called before the first release if the target has several nodes or lists faults. */
+  default void acceptFaultState(FaultState state) {}
+
   /**
    * Reports that the target left a deadlock to a timeout, so that a source may avoid further ones.
    */

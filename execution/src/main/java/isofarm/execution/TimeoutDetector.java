@@ -2,7 +2,7 @@ package isofarm.execution;
 
 import isofarm.history.step.Reply;
 import isofarm.history.step.Verb;
-import isofarm.target.Instance;
+import isofarm.target.Driver;
 import isofarm.target.TargetFailureException;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class TimeoutDetector implements QuiescenceDetector {
   private static final int MIN_PING_COUNT = 2;
 
-  private final Instance instance;
+  private final Driver driver;
   private final Sessions sessions;
   private final StatementSource source;
   private final long resolutionNanos;
@@ -26,12 +26,12 @@ final class TimeoutDetector implements QuiescenceDetector {
   private int currentStepIndex = -1;
 
   TimeoutDetector(
-      Instance instance, Sessions sessions, StatementSource source, AdaptiveTimeout timeout) {
+      Driver driver, Sessions sessions, StatementSource source, AdaptiveTimeout timeout) {
     this.timeout = timeout;
-    this.instance = instance;
+    this.driver = driver;
     this.sessions = sessions;
     this.source = source;
-    resolutionNanos = instance.getPollResolution().toNanos();
+    resolutionNanos = driver.getPollResolution().toNanos();
   }
 
   @Override
@@ -59,13 +59,13 @@ final class TimeoutDetector implements QuiescenceDetector {
   private void awaitReleasedStatement(Session released) throws InterruptedException {
     Verb verb = released.state.getStatementVerb();
     if (!sessions.hasPossibleHolder(released)) {
-      if (!awaitReply(released, instance.getStatementTimeout().toNanos())) {
+      if (!awaitReply(released, driver.getStatementTimeout().toNanos())) {
         throw TargetFailureException.forTimeout(
-            released.request.verb().name(), instance.getStatementTimeout());
+            released.request.verb().name(), driver.getStatementTimeout());
       }
     } else if (!awaitReply(released, getTimeoutNanos(released))) {
       // A target that was descheduled answers PING only once it runs again.
-      instance.checkHealth();
+      driver.checkHealth();
       if (!awaitReply(released, timeout.getTimeoutNanos(verb) / 2)) {
         return;
       }
@@ -95,7 +95,7 @@ final class TimeoutDetector implements QuiescenceDetector {
       if (pingCount >= MIN_PING_COUNT && System.nanoTime() - deadlineNanos >= 0) {
         return false;
       }
-      instance.checkHealth();
+      driver.checkHealth();
     }
     return true;
   }
@@ -130,7 +130,7 @@ final class TimeoutDetector implements QuiescenceDetector {
   private long getTimeoutNanos(Session session) {
     Verb verb = session.state.getStatementVerb();
     return source.isReplyDue(session.number)
-        ? Math.min(timeout.getDueReplyTimeoutNanos(verb), instance.getStatementTimeout().toNanos())
+        ? Math.min(timeout.getDueReplyTimeoutNanos(verb), driver.getStatementTimeout().toNanos())
         : timeout.getTimeoutNanos(verb);
   }
 

@@ -39,7 +39,10 @@ public final class TestTargets {
         statementTimeout,
         LONG_TIMEOUT,
         null,
-        null);
+        null,
+        1,
+        null,
+        List.of());
   }
 
   /** Returns a {@link ThreadedServer} with {@code properties} such as {@code waits=true}. */

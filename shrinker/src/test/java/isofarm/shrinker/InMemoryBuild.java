@@ -21,6 +21,7 @@ import isofarm.standin.engine.Bug;
 import isofarm.standin.engine.EngineKind;
 import isofarm.standin.server.Database;
 import isofarm.standin.server.Feature;
+import isofarm.target.Instance;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -35,7 +36,7 @@ final class InMemoryBuild implements Replayer {
   private SplittableRandom random = new SplittableRandom(1);
   private double timerAbortProbability;
   private int parallelism = 1;
-  private InMemoryInstance reusedInstance;
+  private InMemoryDriver reusedDriver;
 
   InMemoryBuild(EngineKind engine, Set<Bug> bugs) {
     this.engine = engine;
@@ -76,16 +77,16 @@ final class InMemoryBuild implements Replayer {
     return ConsistencyModel.parseName(getIsolation().toString());
   }
 
-  InMemoryInstance startInstance() {
-    return new InMemoryInstance(
+  InMemoryDriver startInstance() {
+    return new InMemoryDriver(
         new Database(engine, bugs, EnumSet.allOf(Feature.class), "in-memory", random.split()),
         () -> random.nextDouble() < timerAbortProbability);
   }
 
   @Override
   public CompletableFuture<Replay> replaySchedule(List<Step> schedule, ReplayMode mode) {
-    if (mode == ReplayMode.FRESH || reusedInstance == null || !reusedInstance.resetData()) {
-      reusedInstance = startInstance();
+    if (mode == ReplayMode.FRESH || reusedDriver == null || !reusedDriver.resetData()) {
+      reusedDriver = startInstance();
     }
     try {
       return CompletableFuture.completedFuture(replayWithoutDelay(schedule));
@@ -100,7 +101,7 @@ final class InMemoryBuild implements Replayer {
     Step noSleep = new Step(0, new Action.Sleep(0), Reply.OK, 0);
     Replay replay =
         ScheduleReplay.replaySchedule(
-            reusedInstance,
+            new Instance(reusedDriver),
             schedule.stream()
                 .map(step -> step.action() instanceof Action.Sleep ? noSleep : step)
                 .toList(),
@@ -111,7 +112,13 @@ final class InMemoryBuild implements Replayer {
         steps.set(index, schedule.get(replay.sourceIndexes()[index]));
       }
     }
-    return replay.withSteps(steps);
+    return new Replay(
+        steps,
+        replay.sourceIndexes(),
+        replay.firstDivergentStep(),
+        replay.failures(),
+        replay.isComplete(),
+        "in-memory log");
   }
 
   @Override

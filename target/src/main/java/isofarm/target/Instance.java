@@ -1,82 +1,53 @@
 package isofarm.target;
 
-import isofarm.history.step.Request;
+import isofarm.target.process.TargetProcess;
 import java.nio.file.Path;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One running database, as the executor sees it. Sessions are numbered from 1, connect on first use
- * and have at most one outstanding request. One thread uses an instance at a time.
- *
- * <p>A method that talks to the database throws {@link TargetFailureException} if the database has
- * crashed, has hung or breaks its protocol. The loss of a single connection is not a failure: it is
- * the reply {@link Reply#CLOSED}.
- */
-public interface Instance extends AutoCloseable {
-  TargetInfo getInfo();
+/** One running database. One thread uses an instance at a time. */
+public final class Instance implements AutoCloseable {
+  private final Driver driver;
+  private final @Nullable TargetProcess process;
 
-  /** Returns how long a statement may take while it is not waiting for a lock. */
-  Duration getStatementTimeout();
-
-  /** Opens the connection of {@code session} unless it is open. */
-  default void openSession(int session) throws InterruptedException {}
-
-  /** Sends {@code request} without waiting for its reply. */
-  void sendRequest(int session, Request request) throws InterruptedException;
-
-  /**
-   * Passes the replies that have arrived to {@code consumer}. If there are none, waits up to {@code
-   * timeoutNanos} for the first.
-   *
-   * @return whether there was a reply
-   */
-  boolean pollReplies(long timeoutNanos, ReplyConsumer consumer) throws InterruptedException;
-
-  /** Returns the time to which {@link #pollReplies} rounds a shorter, nonzero timeout up. */
-  default Duration getPollResolution() {
-    return Duration.ZERO;
+  /** Creates an instance of a database whose processes isofarm does not control. */
+  public Instance(Driver driver) {
+    this(driver, null);
   }
 
-  /** Returns the sessions that wait for a lock now. Requires {@link Feature#WAITS}. */
-  WaitGraph probeWaits() throws InterruptedException;
-
-  /**
-   * Aborts the blocked statement of {@code victim}, which is on a wait-for cycle, if this database
-   * leaves deadlocks to its client. The statement's reply then arrives as any other.
-   *
-   * @return false if the database resolves deadlocks itself
-   */
-  default boolean resolveDeadlock(int victim) throws InterruptedException {
-    return false;
+  public Instance(Driver driver, @Nullable TargetProcess process) {
+    this.driver = driver;
+    this.process = process;
   }
 
-  /** Closes the connection of {@code session}. Its outstanding request gets no reply. */
-  void closeSession(int session) throws InterruptedException;
+  public Driver getDriver() {
+    return driver;
+  }
 
-  /** Returns normally if the database is running and answers within the statement timeout. */
-  void checkHealth() throws InterruptedException;
+  public TargetInfo getInfo() {
+    return driver.getInfo();
+  }
 
-  /**
-   * Ends all transactions and removes all keys, after which every session number is unused again. A
-   * RESP target without RESET keeps its keys, and later requests go to a new key range.
-   *
-   * @return false if that is unsupported or unsafe now; the instance must then be closed
-   */
-  boolean resetData() throws InterruptedException;
-
-  /** Returns the SQL text that {@code request} runs as, or null if the protocol is not SQL. */
-  default @Nullable String formatSql(Request request) {
-    return null;
+  /** See {@link Driver#resetData}. */
+  public boolean resetData() throws InterruptedException {
+    return driver.resetData();
   }
 
   /** Returns the end of the database's standard output and standard error. */
-  String readLog();
+  public String readLog() {
+    return process == null ? "" : process.readLog();
+  }
 
   /** Returns the directory with the database's files, or null for an attached server. */
-  @Nullable Path getDataDirectory();
+  public @Nullable Path getDataDirectory() {
+    return process == null ? null : process.getDataDirectory();
+  }
 
-  /** Stops the database's processes and removes its directory. */
+  /** Stops the database's processes and removes their directories. */
   @Override
-  void close();
+  public void close() {
+    driver.close();
+    if (process != null) {
+      process.close();
+    }
+  }
 }

@@ -2,7 +2,7 @@ package isofarm.target;
 
 import isofarm.history.step.Reply;
 
-/** Receives the replies of an {@link Instance}. */
+/** Receives the replies of a {@link Driver}. */
 @FunctionalInterface
 public interface ReplyConsumer {
   void acceptReply(int session, Reply reply);

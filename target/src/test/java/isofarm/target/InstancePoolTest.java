@@ -45,7 +45,10 @@ class InstancePoolTest {
             timeout,
             timeout,
             maxInstances,
-            null);
+            null,
+            1,
+            null,
+            List.of());
     return new Target(spec, this::startFakeInstance, () -> {});
   }
 
@@ -55,17 +58,18 @@ class InstancePoolTest {
     }
     String build = "start " + startCount.incrementAndGet();
     peakCount.accumulateAndGet(runningCount.incrementAndGet(), Math::max);
-    return (Instance)
-        Proxy.newProxyInstance(
-            getClass().getClassLoader(),
-            new Class<?>[] {Instance.class},
-            (proxy, method, arguments) ->
-                switch (method.getName()) {
-                  case "getInfo" -> new TargetInfo(build, Set.of(Feature.RESET), List.of(), 1);
-                  case "resetData" -> true;
-                  case "close" -> runningCount.decrementAndGet();
-                  default -> throw new UnsupportedOperationException(method.getName());
-                });
+    return new Instance(
+        (Driver)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Driver.class},
+                (proxy, method, arguments) ->
+                    switch (method.getName()) {
+                      case "getInfo" -> new TargetInfo(build, Set.of(Feature.RESET), List.of(), 1);
+                      case "resetData" -> true;
+                      case "close" -> runningCount.decrementAndGet();
+                      default -> throw new UnsupportedOperationException(method.getName());
+                    }));
   }
 
   @Test

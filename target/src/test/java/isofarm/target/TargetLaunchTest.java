@@ -46,7 +46,10 @@ class TargetLaunchTest {
         Duration.ofSeconds(60),
         Duration.ofMillis(300),
         null,
-        null);
+        null,
+        1,
+        null,
+        List.of());
   }
 
   private Target openWrapper(String script) {
@@ -152,7 +155,7 @@ class TargetLaunchTest {
   void commandMayLeaveItsServerInTheBackground() throws Exception {
     try (Target target = openWrapper("setsid \"$@\" & echo $! >> pids")) {
       try (Instance instance = target.startInstance()) {
-        instance.checkHealth();
+        instance.getDriver().checkHealth();
       }
       assertThat(hasRunningProcess()).isFalse();
     }
@@ -206,7 +209,7 @@ class TargetLaunchTest {
           Socket connection = foreign.accept();
           Instance instance = start.get()) {
         assertThat(connection.getInputStream().readAllBytes()).isEmpty();
-        instance.checkHealth();
+        instance.getDriver().checkHealth();
       }
     }
   }

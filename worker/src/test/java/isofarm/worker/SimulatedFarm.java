@@ -22,7 +22,7 @@ import isofarm.base.TimeSource;
 import isofarm.config.Campaign;
 import isofarm.config.CampaignFile;
 import isofarm.coordinator.InMemoryCoordinator;
-import isofarm.shrinker.InMemoryInstance;
+import isofarm.shrinker.InMemoryDriver;
 import isofarm.standin.engine.Bug;
 import isofarm.standin.engine.EngineKind;
 import isofarm.standin.server.Database;
@@ -185,10 +185,11 @@ final class SimulatedFarm implements TimeSource, AutoCloseable {
 
   private Instance startInstance() {
     SplittableRandom engineRandom = new SplittableRandom(startCount.incrementAndGet());
-    return new InMemoryInstance(
-        new Database(
-            EngineKind.SNAPSHOT, bugs, EnumSet.allOf(Feature.class), "in-memory", engineRandom),
-        () -> false);
+    return new Instance(
+        new InMemoryDriver(
+            new Database(
+                EngineKind.SNAPSHOT, bugs, EnumSet.allOf(Feature.class), "in-memory", engineRandom),
+            () -> false));
   }
 
   private Object sendRequest(Method method, Object[] arguments) throws Throwable {

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import isofarm.base.EnumNames;
 import isofarm.benchmarks.search.mutant.Fault;
-import isofarm.benchmarks.search.mutant.MutantInstance;
+import isofarm.benchmarks.search.mutant.MutantDriver;
 import isofarm.benchmarks.search.mutant.Trigger;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
@@ -13,6 +13,7 @@ import isofarm.config.SearchSettings;
 import isofarm.config.SessionRange;
 import isofarm.config.TargetSpec;
 import isofarm.standin.StandinCommand;
+import isofarm.target.Instance;
 import isofarm.target.InstanceFactory;
 import isofarm.target.Target;
 import isofarm.target.Targets;
@@ -49,7 +50,7 @@ public record Subject(
                 "mutants",
                 false,
                 createMutantCampaign(fault, trigger),
-                () -> new MutantInstance(fault, trigger)));
+                () -> new Instance(new MutantDriver(fault, trigger))));
       }
     }
     return subjects;

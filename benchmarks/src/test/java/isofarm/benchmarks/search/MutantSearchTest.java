@@ -3,7 +3,7 @@ package isofarm.benchmarks.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.benchmarks.search.mutant.Fault;
-import isofarm.benchmarks.search.mutant.MutantInstance;
+import isofarm.benchmarks.search.mutant.MutantDriver;
 import isofarm.benchmarks.search.mutant.Trigger;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.RunParameters;
@@ -12,6 +12,7 @@ import isofarm.history.step.Verb;
 import isofarm.search.RunListener;
 import isofarm.search.RunResult;
 import isofarm.search.SeedRunner;
+import isofarm.target.Driver;
 import isofarm.target.Instance;
 import isofarm.target.TargetFailureException;
 import java.lang.reflect.InvocationHandler;
@@ -117,7 +118,7 @@ class MutantSearchTest {
 
   @Test
   void reportsFailureThatFollowsAClearing() throws Exception {
-    Instance mutant = new MutantInstance(Fault.COMMIT_MISSES_WRITE, Trigger.NEVER);
+    Driver mutant = new MutantDriver(Fault.COMMIT_MISSES_WRITE, Trigger.NEVER);
     InvocationHandler hangsAtDelete =
         (proxy, method, arguments) -> {
           if (method.getName().equals("sendRequest")
@@ -132,9 +133,10 @@ class MutantSearchTest {
 
     RunResult result =
         SeedRunner.runSeed(
-            (Instance)
-                Proxy.newProxyInstance(
-                    getClass().getClassLoader(), new Class<?>[] {Instance.class}, hangsAtDelete),
+            new Instance(
+                (Driver)
+                    Proxy.newProxyInstance(
+                        getClass().getClassLoader(), new Class<?>[] {Driver.class}, hangsAtDelete)),
             Duration.ZERO,
             Subject.listMutants(List.of(Trigger.NEVER)).get(0).campaign(),
             1,

@@ -129,11 +129,13 @@ class SqlAdapterIT {
     callRequest(2, new Request(Verb.PUT, "other", "1"));
     callRequest(1, new Request(Verb.APPEND, "k", "2,"));
     sendBlockedRequest(2, new Request(Verb.APPEND, "k", "3,", 1));
-    instance.sendRequest(1, Request.COMMIT);
+    instance.getDriver().sendRequest(1, Request.COMMIT);
     Reply[] replies = new Reply[3];
     while (replies[1] == null || replies[2] == null) {
       assertThat(
-              instance.pollReplies(TIMEOUT.toNanos(), (session, reply) -> replies[session] = reply))
+              instance
+                  .getDriver()
+                  .pollReplies(TIMEOUT.toNanos(), (session, reply) -> replies[session] = reply))
           .isTrue();
     }
     boolean isAborted = Reply.isAborted(replies[2]);
@@ -152,7 +154,7 @@ class SqlAdapterIT {
     callRequest(1, new Request(Verb.PUT, "x", "1"));
     callRequest(2, new Request(Verb.PUT, "y", "2"));
     sendBlockedRequest(2, new Request(Verb.PUT, "x", "3"));
-    instance.closeSession(2);
+    instance.getDriver().closeSession(2);
     callRequest(3, BEGIN);
     assertThat(callRequest(3, new Request(Verb.APPEND, "y", "4,"))).isEqualTo(Reply.OK);
     assertThat(readKey(3, "y")).isEqualTo(new Reply.Value("4,"));
@@ -187,7 +189,7 @@ class SqlAdapterIT {
     root.onExit().join();
     try {
       assertThat(callRequest(1, Request.COMMIT)).isEqualTo(Reply.CLOSED);
-      assertThatThrownBy(instance::checkHealth)
+      assertThatThrownBy(instance.getDriver()::checkHealth)
           .isInstanceOf(TargetFailureException.class)
           .hasMessage("the target exited with code 137 (signal 9)");
       assertThat(instance.resetData()).isFalse();
@@ -204,18 +206,18 @@ class SqlAdapterIT {
   }
 
   private static Reply callRequest(int session, Request request) throws InterruptedException {
-    instance.sendRequest(session, request);
+    instance.getDriver().sendRequest(session, request);
     List<Reply> replies = new ArrayList<>();
-    instance.pollReplies(TIMEOUT.toNanos(), (number, reply) -> replies.add(reply));
+    instance.getDriver().pollReplies(TIMEOUT.toNanos(), (number, reply) -> replies.add(reply));
     assertThat(replies).hasSize(1);
     return replies.get(0);
   }
 
   private static void sendBlockedRequest(int session, Request request) throws InterruptedException {
-    instance.sendRequest(session, request);
+    instance.getDriver().sendRequest(session, request);
     await()
         .pollInSameThread()
         .atMost(TIMEOUT)
-        .until(() -> instance.probeWaits().isWaiting(session));
+        .until(() -> instance.getDriver().probeWaits().isWaiting(session));
   }
 }

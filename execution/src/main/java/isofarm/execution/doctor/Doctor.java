@@ -57,7 +57,7 @@ public final class Doctor {
 
       checkRules(RequiredRules.listTransactionRules(campaign.search().sessions().maximum()));
       boolean runsTransactions = checks.stream().allMatch(check -> check.problem() == null);
-      if (first instanceof RawCommandSupport) {
+      if (first.getDriver() instanceof RawCommandSupport) {
         checkRules(RequiredRules.listWireRules());
       }
       checkRules(info.features().stream().sorted().map(FeatureRules::getRule).toList());

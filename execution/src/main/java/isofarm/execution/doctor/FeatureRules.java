@@ -118,7 +118,7 @@ final class FeatureRules {
         }
       }
       client.expectReply(holder, Request.ROLLBACK, Reply.OK);
-      if (client.getInstance().probeWaits().isWaiting(waiter)) {
+      if (client.getInstance().getDriver().probeWaits().isWaiting(waiter)) {
         throw new RuleViolation(
             "WAITS still listed the waiter after the holder's ROLLBACK had returned", false);
       }
@@ -131,12 +131,12 @@ final class FeatureRules {
   private static boolean isBlocked(ScriptClient client, int session, Request request)
       throws RuleViolation, InterruptedException {
     Instance instance = client.getInstance();
-    instance.sendRequest(session, request);
-    long deadlineNanos = System.nanoTime() + instance.getStatementTimeout().toNanos();
+    instance.getDriver().sendRequest(session, request);
+    long deadlineNanos = System.nanoTime() + instance.getDriver().getStatementTimeout().toNanos();
     while (System.nanoTime() - deadlineNanos < 0) {
       if (client.pollReply(session, PROBE_INTERVAL) != null) {
         return false;
-      } else if (instance.probeWaits().isWaiting(session)) {
+      } else if (instance.getDriver().probeWaits().isWaiting(session)) {
         return true;
       }
     }

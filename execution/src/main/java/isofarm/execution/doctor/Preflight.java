@@ -87,7 +87,7 @@ public final class Preflight {
       throws InterruptedException {
     try {
       for (int count = 0; count < sessionCount; count++) {
-        client.getInstance().openSession(client.openSession());
+        client.getInstance().getDriver().openSession(client.openSession());
       }
     } catch (TargetFailureException e) {
       throw e.getFailure() instanceof TargetFailure.ErrorReply

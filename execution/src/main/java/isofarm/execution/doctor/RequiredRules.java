@@ -107,7 +107,8 @@ final class RequiredRules {
 
   private static void checkLetterCase(ScriptClient client)
       throws RuleViolation, InterruptedException {
-    Reply reply = ((RawCommandSupport) client.getInstance()).callRawCommand(List.of("pInG"));
+    Reply reply =
+        ((RawCommandSupport) client.getInstance().getDriver()).callRawCommand(List.of("pInG"));
     if (!reply.equals(new Reply.Status("PONG"))) {
       throw new RuleViolation(
           "pInG returned " + ScriptClient.describeReply(reply) + "; expected +PONG", false);

@@ -54,7 +54,7 @@ final class ScriptClient {
 
   void closeSession(int session) throws InterruptedException {
     openSessions.remove(session);
-    instance.closeSession(session);
+    instance.getDriver().closeSession(session);
   }
 
   Request createBegin() {
@@ -100,15 +100,15 @@ final class ScriptClient {
   }
 
   Reply callStatement(int session, Request request) throws InterruptedException {
-    instance.sendRequest(session, request);
+    instance.getDriver().sendRequest(session, request);
     return awaitReply(session, request);
   }
 
   Reply awaitReply(int session, Request request) throws InterruptedException {
-    Reply reply = pollReply(session, instance.getStatementTimeout());
+    Reply reply = pollReply(session, instance.getDriver().getStatementTimeout());
     if (reply == null) {
       throw TargetFailureException.forTimeout(
-          request.verb().name(), instance.getStatementTimeout());
+          request.verb().name(), instance.getDriver().getStatementTimeout());
     }
     return reply;
   }
@@ -116,7 +116,7 @@ final class ScriptClient {
   @Nullable Reply pollReply(int session, Duration timeout) throws InterruptedException {
     boolean hasReply = true;
     while (hasReply && !replies.containsKey(session)) {
-      hasReply = instance.pollReplies(timeout.toNanos(), replies::put);
+      hasReply = instance.getDriver().pollReplies(timeout.toNanos(), replies::put);
     }
     return replies.remove(session);
   }

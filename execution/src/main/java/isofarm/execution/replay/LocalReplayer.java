@@ -86,7 +86,8 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
               ? ScheduleReplay.replaySchedule(instance, schedule, ReplayObserver.NONE)
               : replayWithTrainedTimeout(instance, schedule);
       isReusable = replay.isComplete();
-      if (instance.formatSql(Request.COMMIT) == null || schedule.size() > MAX_STEPS_WITH_SQL) {
+      if (instance.getDriver().formatSql(Request.COMMIT) == null
+          || schedule.size() > MAX_STEPS_WITH_SQL) {
         return replay;
       }
       return replay.withSteps(ScheduleReplay.attachSql(instance, replay.steps()));

@@ -11,13 +11,13 @@ import isofarm.config.TargetSpec;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
+import isofarm.target.Driver;
 import isofarm.target.Feature;
 import isofarm.target.Instance;
 import isofarm.target.ReplyConsumer;
 import isofarm.target.TargetFailureException;
 import isofarm.target.TargetInfo;
 import isofarm.target.WaitGraph;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -45,12 +45,12 @@ class PreflightTest {
           ConsistencyModel.SERIALIZABLE);
 
   /** Applies each write at once, and passes each reply through {@code fault}. */
-  private static final class MapInstance implements Instance {
+  private static final class MapDriver implements Driver {
     private final NavigableMap<String, String> rows;
     private final BiFunction<Request, Reply, Reply> fault;
     private final Map<Integer, Reply> replies = new HashMap<>();
 
-    MapInstance(Comparator<String> order, BiFunction<Request, Reply, Reply> fault) {
+    MapDriver(Comparator<String> order, BiFunction<Request, Reply, Reply> fault) {
       rows = new TreeMap<>(order);
       this.fault = fault;
     }
@@ -108,21 +108,11 @@ class PreflightTest {
     }
 
     @Override
-    public String readLog() {
-      return "";
-    }
-
-    @Override
-    public Path getDataDirectory() {
-      return null;
-    }
-
-    @Override
     public void close() {}
   }
 
   private static Instance createCollatedInstance(UnaryOperator<String> sortKey) {
-    return new MapInstance(Comparator.comparing(sortKey), (request, reply) -> reply);
+    return new Instance(new MapDriver(Comparator.comparing(sortKey), (request, reply) -> reply));
   }
 
   @Test
@@ -159,7 +149,9 @@ class PreflightTest {
   @Test
   void levelThatIsAlwaysRefusedIsInvalidInput() {
     Instance instance =
-        new MapInstance(Comparator.naturalOrder(), (request, reply) -> new Reply.Failure("ERR no"));
+        new Instance(
+            new MapDriver(
+                Comparator.naturalOrder(), (request, reply) -> new Reply.Failure("ERR no")));
 
     assertThatThrownBy(() -> Preflight.checkInstance(instance, CAMPAIGN))
         .isInstanceOf(InvalidInputException.class)
@@ -192,7 +184,8 @@ class PreflightTest {
   void bugIsLeftToTheCampaign(BiFunction<Request, Reply, Reply> bug) {
     assertThatCode(
             () ->
-                Preflight.checkInstance(new MapInstance(Comparator.naturalOrder(), bug), CAMPAIGN))
+                Preflight.checkInstance(
+                    new Instance(new MapDriver(Comparator.naturalOrder(), bug)), CAMPAIGN))
         .doesNotThrowAnyException();
   }
 }

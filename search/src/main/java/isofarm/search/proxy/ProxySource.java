@@ -115,7 +115,7 @@ public final class ProxySource implements StatementSource, AutoCloseable {
     if (client.session != Client.UNNUMBERED) {
       scheduler.removeClient(client);
       try {
-        instance.closeSession(client.session);
+        instance.getDriver().closeSession(client.session);
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
       }

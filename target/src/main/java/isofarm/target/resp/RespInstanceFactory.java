@@ -2,6 +2,7 @@ package isofarm.target.resp;
 
 import isofarm.base.InconclusiveException;
 import isofarm.config.TargetSpec;
+import isofarm.target.Driver;
 import isofarm.target.Instance;
 import isofarm.target.InstanceFactory;
 import isofarm.target.process.DirectoryInitializer;
@@ -28,7 +29,9 @@ public final class RespInstanceFactory implements InstanceFactory {
         spec.command(),
         DirectoryInitializer.EMPTY,
         (process, timeout) ->
-            connectInstance(process.getAddress(), process, timeout, spec.statementTimeout()));
+            new Instance(
+                connectDriver(process.getAddress(), process, timeout, spec.statementTimeout()),
+                process));
   }
 
   /** Connects to a server that the user started; with {@code resetsData}, removes its keys. */
@@ -37,7 +40,8 @@ public final class RespInstanceFactory implements InstanceFactory {
       throws InterruptedException {
     String name = address.getHostString() + ":" + address.getPort();
     try {
-      Instance instance = connectInstance(address, null, statementTimeout, statementTimeout);
+      Instance instance =
+          new Instance(connectDriver(address, null, statementTimeout, statementTimeout));
       if (resetsData && !instance.resetData()) {
         instance.close();
         throw new InconclusiveException(
@@ -51,7 +55,7 @@ public final class RespInstanceFactory implements InstanceFactory {
     }
   }
 
-  private static Instance connectInstance(
+  private static Driver connectDriver(
       InetSocketAddress address,
       @Nullable TargetProcess process,
       Duration readinessTimeout,
@@ -61,7 +65,7 @@ public final class RespInstanceFactory implements InstanceFactory {
     try {
       ControlConnection control = new ControlConnection(client, process, statementTimeout);
       control.checkReadiness(readinessTimeout);
-      return new RespInstance(client, control, control.readInfo(), process, statementTimeout);
+      return new RespDriver(client, control, control.readInfo(), process, statementTimeout);
     } catch (IOException | InterruptedException | RuntimeException e) {
       client.close();
       throw e;

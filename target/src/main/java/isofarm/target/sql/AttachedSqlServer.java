@@ -19,7 +19,7 @@ public final class AttachedSqlServer implements InstanceFactory {
   private final Endpoint endpoint;
   private final Duration statementTimeout;
   private final boolean resetsData;
-  private @Nullable SqlInstance latestInstance;
+  private @Nullable SqlDriver latestDriver;
 
   /**
    * Creates a factory for the server at {@code endpoint}.
@@ -49,22 +49,22 @@ public final class AttachedSqlServer implements InstanceFactory {
   /** Closes the previous instance, whose open transactions would block TRUNCATE. */
   @Override
   public synchronized Instance startInstance() throws InterruptedException {
-    if (latestInstance != null) {
-      latestInstance.close();
+    if (latestDriver != null) {
+      latestDriver.close();
     }
-    SqlInstance instance = connectInstance();
-    latestInstance = instance;
-    if (resetsData ? instance.resetData() : !instance.hasRows()) {
-      return instance;
+    SqlDriver driver = connectDriver();
+    latestDriver = driver;
+    if (resetsData ? driver.resetData() : !driver.hasRows()) {
+      return new Instance(driver);
     }
-    instance.close();
+    driver.close();
     throw new InconclusiveException(
         "table " + SqlSchema.TABLE + " of " + endpoint + " has rows; --reset removes them");
   }
 
-  private SqlInstance connectInstance() throws InterruptedException {
+  private SqlDriver connectDriver() throws InterruptedException {
     try {
-      return SqlInstance.openInstance(database, endpoint, null, statementTimeout);
+      return SqlDriver.openDriver(database, endpoint, null, statementTimeout);
     } catch (SQLException e) {
       throw new InconclusiveException(
           "cannot attach to "

@@ -39,8 +39,10 @@ public final class SqlInstanceFactory implements InstanceFactory {
   public Instance startInstance() throws InterruptedException {
     return startServer(
         process ->
-            SqlInstance.openInstance(
-                database, servers.getEndpoint(process), process, statementTimeout));
+            new Instance(
+                SqlDriver.openDriver(
+                    database, servers.getEndpoint(process), process, statementTimeout),
+                process));
   }
 
   /**

@@ -10,10 +10,11 @@ import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
-import isofarm.shrinker.InMemoryInstance;
+import isofarm.shrinker.InMemoryDriver;
 import isofarm.standin.engine.EngineKind;
 import isofarm.standin.server.Database;
 import isofarm.standin.server.Feature;
+import isofarm.target.Driver;
 import isofarm.target.Instance;
 import isofarm.target.Target;
 import isofarm.worker.load.StartConcurrency;
@@ -76,8 +77,8 @@ class SlotInstancesTest {
   private Instance startInstance() throws InterruptedException {
     Thread.sleep(10L * startingCount.incrementAndGet());
     startingCount.decrementAndGet();
-    Instance engine =
-        new InMemoryInstance(
+    Driver engine =
+        new InMemoryDriver(
             new Database(
                 EngineKind.SNAPSHOT,
                 Set.of(),
@@ -85,16 +86,17 @@ class SlotInstancesTest {
                 "",
                 new SplittableRandom(1)),
             () -> false);
-    return (Instance)
-        Proxy.newProxyInstance(
-            Instance.class.getClassLoader(),
-            new Class<?>[] {Instance.class},
-            (proxy, method, arguments) -> {
-              if (method.getName().equals("sendRequest")) {
-                Thread.sleep(1);
-                startingCountsAtRequests.add(startingCount.get());
-              }
-              return method.invoke(engine, arguments);
-            });
+    return new Instance(
+        (Driver)
+            Proxy.newProxyInstance(
+                Driver.class.getClassLoader(),
+                new Class<?>[] {Instance.class},
+                (proxy, method, arguments) -> {
+                  if (method.getName().equals("sendRequest")) {
+                    Thread.sleep(1);
+                    startingCountsAtRequests.add(startingCount.get());
+                  }
+                  return method.invoke(engine, arguments);
+                }));
   }
 }

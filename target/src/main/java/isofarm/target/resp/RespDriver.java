@@ -4,15 +4,14 @@ import isofarm.history.step.KeyPrefix;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
+import isofarm.target.Driver;
 import isofarm.target.Feature;
-import isofarm.target.Instance;
 import isofarm.target.RawCommandSupport;
 import isofarm.target.ReplyConsumer;
 import isofarm.target.SessionState;
 import isofarm.target.TargetInfo;
 import isofarm.target.WaitGraph;
 import isofarm.target.process.TargetProcess;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,7 +20,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A server that speaks the target protocol, with one connection per session. */
-final class RespInstance implements Instance, RawCommandSupport {
+final class RespDriver implements Driver, RawCommandSupport {
   private static final List<String> SESSION = List.of("SESSION");
 
   /** Bounds the data that accumulates in an instance without RESET. */
@@ -52,7 +51,7 @@ final class RespInstance implements Instance, RawCommandSupport {
 
   private record Session(int number, RespConnection connection, SessionState state) {}
 
-  RespInstance(
+  RespDriver(
       RespClient client,
       ControlConnection control,
       TargetInfo info,
@@ -260,23 +259,10 @@ final class RespInstance implements Instance, RawCommandSupport {
   }
 
   @Override
-  public String readLog() {
-    return process == null ? "" : process.readLog();
-  }
-
-  @Override
-  public @Nullable Path getDataDirectory() {
-    return process == null ? null : process.getDataDirectory();
-  }
-
-  @Override
   public void close() {
     if (process != null) {
       client.abortConnections();
     }
     client.close();
-    if (process != null) {
-      process.close();
-    }
   }
 }

@@ -7,12 +7,11 @@ import isofarm.standin.engine.Reply.Bulk;
 import isofarm.standin.engine.Reply.Line;
 import isofarm.standin.server.Database;
 import isofarm.standin.server.Session;
+import isofarm.target.Driver;
 import isofarm.target.Feature;
-import isofarm.target.Instance;
 import isofarm.target.ReplyConsumer;
 import isofarm.target.TargetInfo;
 import isofarm.target.WaitGraph;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -23,7 +22,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
 /** The stand-in's engine without a process or a socket, so that tests are seeded and fast. */
-public final class InMemoryInstance implements Instance {
+public final class InMemoryDriver implements Driver {
   private final Database database;
   private final BooleanSupplier isTimerAbortDue;
   private final Map<Integer, Session> sessions = new TreeMap<>();
@@ -32,7 +31,7 @@ public final class InMemoryInstance implements Instance {
   private final List<isofarm.standin.engine.Reply> controlReplies = new ArrayList<>();
   private final Session control;
 
-  public InMemoryInstance(Database database, BooleanSupplier isTimerAbortDue) {
+  public InMemoryDriver(Database database, BooleanSupplier isTimerAbortDue) {
     this.database = database;
     this.isTimerAbortDue = isTimerAbortDue;
     control = database.openSession(controlReplies::add);
@@ -111,16 +110,6 @@ public final class InMemoryInstance implements Instance {
     replies.clear();
     control.handleRequest(List.of("RESET"));
     return controlReplies.remove(0).equals(Line.OK);
-  }
-
-  @Override
-  public String readLog() {
-    return "in-memory log";
-  }
-
-  @Override
-  public Path getDataDirectory() {
-    return null;
   }
 
   @Override

@@ -4,12 +4,11 @@ import isofarm.benchmarks.search.mutant.Transaction.Outcome;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
+import isofarm.target.Driver;
 import isofarm.target.Feature;
-import isofarm.target.Instance;
 import isofarm.target.ReplyConsumer;
 import isofarm.target.TargetInfo;
 import isofarm.target.WaitGraph;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -19,10 +18,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** One mutant. It executes each request as it is sent, and has no pause points. */
-public final class MutantInstance implements Instance {
+public final class MutantDriver implements Driver {
   private static final TargetInfo INFO =
       new TargetInfo(
           "mutant",
@@ -36,7 +34,7 @@ public final class MutantInstance implements Instance {
   private final List<Transaction> waiters = new ArrayList<>();
   private final Map<Integer, Reply> replies = new LinkedHashMap<>();
 
-  public MutantInstance(Fault fault, Trigger trigger) {
+  public MutantDriver(Fault fault, Trigger trigger) {
     engine = new Engine(store, fault, trigger);
   }
 
@@ -135,16 +133,6 @@ public final class MutantInstance implements Instance {
   @Override
   public boolean resetData() {
     return false;
-  }
-
-  @Override
-  public String readLog() {
-    return "";
-  }
-
-  @Override
-  public @Nullable Path getDataDirectory() {
-    return null;
   }
 
   @Override

@@ -4,8 +4,8 @@ import isofarm.config.sql.SqlSchema;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
+import isofarm.target.Driver;
 import isofarm.target.Feature;
-import isofarm.target.Instance;
 import isofarm.target.ReplyConsumer;
 import isofarm.target.TargetFailureException;
 import isofarm.target.TargetInfo;
@@ -14,7 +14,6 @@ import isofarm.target.process.TargetProcess;
 import isofarm.target.sql.SqlSession.Completion;
 import isofarm.target.sql.dialect.Endpoint;
 import isofarm.target.sql.dialect.LockWait;
-import java.nio.file.Path;
 import java.sql.DatabaseMetaData;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -35,8 +34,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A SQL server, with one connection per session and a control connection. */
-final class SqlInstance implements Instance {
-  private static final Logger LOGGER = LoggerFactory.getLogger(SqlInstance.class);
+final class SqlDriver implements Driver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SqlDriver.class);
   private static final Reply DEADLOCK_VICTIM = new Reply.Failure(SqlSchema.DEADLOCK_VICTIM_REPLY);
 
   private final SqlDatabase database;
@@ -56,8 +55,8 @@ final class SqlInstance implements Instance {
 
   private boolean isClosed;
 
-  /** Creates the table and takes over {@code process}, which is null for an attached server. */
-  static SqlInstance openInstance(
+  /** Creates the table. {@code process} is null for an attached server. */
+  static SqlDriver openDriver(
       SqlDatabase database,
       Endpoint endpoint,
       @Nullable TargetProcess process,
@@ -67,14 +66,14 @@ final class SqlInstance implements Instance {
         new ControlConnection(database.dialect(), endpoint, process, statementTimeout);
     try {
       control.executeSql("CREATE TABLE", database.getSchema().createTable());
-      return new SqlInstance(database, endpoint, control, process, statementTimeout);
+      return new SqlDriver(database, endpoint, control, process, statementTimeout);
     } catch (SQLException | InterruptedException | RuntimeException e) {
       control.close();
       throw e;
     }
   }
 
-  private SqlInstance(
+  private SqlDriver(
       SqlDatabase database,
       Endpoint endpoint,
       ControlConnection control,
@@ -263,16 +262,6 @@ final class SqlInstance implements Instance {
   }
 
   @Override
-  public String readLog() {
-    return process == null ? "" : process.readLog();
-  }
-
-  @Override
-  public @Nullable Path getDataDirectory() {
-    return process == null ? null : process.getDataDirectory();
-  }
-
-  @Override
   public synchronized void close() {
     if (isClosed) {
       return;
@@ -283,9 +272,6 @@ final class SqlInstance implements Instance {
     }
     sessions.values().forEach(SqlSession::closeAsynchronously);
     control.close();
-    if (process != null) {
-      process.close();
-    }
   }
 
   /** On an attached server, deadlocked sessions would otherwise keep their locks. */

@@ -1,0 +1,76 @@
+package isofarm.config;
+
+import java.util.Collection;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Checks that the placeholders of a command agree with {@code target.nodes} and {@code faults}. */
+final class PlaceholderRules {
+  /** The number of links and their ports grows with the square of the node count. */
+  private static final int MAX_NODE_COUNT = 16;
+
+  /** Passed on literally, such a word would make all instances share one directory. */
+  private static final Pattern MISSPELLED_DATA_DIRECTORY =
+      Pattern.compile("(?<!\\$)\\{(data-?dir|data[-_]?directory|DATA_?DIR)}");
+
+  private static final Pattern PROXY = Pattern.compile("(?<!\\$)\\{prox(?:y|ies)(?::[^{}]*)?}");
+  private static final Pattern VALID_PROXY =
+      Pattern.compile("\\{(?:proxy|proxies(?=:[^:]*$)):([\\w.-]+)(?::([1-9]\\d{0,8}))?}");
+
+  private PlaceholderRules() {}
+
+  static void checkTarget(YamlSection section, TargetSpec target) {
+    if (target.nodes() > MAX_NODE_COUNT) {
+      throw section.describeKeyError(
+          "nodes", "expected at most " + MAX_NODE_COUNT + ", got " + target.nodes());
+    } else if (target.nodes() > 1 && target.command().isEmpty()) {
+      throw section.describeKeyError(
+          "nodes", "protocol " + target.protocol() + " has one node, got " + target.nodes());
+    }
+    checkWords(section, "command", target.command(), target);
+    checkWords(section, "env", target.env().values(), target);
+  }
+
+  private static void checkWords(
+      YamlSection section, String key, Collection<String> words, TargetSpec target) {
+    String text = String.join(" ", words);
+    Matcher misspelled = MISSPELLED_DATA_DIRECTORY.matcher(text);
+    if (misspelled.find()) {
+      throw section.describeKeyError(
+          key, "unknown placeholder " + misspelled.group() + "; expected {data_dir}");
+    }
+    for (Matcher proxy = PROXY.matcher(text); proxy.find(); ) {
+      Matcher parts = VALID_PROXY.matcher(proxy.group());
+      if (!parts.matches()) {
+        throw section.describeKeyError(
+            key,
+            "unknown placeholder %s; expected {proxy:NAME}, {proxy:NAME:NODE} with NODE from 1, or {proxies:NAME}"
+                .formatted(proxy.group()));
+      } else if (parts.group(2) != null && Integer.parseInt(parts.group(2)) > target.nodes()) {
+        throw section.describeKeyError(
+            key,
+            "%s names node %s, but target.nodes is %d"
+                .formatted(proxy.group(), parts.group(2), target.nodes()));
+      } else if (!joinWords(target).contains("{port:" + parts.group(1) + "}")) {
+        throw section.describeKeyError(
+            key,
+            "%s forwards to {port:%s}, which neither command nor env contains"
+                .formatted(proxy.group(), parts.group(1)));
+      }
+    }
+  }
+
+  /** A partition that no traffic crosses would let a campaign pass without testing anything. */
+  static void checkFaults(YamlSection root, TargetSpec target) {
+    if (target.faults().contains(FaultType.PARTITION)
+        && (target.nodes() == 1 || !PROXY.matcher(joinWords(target)).find())) {
+      throw root.describeKeyError(
+          "faults",
+          "partition requires target.nodes above 1, and a command whose nodes connect through {proxies:NAME} or {proxy:NAME}");
+    }
+  }
+
+  private static String joinWords(TargetSpec target) {
+    return String.join(" ", target.command()) + " " + String.join(" ", target.env().values());
+  }
+}

@@ -1,0 +1,75 @@
+package isofarm.target;
+
+import isofarm.history.step.Request;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The client sessions of a running database. Sessions are numbered from 1, connect on first use and
+ * have at most one outstanding request. One thread uses a driver at a time.
+ *
+ * <p>A method that talks to the database throws {@link TargetFailureException} if the database has
+ * crashed, has hung or breaks its protocol. The loss of a single connection is not a failure: it is
+ * the reply {@link Reply#CLOSED}.
+ */
+public interface Driver extends AutoCloseable {
+  TargetInfo getInfo();
+
+  /** Returns how long a statement may take while it is not waiting for a lock. */
+  Duration getStatementTimeout();
+
+  /** Opens the connection of {@code session} unless it is open. */
+  default void openSession(int session) throws InterruptedException {}
+
+  /** Sends {@code request} without waiting for its reply. */
+  void sendRequest(int session, Request request) throws InterruptedException;
+
+  /**
+   * Passes the replies that have arrived to {@code consumer}. If there are none, waits up to {@code
+   * timeoutNanos} for the first.
+   *
+   * @return whether there was a reply
+   */
+  boolean pollReplies(long timeoutNanos, ReplyConsumer consumer) throws InterruptedException;
+
+  /** Returns the time to which {@link #pollReplies} rounds a shorter, nonzero timeout up. */
+  default Duration getPollResolution() {
+    return Duration.ZERO;
+  }
+
+  /** Returns the sessions that wait for a lock now. Requires {@link Feature#WAITS}. */
+  WaitGraph probeWaits() throws InterruptedException;
+
+  /**
+   * Aborts the blocked statement of {@code victim}, which is on a wait-for cycle, if this database
+   * leaves deadlocks to its client. The statement's reply then arrives as any other.
+   *
+   * @return false if the database resolves deadlocks itself
+   */
+  default boolean resolveDeadlock(int victim) throws InterruptedException {
+    return false;
+  }
+
+  /** Closes the connection of {@code session}. Its outstanding request gets no reply. */
+  void closeSession(int session) throws InterruptedException;
+
+  /** Returns normally if the database is running and answers within the statement timeout. */
+  void checkHealth() throws InterruptedException;
+
+  /**
+   * Ends all transactions and removes all keys, after which every session number is unused again. A
+   * RESP target without RESET keeps its keys, and later requests go to a new key range.
+   *
+   * @return false if that is unsupported or unsafe now; the instance must then be closed
+   */
+  boolean resetData() throws InterruptedException;
+
+  /** Returns the SQL text that {@code request} runs as, or null if the protocol is not SQL. */
+  default @Nullable String formatSql(Request request) {
+    return null;
+  }
+
+  /** Closes every connection. */
+  @Override
+  void close();
+}
