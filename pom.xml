@@ -19,6 +19,7 @@
     <module>config</module>
     <module>history</module>
     <module>checker</module>
+    <module>shim</module>
     <module>standin</module>
     <module>target</module>
     <module>execution</module>
@@ -78,6 +79,11 @@
       <dependency>
         <groupId>isofarm</groupId>
         <artifactId>isofarm-checker</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>isofarm</groupId>
+        <artifactId>isofarm-shim</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -10,6 +10,10 @@
   <artifactId>isofarm-cli</artifactId>
 
   <dependencies>
+    <dependency>
+      <groupId>isofarm</groupId>
+      <artifactId>isofarm-shim</artifactId>
+    </dependency>
     <!-- First on the class path: its classes cannot be archived, and finding them opens each earlier jar. -->
     <dependency>
       <groupId>info.picocli</groupId>

@@ -1,0 +1,192 @@
+package isofarm.shim;
+
+import isofarm.shim.server.Encodable;
+import isofarm.shim.server.Line;
+import isofarm.shim.server.ReplySink;
+import isofarm.shim.server.RequestHandler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** One session and the thread that executes its statements, which starts with the first of them. */
+final class SessionThread extends Thread implements RequestHandler {
+  /** How long a disconnect delays other requests, so that its rollback precedes them. */
+  private static final long CLOSE_TIMEOUT_MILLIS = 50;
+
+  private record Statement(Command command, List<String> request) {}
+
+  private final StoreService service;
+  private final int sessionId;
+  private final ReplySink replySink;
+  private final StatementExecutor executor;
+
+  /** Keeps {@link #executingTransaction} open while another thread inspects or cancels it. */
+  private final Object callLock = new Object();
+
+  private volatile @Nullable Transaction executingTransaction;
+  private volatile @Nullable Statement nextStatement;
+  private volatile boolean isStarted;
+  private volatile boolean yieldsEnabled;
+  private volatile boolean isPaused;
+  private volatile boolean isClosed;
+  private @Nullable KernelThreadState kernelState;
+
+  SessionThread(StoreService service, int sessionId, ReplySink replySink) {
+    super("session-" + sessionId);
+    setDaemon(true);
+    this.service = service;
+    this.sessionId = sessionId;
+    this.replySink = replySink;
+    executor = new StatementExecutor(service.store, sessionId, this::setExecutingTransaction);
+  }
+
+  @Override
+  public int getSessionId() {
+    return sessionId;
+  }
+
+  @Override
+  public void handleRequest(List<String> request) {
+    Encodable reply;
+    try {
+      reply = startRequest(Command.parseRequest(request, service.features, isPaused), request);
+    } catch (IllegalArgumentException e) {
+      reply = new Line("-ERR " + e.getMessage());
+    }
+    if (reply != null) {
+      replySink.sendReply(reply);
+    }
+  }
+
+  /** Returns the reply, or null if this session's thread will send it. */
+  private @Nullable Encodable startRequest(Command command, List<String> request) {
+    Encodable reply = service.answerQuery(command, sessionId);
+    if (reply != null) {
+      return reply;
+    } else if (command == Command.YIELDS) {
+      yieldsEnabled = true;
+      return Line.OK;
+    }
+    boolean wasStarted = isStarted;
+    isStarted = true;
+    if (command == Command.RESUME) {
+      isPaused = false;
+    } else {
+      nextStatement = new Statement(command, request);
+    }
+    if (!wasStarted) {
+      start();
+    } else if (currentThread() != this) {
+      LockSupport.unpark(this);
+    }
+    return null;
+  }
+
+  @Override
+  public void run() {
+    try (KernelThreadState state = new KernelThreadState()) {
+      kernelState = state;
+      service.sessions.add(this);
+      while (!isClosed) {
+        Statement statement = nextStatement;
+        if (statement == null) {
+          LockSupport.park();
+        } else {
+          nextStatement = null;
+          replySink.sendReply(executor.executeStatement(statement.command(), statement.request()));
+        }
+      }
+      executor.executeStatement(Command.ROLLBACK, List.of());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      service.sessions.remove(this);
+    }
+  }
+
+  private void setExecutingTransaction(@Nullable Transaction transaction) {
+    executingTransaction = transaction;
+    if (transaction == null) {
+      synchronized (callLock) {
+        // A cancellation must not hit the rollback that follows it.
+        interrupted();
+      }
+    }
+  }
+
+  /** Replies {@code +YIELD pointName} and waits for {@code RESUME} or a disconnect. */
+  void pauseStatement(String pointName) {
+    Transaction transaction = executingTransaction;
+    if (!yieldsEnabled || isClosed) {
+      return;
+    }
+    setExecutingTransaction(null);
+    isPaused = true;
+    replySink.sendReply(new Line("+YIELD " + pointName));
+    while (isPaused && !isClosed) {
+      LockSupport.park();
+    }
+    setExecutingTransaction(transaction);
+  }
+
+  boolean isPaused() {
+    return isPaused;
+  }
+
+  @Override
+  public boolean isBlocked() {
+    if (executingTransaction == null || !service.features.contains(Feature.WAITS)) {
+      return false;
+    }
+    synchronized (callLock) {
+      Transaction transaction = executingTransaction;
+      // The last test excludes a thread that has meanwhile finished and sleeps on callLock.
+      return transaction != null
+          && kernelState != null
+          && (transaction.isWaitingForLock(this)
+              || (getState() == State.BLOCKED && service.hasPausedStatement()))
+          && kernelState.isSleeping()
+          && executingTransaction != null;
+    }
+  }
+
+  /** Returns the holders for the {@code WAITS} reply; none if the statement has ended. */
+  List<Integer> listLockHolders() {
+    synchronized (callLock) {
+      Transaction transaction = executingTransaction;
+      if (transaction == null) {
+        return List.of();
+      }
+      List<Integer> holderIds = transaction.listLockHolders();
+      return holderIds.isEmpty() ? List.of(StoreService.UNKNOWN_HOLDER) : holderIds;
+    }
+  }
+
+  /** Cancels a lock wait at once, and any other statement only if it does not finish in time. */
+  @Override
+  public void closeSession() {
+    boolean wasBlocked = isBlocked();
+    isClosed = true;
+    LockSupport.unpark(this);
+    if (wasBlocked) {
+      cancelStatement();
+    }
+    try {
+      join(CLOSE_TIMEOUT_MILLIS);
+    } catch (InterruptedException e) {
+      currentThread().interrupt();
+    }
+    cancelStatement();
+  }
+
+  private void cancelStatement() {
+    synchronized (callLock) {
+      Transaction transaction = executingTransaction;
+      if (transaction != null) {
+        transaction.cancelStatement(this);
+      }
+    }
+  }
+}

@@ -1,0 +1,157 @@
+package isofarm.shim;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import isofarm.shim.server.Encodable;
+import isofarm.shim.server.Line;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Turns one session's statements into calls on the store, and their results into replies. */
+final class StatementExecutor {
+  private final Store store;
+  private final int sessionId;
+
+  /** Receives the transaction before each call on it that may block, and null after the call. */
+  private final Consumer<@Nullable Transaction> callListener;
+
+  private @Nullable Transaction transaction;
+  private boolean isReadOnly;
+
+  StatementExecutor(Store store, int sessionId, Consumer<@Nullable Transaction> callListener) {
+    this.store = store;
+    this.sessionId = sessionId;
+    this.callListener = callListener;
+  }
+
+  Encodable executeStatement(Command command, List<String> request) {
+    try {
+      return dispatchStatement(command, request);
+    } catch (Exception | Error failure) { // The client needs a reply to a failed assertion too.
+      return new Line("-ERR " + failure);
+    }
+  }
+
+  private Encodable dispatchStatement(Command command, List<String> request) throws Exception {
+    String violation = findViolation(command, request);
+    if (violation != null) {
+      return new Line("-ERR " + violation);
+    }
+    try {
+      if (command == Command.ROLLBACK) {
+        rollBackTransaction();
+      } else if (transaction != null) {
+        return callTransaction(transaction, command, request);
+      } else if (command == Command.BEGIN) {
+        isReadOnly = Command.declaresReadOnly(request);
+        transaction =
+            store.beginTransaction(new TransactionOptions(sessionId, request.get(1), isReadOnly));
+      } else if (command == Command.MAINTAIN) {
+        store.runTask(request.get(1));
+      } else {
+        store.removeAllKeys();
+      }
+      return Line.OK;
+    } catch (Exception exception) {
+      return handleException(command, exception);
+    }
+  }
+
+  /** Returns why {@code request} is invalid in the session's state, or null if it is valid. */
+  private @Nullable String findViolation(Command command, List<String> request) {
+    boolean needsTransaction =
+        command != Command.BEGIN && command != Command.MAINTAIN && command != Command.RESET;
+    if (command != Command.ROLLBACK && needsTransaction != (transaction != null)) {
+      return command + (needsTransaction ? " outside" : " inside") + " a transaction";
+    } else if (isReadOnly && command.isWriteOrLock()) {
+      return command + " in a read-only transaction";
+    } else if (command == Command.BEGIN && !store.listLevels().contains(request.get(1))) {
+      return "level must be one of " + new TreeSet<>(store.listLevels()) + ": " + request.get(1);
+    } else if (command == Command.MAINTAIN && !store.listTasks().contains(request.get(1))) {
+      return "task must be one of " + store.listTasks() + ": " + request.get(1);
+    }
+    return null;
+  }
+
+  private Line handleException(Command command, Exception exception) throws Exception {
+    if (exception instanceof AbortedException || store.isAbort(exception)) {
+      rollBackTransaction();
+      // A store's own message tends to have addresses and ids, which differ between replays.
+      return new Line(
+          "-ABORTED "
+              + (exception instanceof AbortedException
+                  ? exception.getMessage()
+                  : exception.getClass().getSimpleName()));
+    } else if (command != Command.COMMIT) {
+      throw exception;
+    }
+    // The rollback only frees resources, so its result does not matter.
+    executeStatement(Command.ROLLBACK, List.of());
+    return new Line("-UNKNOWN " + exception);
+  }
+
+  private Encodable callTransaction(Transaction open, Command command, List<String> request)
+      throws Exception {
+    callListener.accept(open);
+    try {
+      return switch (command) {
+        case GET -> encodeValue(open.getValue(getBytes(request, 1)));
+        case GETFORUPDATE -> encodeValue(open.getValueForUpdate(getBytes(request, 1)));
+        case SCAN -> scanRange(open, request);
+        default -> {
+          executeUpdate(open, command, request);
+          yield Line.OK;
+        }
+      };
+    } finally {
+      callListener.accept(null);
+    }
+  }
+
+  private void executeUpdate(Transaction open, Command command, List<String> request)
+      throws Exception {
+    switch (command) {
+      case PUT -> open.putValue(getBytes(request, 1), getBytes(request, 2));
+      case APPEND -> open.appendValue(getBytes(request, 1), getBytes(request, 2));
+      case DELETE -> open.deleteKey(getBytes(request, 1));
+      case COMMIT -> {
+        open.commitTransaction();
+        transaction = null;
+      }
+      default -> throw new IllegalArgumentException("command is not an update: " + command);
+    }
+  }
+
+  private static Encodable scanRange(Transaction open, List<String> request) throws Exception {
+    List<String> keysAndValues = new ArrayList<>();
+    if (request.get(1).compareTo(request.get(2)) < 0) {
+      open.scanRange(
+          getBytes(request, 1),
+          getBytes(request, 2),
+          (key, value) -> {
+            keysAndValues.add(new String(key, ISO_8859_1));
+            keysAndValues.add(new String(value, ISO_8859_1));
+          });
+    }
+    return new BulkArray(keysAndValues);
+  }
+
+  private void rollBackTransaction() throws Exception {
+    Transaction open = transaction;
+    transaction = null;
+    if (open != null) {
+      open.rollBackTransaction();
+    }
+  }
+
+  private static Bulk encodeValue(byte @Nullable [] value) {
+    return new Bulk(value == null ? null : new String(value, ISO_8859_1));
+  }
+
+  private static byte[] getBytes(List<String> request, int index) {
+    return request.get(index).getBytes(ISO_8859_1);
+  }
+}

@@ -1,0 +1,49 @@
+package isofarm.shim;
+
+import java.util.List;
+import java.util.Set;
+
+/** A database under test. The threads of all sessions call it concurrently. */
+public interface Store {
+  /** Returns the text that identifies the database's build in findings. */
+  String getBuild();
+
+  /** Returns the protocol's names of the supported isolation levels. */
+  Set<String> listLevels();
+
+  Transaction beginTransaction(TransactionOptions options) throws Exception;
+
+  /** Returns the optional features to offer. The two defaults need no code. */
+  default Set<Feature> listFeatures() {
+    return Set.of(Feature.WAITS, Feature.BATCH);
+  }
+
+  /**
+   * Returns whether {@code exception} means, as {@link AbortedException} does, that the transaction
+   * has not committed and never will. The library then rolls back and replies {@code -ABORTED}. Any
+   * other exception gives {@code -UNKNOWN} from a commit, and {@code -ERR} from other calls.
+   */
+  default boolean isAbort(Exception exception) {
+    return false;
+  }
+
+  /** Returns false while the database is starting, which fails {@code PING}. Must not block. */
+  default boolean isReady() {
+    return true;
+  }
+
+  /** Called only while no transaction is open. */
+  default void removeAllKeys() throws Exception {
+    throw new UnsupportedOperationException("removeAllKeys");
+  }
+
+  /** Returns the names of background tasks, such as compaction. */
+  default List<String> listTasks() {
+    return List.of();
+  }
+
+  /** Runs one of {@link #listTasks} to completion. */
+  default void runTask(String taskName) throws Exception {
+    throw new UnsupportedOperationException("runTask");
+  }
+}

@@ -1,0 +1,82 @@
+package isofarm.shim;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import isofarm.shim.server.Connection;
+import isofarm.shim.server.Encodable;
+import isofarm.shim.server.Line;
+import isofarm.shim.server.RequestHandler;
+import isofarm.shim.server.Service;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** The sessions of a {@link Store}, and the requests that need no session thread. */
+final class StoreService implements Service {
+  /** The holder in a {@code WAITS} reply if the store names none; no session has this id. */
+  static final int UNKNOWN_HOLDER = 0;
+
+  final Store store;
+  final Set<Feature> features = EnumSet.noneOf(Feature.class);
+
+  /** The sessions whose thread is alive. */
+  final List<SessionThread> sessions = new CopyOnWriteArrayList<>();
+
+  private int lastSessionId;
+
+  StoreService(Store store) {
+    this.store = store;
+    features.addAll(store.listFeatures());
+  }
+
+  @Override
+  public RequestHandler openSession(Connection connection) {
+    return new SessionThread(this, ++lastSessionId, connection);
+  }
+
+  @Override
+  public boolean supportsBatches() {
+    return features.contains(Feature.BATCH);
+  }
+
+  /** Returns the reply to {@code command}, or null if it must run on the session's thread. */
+  @Nullable Encodable answerQuery(Command command, int sessionId) {
+    return switch (command) {
+      case PING -> new Line(store.isReady() ? "+PONG" : "-ERR the store is starting");
+      case SESSION -> new Line(":" + sessionId);
+      case BUILD -> new Bulk(new String(store.getBuild().getBytes(UTF_8), ISO_8859_1));
+      case FEATURES -> new BulkArray(features.stream().map(Feature::getProtocolName).toList());
+      case TASKS -> new BulkArray(store.listTasks());
+      case WAITS -> listWaits();
+      default -> null;
+    };
+  }
+
+  boolean hasPausedStatement() {
+    return sessions.stream().anyMatch(SessionThread::isPaused);
+  }
+
+  private Encodable listWaits() {
+    List<SessionThread> waiters = new ArrayList<>(sessions);
+    waiters.removeIf(session -> !session.isBlocked());
+    if (waiters.size() > 1) {
+      // A later session may have woken an earlier one just before it blocked itself.
+      waiters.subList(0, waiters.size() - 1).removeIf(session -> !session.isBlocked());
+    }
+    List<Integer> sessionIds = new ArrayList<>();
+    for (SessionThread waiter : waiters) {
+      for (int holderId : waiter.listLockHolders()) {
+        sessionIds.add(waiter.getSessionId());
+        sessionIds.add(holderId);
+      }
+    }
+    return buffer -> {
+      buffer.writeArrayHeader(sessionIds.size());
+      sessionIds.forEach(sessionId -> buffer.writeLine(":" + sessionId));
+    };
+  }
+}

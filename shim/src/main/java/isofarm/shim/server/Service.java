@@ -1,0 +1,10 @@
+package isofarm.shim.server;
+
+/** The application behind an {@link EventLoop}. */
+public interface Service {
+  /** Returns the handler of a new {@code connection}. Runs on the event loop's thread. */
+  RequestHandler openSession(Connection connection);
+
+  /** Returns whether the event loop executes {@code BATCH}; otherwise a handler receives it. */
+  boolean supportsBatches();
+}

@@ -1,0 +1,84 @@
+package isofarm.shim;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * A store with thread-owned write locks and no deadlock detection. A write of the key {@code
+ * conflict} aborts, one of {@code broken} fails, and one of {@code lost} makes the commit fail.
+ */
+final class LockingStore implements Store {
+  private final Map<String, byte[]> values = new ConcurrentHashMap<>();
+  private final Map<String, ReentrantLock> locks = new ConcurrentHashMap<>();
+  private final Object commitLatch = new Object();
+
+  @Override
+  public String getBuild() {
+    return "locking-store";
+  }
+
+  @Override
+  public Set<String> listLevels() {
+    return Set.of("read-committed");
+  }
+
+  @Override
+  public Set<Feature> listFeatures() {
+    return Set.of(Feature.WAITS, Feature.BATCH, Feature.YIELD);
+  }
+
+  @Override
+  public Transaction beginTransaction(TransactionOptions options) {
+    return new LockingTransaction();
+  }
+
+  private final class LockingTransaction implements Transaction {
+    private final Map<String, byte[]> writes = new HashMap<>();
+    private final List<ReentrantLock> heldLocks = new ArrayList<>();
+
+    @Override
+    public byte[] getValue(byte[] key) {
+      String name = new String(key, ISO_8859_1);
+      return writes.getOrDefault(name, values.get(name));
+    }
+
+    @Override
+    public void putValue(byte[] key, byte[] value) throws InterruptedException {
+      String name = new String(key, ISO_8859_1);
+      if (name.equals("conflict")) {
+        throw new AbortedException("conflict");
+      } else if (name.equals("broken")) {
+        throw new AssertionError("broken\r\npage");
+      }
+      ReentrantLock lock = locks.computeIfAbsent(name, absent -> new ReentrantLock(true));
+      lock.lockInterruptibly();
+      heldLocks.add(lock);
+      writes.put(name, value);
+    }
+
+    @Override
+    public void commitTransaction() throws IOException {
+      if (writes.containsKey("lost")) {
+        throw new IOException("no acknowledgement");
+      }
+      synchronized (commitLatch) {
+        Shim.pauseStatement("before-install");
+        values.putAll(writes);
+      }
+      rollBackTransaction();
+    }
+
+    @Override
+    public void rollBackTransaction() {
+      heldLocks.forEach(ReentrantLock::unlock);
+    }
+  }
+}
