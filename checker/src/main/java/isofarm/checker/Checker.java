@@ -1,5 +1,6 @@
 package isofarm.checker;
 
+import isofarm.checker.recovery.RecoveryAnomalies;
 import isofarm.checker.derivation.Saturation;
 import isofarm.checker.graph.CycleSearch;
 import isofarm.checker.graph.ModelRules;
@@ -47,7 +48,8 @@ public final class Checker {
             model,
             walk -> collector.acceptCycle(simplifier.simplifyWalk(walk)));
     invalidTransactions.or(collector.getInvalidReaders());
-    for (MalformedScan scan : history.listMalformedScans()) {
+    RecoveryAnomalies.findAnomalies(history, model).forEach(collector::acceptAnomaly);
+for (MalformedScan scan : history.listMalformedScans()) {
       collector.acceptAnomaly(ScanAnomalies.describeScan(scan));
     }
   }
@@ -62,7 +64,7 @@ public final class Checker {
     if (checker.derived.hasAnomaly(model, checker.invalidTransactions)) {
       checker.collectDerivedAnomalies(Set.of());
     }
-    List<Anomaly> anomalies = checker.collector.buildAnomalies(checker.inference, false);
+    List<Anomaly> anomalies = RecoveryAnomalies.removeExplainedCycles(checker.collector.buildAnomalies(checker.inference, false));
     return checker.buildResult(
         anomalies, anomalies.isEmpty() ? Set.of(model) : Set.of(), List.of());
   }

@@ -1,5 +1,6 @@
 package isofarm.checker;
 
+import isofarm.checker.recovery.RecoveryAnomalies;
 import isofarm.checker.graph.CycleSearch;
 import isofarm.checker.graph.ModelRules;
 import isofarm.checker.inference.Inference;
@@ -29,7 +30,7 @@ final class ModelSurvey {
   private static boolean isViolated(DerivedAnomalies derived, ConsistencyModel model) {
     ModelRules rules = ModelRules.forModel(model);
     Inference inference = derived.inference();
-    if (inference.hasViolation(rules) || !derived.history().listMalformedScans().isEmpty()) {
+    if (inference.hasViolation(rules) || !derived.history().listMalformedScans().isEmpty() || !RecoveryAnomalies.findAnomalies(derived.history(), model).isEmpty()) {
       return true;
     }
     inference.addOrderEdges(rules);

@@ -1,5 +1,6 @@
 package isofarm.checker.verifier;
 
+import isofarm.history.step.FaultLog;
 import isofarm.history.proof.Observation;
 import isofarm.history.step.Outcome;
 import isofarm.history.step.Request;
@@ -35,6 +36,8 @@ interface RecordedHistory {
   boolean isUnchangedWrite(long id, int operation);
 
   @Nullable Summary findTransaction(long id);
+
+FaultLog getFaults();
 
   /** Rejects an {@code id} that names no transaction. */
   default Summary getTransaction(long id) {

@@ -1,7 +1,6 @@
 package isofarm.checker.verifier;
 
-import isofarm.checker.verifier.RecordedHistory.Scan;
-import isofarm.checker.verifier.RecordedHistory.Summary;
+import isofarm.history.step.FaultLog;
 import isofarm.history.proof.Observation;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
@@ -40,6 +39,9 @@ final class RecordedSteps implements RecordedHistory {
   }
 
   @Override
+public FaultLog getFaults() { return transactions.getFaults(); }
+
+@Override
   public @Nullable Summary findTransaction(long id) {
     Transaction found = transactions.findTransaction(id);
     if (found == null) {

@@ -1,7 +1,6 @@
 package isofarm.checker.verifier;
 
-import isofarm.checker.verifier.RecordedHistory.Scan;
-import isofarm.checker.verifier.RecordedHistory.Summary;
+import isofarm.history.step.FaultLog;
 import isofarm.history.proof.Observation;
 import isofarm.history.table.History;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -38,6 +37,9 @@ final class RecordedTable implements RecordedHistory {
   }
 
   @Override
+public FaultLog getFaults() { return history.getFaults(); }
+
+@Override
   public @Nullable Summary findTransaction(long id) {
     if (!transactionOfId.containsKey(id)) {
       return null;

@@ -23,7 +23,10 @@ public sealed interface Action
     return this instanceof Request || this instanceof Connect || this instanceof Disconnect;
   }
 
-  /**
+  /** Returns whether this is a kill, a pause or a stall. */
+default boolean startsFault() { return this instanceof Kill || this instanceof Pause || this instanceof Stall; }
+
+/**
    * Opens the connection of the step's session to {@code node}. Without this step a session
    * connects to node 1 on first use.
    */

@@ -19,6 +19,7 @@ final class TransactionSplitter {
   private final int[] transactionIndexOfStep;
   private final int[] statementStartOfStep;
   private final List<Builder> builders = new ArrayList<>();
+private final FaultLog faults = new FaultLog();
   private final Int2ObjectOpenHashMap<Session> sessions = new Int2ObjectOpenHashMap<>();
 
   private static final class Session {
@@ -82,12 +83,13 @@ final class TransactionSplitter {
       transactions.add(builder.build(steps));
     }
     return new Transactions(
-        Collections.unmodifiableList(transactions), transactionIndexOfStep, statementStartOfStep);
+        Collections.unmodifiableList(transactions), transactionIndexOfStep, statementStartOfStep, faults);
   }
 
   private void acceptStep(int index, Step step) {
     if (!step.isRequest()) {
-      acceptAction(step);
+      faults.recordAction(index, step);
+acceptAction(step);
       statementStartOfStep[index] = index;
       return;
     }

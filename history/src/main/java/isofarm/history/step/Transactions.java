@@ -12,10 +12,12 @@ public final class Transactions {
   private final List<Transaction> transactions;
   private final int[] transactionIndexOfStep;
   private final int[] statementStartOfStep;
-  private volatile @Nullable WriteIndex writeIndex;
+  private final FaultLog faults;
+private volatile @Nullable WriteIndex writeIndex;
 
   Transactions(
-      List<Transaction> transactions, int[] transactionIndexOfStep, int[] statementStartOfStep) {
+      List<Transaction> transactions, int[] transactionIndexOfStep, int[] statementStartOfStep, FaultLog faults) {
+this.faults = faults;
     this.transactions = transactions;
     this.transactionIndexOfStep = transactionIndexOfStep;
     this.statementStartOfStep = statementStartOfStep;
@@ -26,7 +28,9 @@ public final class Transactions {
     return new TransactionSplitter(steps).splitSteps();
   }
 
-  /** Returns the transactions in ascending order of identifier. */
+  public FaultLog getFaults() { return faults; }
+
+/** Returns the transactions in ascending order of identifier. */
   public List<Transaction> listTransactions() {
     return transactions;
   }

@@ -1,5 +1,6 @@
 package isofarm.history.table;
 
+import isofarm.history.step.FaultLog;
 import isofarm.history.proof.Observation;
 import isofarm.history.step.Outcome;
 import isofarm.history.step.Verb;
@@ -51,6 +52,7 @@ public final class History {
   private int accessCount;
   private long operationCount;
   private boolean hasRealTimeOrder = true;
+private FaultLog faults = new FaultLog();
   private final List<String> warnings = new ArrayList<>();
   private final List<String> omissions = new ArrayList<>();
 
@@ -138,7 +140,12 @@ public final class History {
     textKeys.set(key);
   }
 
-  void addMalformedScan(MalformedScan scan) {
+  void setFaults(FaultLog newFaults) { faults = newFaults; }
+
+/** Returns the faults, whose step indexes are positions of this history. */
+public FaultLog getFaults() { return faults; }
+
+void addMalformedScan(MalformedScan scan) {
     malformedScans.add(scan);
   }
 

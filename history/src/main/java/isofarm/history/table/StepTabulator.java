@@ -74,8 +74,10 @@ public final class StepTabulator {
   }
 
   public static History tabulateSteps(List<Step> steps) {
-    List<Transaction> transactions = Transactions.splitSteps(steps).listTransactions();
-    StepTabulator tabulator = new StepTabulator(steps.size());
+    Transactions split = Transactions.splitSteps(steps);
+List<Transaction> transactions = split.listTransactions();
+StepTabulator tabulator = new StepTabulator(steps.size());
+tabulator.history.setFaults(split.getFaults());
     transactions.forEach(tabulator::classifyKeys);
     transactions.forEach(tabulator::addTransaction);
     tabulator.history.finishAdding();
