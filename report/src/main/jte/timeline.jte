@@ -7,7 +7,7 @@
   <thead><tr>
     <th class="number">Step</th>
     @for(int session : timeline.sessions())
-      <th>${Timeline.formatColumnName(session)}</th>
+      <th>${timeline.formatColumnName(session)}</th>
     @endfor
   </tr></thead>
   <tbody>

@@ -1,10 +1,10 @@
 package isofarm.checker;
 
-import isofarm.checker.recovery.RecoveryAnomalies;
 import isofarm.checker.derivation.Saturation;
 import isofarm.checker.graph.CycleSearch;
 import isofarm.checker.graph.ModelRules;
 import isofarm.checker.inference.Inference;
+import isofarm.checker.recovery.RecoveryAnomalies;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.step.Step;
@@ -49,7 +49,7 @@ public final class Checker {
             walk -> collector.acceptCycle(simplifier.simplifyWalk(walk)));
     invalidTransactions.or(collector.getInvalidReaders());
     RecoveryAnomalies.findAnomalies(history, model).forEach(collector::acceptAnomaly);
-for (MalformedScan scan : history.listMalformedScans()) {
+    for (MalformedScan scan : history.listMalformedScans()) {
       collector.acceptAnomaly(ScanAnomalies.describeScan(scan));
     }
   }
@@ -64,7 +64,9 @@ for (MalformedScan scan : history.listMalformedScans()) {
     if (checker.derived.hasAnomaly(model, checker.invalidTransactions)) {
       checker.collectDerivedAnomalies(Set.of());
     }
-    List<Anomaly> anomalies = RecoveryAnomalies.removeExplainedCycles(checker.collector.buildAnomalies(checker.inference, false));
+    List<Anomaly> anomalies =
+        RecoveryAnomalies.removeExplainedCycles(
+            checker.collector.buildAnomalies(checker.inference, false));
     return checker.buildResult(
         anomalies, anomalies.isEmpty() ? Set.of(model) : Set.of(), List.of());
   }

@@ -1,9 +1,9 @@
 package isofarm.checker;
 
-import isofarm.checker.recovery.RecoveryAnomalies;
 import isofarm.checker.graph.CycleSearch;
 import isofarm.checker.graph.ModelRules;
 import isofarm.checker.inference.Inference;
+import isofarm.checker.recovery.RecoveryAnomalies;
 import isofarm.config.ConsistencyModel;
 import java.util.BitSet;
 import java.util.EnumSet;
@@ -30,7 +30,9 @@ final class ModelSurvey {
   private static boolean isViolated(DerivedAnomalies derived, ConsistencyModel model) {
     ModelRules rules = ModelRules.forModel(model);
     Inference inference = derived.inference();
-    if (inference.hasViolation(rules) || !derived.history().listMalformedScans().isEmpty() || !RecoveryAnomalies.findAnomalies(derived.history(), model).isEmpty()) {
+    if (inference.hasViolation(rules)
+        || !derived.history().listMalformedScans().isEmpty()
+        || !RecoveryAnomalies.findAnomalies(derived.history(), model).isEmpty()) {
       return true;
     }
     inference.addOrderEdges(rules);

@@ -1,33 +1,43 @@
 package isofarm.checker;
 
-import org.junit.jupiter.api.Test;
-import isofarm.history.proof.Anomaly;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Map;
-import isofarm.config.ConsistencyModel;
-import java.util.List;
-import java.util.stream.Stream;
-import isofarm.history.step.Action;
-import java.util.HashMap;
-import isofarm.history.step.Transaction;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.ArrayList;
-import isofarm.history.step.Verb;
-import org.jspecify.annotations.Nullable;
-import isofarm.history.step.Step;
-import isofarm.history.step.Request;
-import isofarm.checker.verifier.ProofVerifier;
-import isofarm.history.step.Transactions;
-import isofarm.history.step.Reply;
-import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
-/** Compares the checker with a search over all outcomes of the unknown commits of serial runs with kills. */
+
+import isofarm.checker.verifier.ProofVerifier;
+import isofarm.config.ConsistencyModel;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Transaction;
+import isofarm.history.step.Transactions;
+import isofarm.history.step.Verb;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Compares the checker with a search over all outcomes of the unknown commits of serial runs with
+ * kills.
+ */
 class RecoveryOracleTest {
   private static final int RUN_COUNT = 1500;
   private static final List<String> KEYS = List.of("x", "y", "list");
 
   /** What a restart does to the transaction before it. */
-  enum Defect { NONE, LOSES_COMMIT, APPLIES_FIRST_WRITE, UNDOES_VISIBLE_COMMIT }
+  enum Defect {
+    NONE,
+    LOSES_COMMIT,
+    APPLIES_FIRST_WRITE,
+    UNDOES_VISIBLE_COMMIT
+  }
 
   /** A serial run on one node, with reads of every key after each transaction. */
   private static final class Run {
@@ -52,7 +62,10 @@ class RecoveryOracleTest {
         steps.add(new Step(0, new Action.Start(1), Reply.OK, 0));
         if (defect != Defect.NONE && isUnknown != (defect == Defect.LOSES_COMMIT)) {
           rows = new HashMap<>(earlierRows);
-          requests.stream().filter(request -> request.verb().isWrite()).limit(defect == Defect.APPLIES_FIRST_WRITE ? 1 : 0).forEach(request -> applyRequest(request, rows));
+          requests.stream()
+              .filter(request -> request.verb().isWrite())
+              .limit(defect == Defect.APPLIES_FIRST_WRITE ? 1 : 0)
+              .forEach(request -> applyRequest(request, rows));
         }
         readAllKeys();
       }
@@ -66,7 +79,10 @@ class RecoveryOracleTest {
       if (key.equals("list")) {
         requests.add(new Request(Verb.APPEND, key, value + ","));
       } else {
-        requests.add(random.nextInt(5) == 0 ? new Request(Verb.DELETE, key, "") : new Request(Verb.PUT, key, value));
+        requests.add(
+            random.nextInt(5) == 0
+                ? new Request(Verb.DELETE, key, "")
+                : new Request(Verb.PUT, key, value));
       }
     }
 
@@ -77,7 +93,8 @@ class RecoveryOracleTest {
     private Map<String, String> addTransaction(List<Request> requests, Reply commitReply) {
       Map<String, String> newRows = new HashMap<>(rows);
       steps.add(new Step(++session, new Request(Verb.BEGIN, "serializable", ""), Reply.OK, 0));
-      requests.forEach(request -> steps.add(new Step(session, request, applyRequest(request, newRows), 0)));
+      requests.forEach(
+          request -> steps.add(new Step(session, request, applyRequest(request, newRows), 0)));
       steps.add(new Step(session, Request.COMMIT, commitReply, 0));
       return newRows;
     }
@@ -96,15 +113,21 @@ class RecoveryOracleTest {
     return Reply.OK;
   }
 
-  /** Returns whether the reads match if each of {@code pending} commits at some later time or never. */
-  private static boolean isExplained(List<Transaction> remaining, List<Transaction> pending, Map<String, String> rows) {
+  /**
+   * Returns whether the reads match if each of {@code pending} commits at some later time or never.
+   */
+  private static boolean isExplained(
+      List<Transaction> remaining, List<Transaction> pending, Map<String, String> rows) {
     if (remaining.isEmpty()) {
       return true;
     }
     for (Transaction unknown : pending) {
       Map<String, String> newRows = new HashMap<>(rows);
       unknown.operations().forEach(operation -> applyRequest(operation.request(), newRows));
-      if (isExplained(remaining, pending.stream().filter(other -> other.id() != unknown.id()).toList(), newRows)) {
+      if (isExplained(
+          remaining,
+          pending.stream().filter(other -> other.id() != unknown.id()).toList(),
+          newRows)) {
         return true;
       }
     }
@@ -114,21 +137,38 @@ class RecoveryOracleTest {
       return isExplained(rest, Stream.concat(pending.stream(), Stream.of(next)).toList(), rows);
     }
     Map<String, String> newRows = new HashMap<>(rows);
-    return next.operations().stream().allMatch(operation -> applyRequest(operation.request(), newRows).equals(operation.reply())) && isExplained(rest, pending, newRows);
+    return next.operations().stream()
+            .allMatch(
+                operation -> applyRequest(operation.request(), newRows).equals(operation.reply()))
+        && isExplained(rest, pending, newRows);
   }
 
   @ParameterizedTest
-  @CsvSource({"NONE, read-committed,", "LOSES_COMMIT, read-committed, lost-commit", "APPLIES_FIRST_WRITE, read-committed, partial-commit", "UNDOES_VISIBLE_COMMIT, strict-serializable, vanished-write"})
-  void provesMostViolationsAndNoOthers(Defect defect, String modelName, @Nullable String expectedName) {
+  @CsvSource({
+    "NONE, read-committed,",
+    "LOSES_COMMIT, read-committed, lost-commit",
+    "APPLIES_FIRST_WRITE, read-committed, partial-commit",
+    "UNDOES_VISIBLE_COMMIT, strict-serializable, vanished-write"
+  })
+  void provesMostViolationsAndNoOthers(
+      Defect defect, String modelName, @Nullable String expectedName) {
     int violationCount = 0;
     int provedCount = 0;
     for (int seed = 0; seed < RUN_COUNT; seed++) {
       List<Step> steps = new Run(seed, defect).steps;
-      boolean isViolation = !isExplained(Transactions.splitSteps(steps).listTransactions(), List.of(), Map.of());
+      boolean isViolation =
+          !isExplained(Transactions.splitSteps(steps).listTransactions(), List.of(), Map.of());
       for (ConsistencyModel model : ConsistencyModel.values()) {
         List<String> names = listVerifiedNames(steps, model);
-        assertThat(isViolation || names.isEmpty()).as("seed %d, %s: %s", seed, model, names).isTrue();
-        provedCount += model.toString().equals(modelName) && expectedName != null && names.contains(expectedName) ? 1 : 0;
+        assertThat(isViolation || names.isEmpty())
+            .as("seed %d, %s: %s", seed, model, names)
+            .isTrue();
+        provedCount +=
+            model.toString().equals(modelName)
+                    && expectedName != null
+                    && names.contains(expectedName)
+                ? 1
+                : 0;
       }
       violationCount += isViolation ? 1 : 0;
     }
@@ -155,8 +195,12 @@ class RecoveryOracleTest {
   void staleReadAmongSeveralNodesIsLostOnlyIfTheReaderSawALaterWrite() {
     ConsistencyModel model = ConsistencyModel.READ_COMMITTED;
     assertThat(listVerifiedNames(joinByKill("1:w:x:1 1:c", 2, "2:r:x 2:c"), model)).isEmpty();
-    assertThat(listVerifiedNames(joinByKill("1:w:x:1 1:c", 2, "2:w:y:2 2:c 3:r:x 3:r:y:2 3:c"), model)).isEmpty();
-    assertThat(listVerifiedNames(joinByKill("1:w:x:1 1:c", 2, "2:w:y:2 2:c 3:r:y:2 3:r:x 3:c"), model)).containsExactly("lost-commit");
+    assertThat(
+            listVerifiedNames(joinByKill("1:w:x:1 1:c", 2, "2:w:y:2 2:c 3:r:x 3:r:y:2 3:c"), model))
+        .isEmpty();
+    assertThat(
+            listVerifiedNames(joinByKill("1:w:x:1 1:c", 2, "2:w:y:2 2:c 3:r:y:2 3:r:x 3:c"), model))
+        .containsExactly("lost-commit");
   }
 
   @Test
@@ -165,10 +209,16 @@ class RecoveryOracleTest {
     List<Step> steps = joinByKill("1:w:x:1 1:c", 1, "2:r:x 2:c");
     assertThat(listVerifiedNames(steps, model)).containsExactly("lost-commit");
     Anomaly anomaly = Checker.checkSteps(steps, model).anomalies().get(0);
-    for (Step replacement : List.of(new Step(1, Request.COMMIT, Reply.CLOSED, 0), new Step(0, new Action.Pause(1), Reply.OK, 0), new Step(0, new Action.Kill(2), Reply.OK, 0))) {
+    for (Step replacement :
+        List.of(
+            new Step(1, Request.COMMIT, Reply.CLOSED, 0),
+            new Step(0, new Action.Pause(1), Reply.OK, 0),
+            new Step(0, new Action.Kill(2), Reply.OK, 0))) {
       List<Step> mutated = new ArrayList<>(steps);
       mutated.set(replacement.isRequest() ? 2 : 3, replacement);
-      assertThat(ProofVerifier.verifyProof(mutated, model, anomaly)).as("%s", replacement).isPresent();
+      assertThat(ProofVerifier.verifyProof(mutated, model, anomaly))
+          .as("%s", replacement)
+          .isPresent();
     }
   }
 }

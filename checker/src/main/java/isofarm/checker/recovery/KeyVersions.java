@@ -1,17 +1,18 @@
 package isofarm.checker.recovery;
 
-import isofarm.history.table.KeyType;
-import java.util.HashMap;
+import static isofarm.history.table.History.NONE;
+
 import isofarm.history.step.Outcome;
-import java.util.Arrays;
 import isofarm.history.table.History;
+import isofarm.history.table.KeyType;
+import isofarm.history.table.ListTrie;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import isofarm.history.table.ListTrie;
-import static isofarm.history.table.History.NONE;
 
 /** The writes to one key that may have committed, and the reads of other transactions' versions. */
 final class KeyVersions {
@@ -43,7 +44,8 @@ final class KeyVersions {
       }
       return;
     }
-    IntArrayList equalWrites = writesByValue.computeIfAbsent(history.getValue(access), unused -> new IntArrayList(1));
+    IntArrayList equalWrites =
+        writesByValue.computeIfAbsent(history.getValue(access), unused -> new IntArrayList(1));
     hasRepeatedValue |= history.getValue(access) != NONE && !equalWrites.isEmpty();
     equalWrites.add(access);
     if (history.getOutcome(transaction) != Outcome.ABORTED && !history.isPartial(transaction)) {
@@ -63,7 +65,9 @@ final class KeyVersions {
   IntSet findObservedWrites(int read) {
     IntSet writes = new IntOpenHashSet();
     ListTrie lists = history.getLists();
-    for (int value = history.getValue(read); value != NONE; value = isList ? lists.getPrefix(value) : NONE) {
+    for (int value = history.getValue(read);
+        value != NONE;
+        value = isList ? lists.getPrefix(value) : NONE) {
       writes.addAll(listWrites(isList ? lists.getLastElement(value) : value));
     }
     return writes;
@@ -74,9 +78,11 @@ final class KeyVersions {
   }
 
   /**
-   * Returns whether {@code read}, which does not observe {@code write}, returned a version that precedes it.
+   * Returns whether {@code read}, which does not observe {@code write}, returned a version that
+   * precedes it.
    *
-   * @param ordersByTime whether a write follows those that were acknowledged before its transaction began
+   * @param ordersByTime whether a write follows those that were acknowledged before its transaction
+   *     began
    */
   boolean precedesWrite(int read, int write, boolean ordersByTime) {
     if (isList) {
@@ -84,16 +90,35 @@ final class KeyVersions {
     }
     int value = history.getValue(read);
     int start = history.getStartPosition(history.getTransaction(write));
-    int[] sources = listWrites(value).intStream().map(history::getTransaction)
-        .filter(source -> source != history.getTransaction(read) && history.getOutcome(source) != Outcome.ABORTED).toArray();
+    int[] sources =
+        listWrites(value)
+            .intStream()
+            .map(history::getTransaction)
+            .filter(
+                source ->
+                    source != history.getTransaction(read)
+                        && history.getOutcome(source) != Outcome.ABORTED)
+            .toArray();
     return value != history.getValue(write)
         && (value == NONE || sources.length > 0)
-        && Arrays.stream(sources).allMatch(source -> ordersByTime && history.isCommitted(source) && history.getEndPosition(source) < start);
+        && Arrays.stream(sources)
+            .allMatch(
+                source ->
+                    ordersByTime
+                        && history.isCommitted(source)
+                        && history.getEndPosition(source) < start);
   }
 
-  /** Returns whether {@code write} is a delete whose transaction is not known to have read a value. */
+  /**
+   * Returns whether {@code write} is a delete whose transaction is not known to have read a value.
+   */
   boolean isBlindDelete(int write) {
     return history.getValue(write) == NONE
-        && externalReads.intStream().noneMatch(read -> history.getTransaction(read) == history.getTransaction(write) && history.getValue(read) != NONE);
+        && externalReads
+            .intStream()
+            .noneMatch(
+                read ->
+                    history.getTransaction(read) == history.getTransaction(write)
+                        && history.getValue(read) != NONE);
   }
 }

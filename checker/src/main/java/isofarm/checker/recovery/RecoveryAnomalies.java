@@ -1,32 +1,34 @@
 package isofarm.checker.recovery;
 
-import isofarm.history.proof.Proof;
-import isofarm.history.proof.Anomaly;
-import java.util.Optional;
-import java.util.Map;
-import isofarm.config.ConsistencyModel;
-import isofarm.history.table.KeyType;
-import java.util.Arrays;
-import java.util.Set;
-import java.util.List;
-import java.util.stream.Stream;
-import isofarm.checker.graph.ModelRules;
-import java.util.stream.Collectors;
-import isofarm.history.step.FaultLog;
-import java.util.HashMap;
-import isofarm.history.step.Outcome;
-import isofarm.history.table.History;
-import java.util.ArrayList;
-import isofarm.history.step.Verb;
-import java.util.TreeMap;
-import isofarm.history.proof.EdgeType;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import static java.util.Objects.requireNonNull;
 import static isofarm.history.table.History.NONE;
+import static java.util.Objects.requireNonNull;
+
+import isofarm.checker.graph.ModelRules;
+import isofarm.config.ConsistencyModel;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.EdgeType;
+import isofarm.history.proof.Proof;
+import isofarm.history.step.FaultLog;
+import isofarm.history.step.Outcome;
+import isofarm.history.step.Verb;
+import isofarm.history.table.History;
+import isofarm.history.table.KeyType;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Finds reads that miss a write which must be visible after a fault. No proof assumes that a
- * transaction with an unknown outcome committed: if it did not, the cited read of its write is an aborted read.
+ * transaction with an unknown outcome committed: if it did not, the cited read of its write is an
+ * aborted read.
  */
 public final class RecoveryAnomalies {
   /** A write, and a read that returned it. */
@@ -65,10 +67,19 @@ public final class RecoveryAnomalies {
 
   /** Returns {@code anomalies} without the order cycles through the read of a lost commit. */
   public static List<Anomaly> removeExplainedCycles(List<Anomaly> anomalies) {
-    Set<Long> readers = anomalies.stream().filter(anomaly -> anomaly.anomaly().equals("lost-commit"))
-        .map(anomaly -> anomaly.proof().observations().get(1).transaction()).collect(Collectors.toSet());
+    Set<Long> readers =
+        anomalies.stream()
+            .filter(anomaly -> anomaly.anomaly().equals("lost-commit"))
+            .map(anomaly -> anomaly.proof().observations().get(1).transaction())
+            .collect(Collectors.toSet());
     return anomalies.stream()
-        .filter(anomaly -> anomaly.isConfirmable() || anomaly.proof().cycle().stream().noneMatch(edge -> edge.type().isAntiDependency() && readers.contains(edge.from())))
+        .filter(
+            anomaly ->
+                anomaly.isConfirmable()
+                    || anomaly.proof().cycle().stream()
+                        .noneMatch(
+                            edge ->
+                                edge.type().isAntiDependency() && readers.contains(edge.from())))
         .toList();
   }
 
@@ -76,7 +87,9 @@ public final class RecoveryAnomalies {
     for (int access = 0; access < history.getAccessCount(); access++) {
       KeyType type = history.getKeyType(history.getKey(access));
       if (type == KeyType.LIST || type == KeyType.REGISTER) {
-        versionsByKey.computeIfAbsent(history.getKey(access), key -> new KeyVersions(history, key)).addAccess(access);
+        versionsByKey
+            .computeIfAbsent(history.getKey(access), key -> new KeyVersions(history, key))
+            .addAccess(access);
       }
     }
     versionsByKey.values().removeIf(versions -> !versions.hasUniqueValues());
@@ -86,9 +99,14 @@ public final class RecoveryAnomalies {
     for (int read : versions.externalReads) {
       for (int write : versions.findObservedWrites(read)) {
         ObservedWrite observed = new ObservedWrite(write, read);
-        observedWritesByReader.computeIfAbsent(history.getTransaction(read), unused -> new ArrayList<>()).add(observed);
+        observedWritesByReader
+            .computeIfAbsent(history.getTransaction(read), unused -> new ArrayList<>())
+            .add(observed);
         if (history.getOutcome(history.getTransaction(write)) == Outcome.UNKNOWN) {
-          firstObservedByWriter.merge(history.getTransaction(write), observed, (first, second) -> getEnd(second.read()) < getEnd(first.read()) ? second : first);
+          firstObservedByWriter.merge(
+              history.getTransaction(write),
+              observed,
+              (first, second) -> getEnd(second.read()) < getEnd(first.read()) ? second : first);
         }
       }
     }
@@ -102,9 +120,14 @@ public final class RecoveryAnomalies {
         if (observedWrites.contains(write) || anomaliesByWriter.containsKey(writer)) {
           continue;
         }
-        boolean mayBeVisible = history.isCommitted(writer) ? faults.hasKillBetween(getEnd(write), getStart(read)) : firstObservedByWriter.containsKey(writer);
+        boolean mayBeVisible =
+            history.isCommitted(writer)
+                ? faults.hasKillBetween(getEnd(write), getStart(read))
+                : firstObservedByWriter.containsKey(writer);
         if (mayBeVisible && missesWrite(versions, read, write, rules.includesRealTimeOrder())) {
-          (history.isCommitted(writer) ? proveLostCommit(write, read) : provePartialCommit(write, read).or(() -> proveVanishedWrite(write, read)))
+          (history.isCommitted(writer)
+                  ? proveLostCommit(write, read)
+                  : provePartialCommit(write, read).or(() -> proveVanishedWrite(write, read)))
               .ifPresent(anomaly -> anomaliesByWriter.put(writer, anomaly));
         }
       }
@@ -112,7 +135,8 @@ public final class RecoveryAnomalies {
   }
 
   private boolean missesWrite(KeyVersions versions, int read, int write, boolean isRealTime) {
-    return versions.precedesWrite(read, write, isRealTime || followsRestart(read, write)) && (isRealTime || !versions.isBlindDelete(write));
+    return versions.precedesWrite(read, write, isRealTime || followsRestart(read, write))
+        && (isRealTime || !versions.isBlindDelete(write));
   }
 
   /** Returns whether the only node was killed between the starts of the two transactions. */
@@ -127,46 +151,87 @@ public final class RecoveryAnomalies {
       return Optional.of(createAnomaly(name, ConsistencyModel.READ_COMMITTED, write, read));
     }
     return streamObservedWrites(read)
-        .filter(later -> getNode(write) == getNode(read) && later.read() <= read && faults.hasKillBetween(getEnd(write), getStart(later.write())))
+        .filter(
+            later ->
+                getNode(write) == getNode(read)
+                    && later.read() <= read
+                    && faults.hasKillBetween(getEnd(write), getStart(later.write())))
         .findFirst()
-        .map(later -> createAnomaly(name, ConsistencyModel.READ_COMMITTED, write, read, later.write(), later.read()));
+        .map(
+            later ->
+                createAnomaly(
+                    name,
+                    ConsistencyModel.READ_COMMITTED,
+                    write,
+                    read,
+                    later.write(),
+                    later.read()));
   }
 
   private Optional<Anomaly> provePartialCommit(int write, int read) {
     boolean isPredicate = history.getVerb(read) == Verb.SCAN && history.getValue(read) == NONE;
-    boolean isAtomic = rules.includesAntiDependency(isPredicate ? EdgeType.PREDICATE_RW : EdgeType.RW);
+    boolean isAtomic =
+        rules.includesAntiDependency(isPredicate ? EdgeType.PREDICATE_RW : EdgeType.RW);
     return streamObservedWrites(read)
         .filter(other -> history.getTransaction(other.write()) == history.getTransaction(write))
         .filter(other -> isAtomic || (followsRestart(read, write) && other.read() < read))
         .findFirst()
-        .map(other -> createAnomaly("partial-commit", findWeakestModel(write, read, other), write, read, other.write(), other.read())); }
-
-private ConsistencyModel findWeakestModel(int write, int read, ObservedWrite other) {
-  if (!missesWrite(requireNonNull(versionsByKey.get(history.getKey(read))), read, write, false)) {
-    return ConsistencyModel.STRONG_SNAPSHOT_ISOLATION;
-  } else if (followsRestart(read, write) && other.read() < read) {
-    return ConsistencyModel.READ_COMMITTED;
+        .map(
+            other ->
+                createAnomaly(
+                    "partial-commit",
+                    findWeakestModel(write, read, other),
+                    write,
+                    read,
+                    other.write(),
+                    other.read()));
   }
-  return model == ConsistencyModel.REPEATABLE_READ ? model : ConsistencyModel.SNAPSHOT_ISOLATION;
-}
+
+  private ConsistencyModel findWeakestModel(int write, int read, ObservedWrite other) {
+    if (!missesWrite(requireNonNull(versionsByKey.get(history.getKey(read))), read, write, false)) {
+      return ConsistencyModel.STRONG_SNAPSHOT_ISOLATION;
+    } else if (followsRestart(read, write) && other.read() < read) {
+      return ConsistencyModel.READ_COMMITTED;
+    }
+    return model == ConsistencyModel.REPEATABLE_READ ? model : ConsistencyModel.SNAPSHOT_ISOLATION;
+  }
 
   private Optional<Anomaly> proveVanishedWrite(int write, int read) {
     return Optional.ofNullable(firstObservedByWriter.get(history.getTransaction(write)))
         .filter(earlier -> rules.includesRealTimeOrder() && getEnd(earlier.read()) < getStart(read))
-        .map(earlier -> createAnomaly("vanished-write", ConsistencyModel.STRONG_SNAPSHOT_ISOLATION, write, read, earlier.write(), earlier.read()));
+        .map(
+            earlier ->
+                createAnomaly(
+                    "vanished-write",
+                    ConsistencyModel.STRONG_SNAPSHOT_ISOLATION,
+                    write,
+                    read,
+                    earlier.write(),
+                    earlier.read()));
   }
 
   private Stream<ObservedWrite> streamObservedWrites(int read) {
     return observedWritesByReader.getOrDefault(history.getTransaction(read), List.of()).stream();
   }
 
-  private int getStart(int access) { return history.getStartPosition(history.getTransaction(access)); }
+  private int getStart(int access) {
+    return history.getStartPosition(history.getTransaction(access));
+  }
 
-  private int getEnd(int access) { return history.getEndPosition(history.getTransaction(access)); }
+  private int getEnd(int access) {
+    return history.getEndPosition(history.getTransaction(access));
+  }
 
-  private int getNode(int access) { return faults.getNode(history.getSession(history.getTransaction(access))); }
+  private int getNode(int access) {
+    return faults.getNode(history.getSession(history.getTransaction(access)));
+  }
 
   private Anomaly createAnomaly(String name, ConsistencyModel violatedModel, int... accesses) {
-    return new Anomaly(name, "recovery", name, violatedModel, new Proof(List.of(), Arrays.stream(accesses).mapToObj(history::describeAccess).toList()));
+    return new Anomaly(
+        name,
+        "recovery",
+        name,
+        violatedModel,
+        new Proof(List.of(), Arrays.stream(accesses).mapToObj(history::describeAccess).toList()));
   }
 }

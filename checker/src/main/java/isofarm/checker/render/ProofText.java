@@ -179,10 +179,23 @@ public final class ProofText {
               "The list lacks the acknowledged append of "
                   + first
                   + ", yet has a later append of the same session";
-          case "lost-commit" -> "The commit of " + first + " was acknowledged before a kill, and a read after the kill lacks its write";
-case "partial-commit" -> "One transaction saw a write of " + first + " and missed another, whether or not " + first + " committed";
-case "vanished-write" -> "A write of " + first + " was read, and a later transaction missed one, whether or not " + first + " committed";
-case "duplicate-row" -> "One scan returned the key twice";
+          case "lost-commit" ->
+              "The commit of "
+                  + first
+                  + " was acknowledged before a kill, and a read after the kill lacks its write";
+          case "partial-commit" ->
+              "One transaction saw a write of "
+                  + first
+                  + " and missed another, whether or not "
+                  + first
+                  + " committed";
+          case "vanished-write" ->
+              "A write of "
+                  + first
+                  + " was read, and a later transaction missed one, whether or not "
+                  + first
+                  + " committed";
+          case "duplicate-row" -> "One scan returned the key twice";
           case "unordered-scan" -> "One scan returned these keys in descending order";
           case "row-out-of-range" -> "The key is outside the range of the scan";
           default -> "No order of the appends gives both values";

@@ -38,8 +38,9 @@ public final class ProofVerifier {
         new CycleVerifier(anomaly.proof()).verifyCycle(keys, model, anomaly);
       } else if (anomaly.adyaClass().equals("malformed-scan")) {
         ScanVerifier.verifyScan(keys.getHistory(), anomaly);
-      } else if (anomaly.adyaClass().equals("recovery")) { new RecoveryVerifier(keys, anomaly).verifyAnomaly(model);
-} else {
+      } else if (anomaly.adyaClass().equals("recovery")) {
+        new RecoveryVerifier(keys, anomaly).verifyAnomaly(model);
+      } else {
         new WitnessVerifier(keys, anomaly).verifyWitness(model);
       }
       return Optional.empty();

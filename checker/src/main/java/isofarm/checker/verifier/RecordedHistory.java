@@ -1,7 +1,7 @@
 package isofarm.checker.verifier;
 
-import isofarm.history.step.FaultLog;
 import isofarm.history.proof.Observation;
+import isofarm.history.step.FaultLog;
 import isofarm.history.step.Outcome;
 import isofarm.history.step.Request;
 import java.util.List;
@@ -37,7 +37,7 @@ interface RecordedHistory {
 
   @Nullable Summary findTransaction(long id);
 
-FaultLog getFaults();
+  FaultLog getFaults();
 
   /** Rejects an {@code id} that names no transaction. */
   default Summary getTransaction(long id) {

@@ -1,7 +1,7 @@
 package isofarm.checker.verifier;
 
-import isofarm.history.step.FaultLog;
 import isofarm.history.proof.Observation;
+import isofarm.history.step.FaultLog;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Statement;
@@ -39,9 +39,11 @@ final class RecordedSteps implements RecordedHistory {
   }
 
   @Override
-public FaultLog getFaults() { return transactions.getFaults(); }
+  public FaultLog getFaults() {
+    return transactions.getFaults();
+  }
 
-@Override
+  @Override
   public @Nullable Summary findTransaction(long id) {
     Transaction found = transactions.findTransaction(id);
     if (found == null) {

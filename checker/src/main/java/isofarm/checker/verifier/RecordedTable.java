@@ -1,7 +1,7 @@
 package isofarm.checker.verifier;
 
-import isofarm.history.step.FaultLog;
 import isofarm.history.proof.Observation;
+import isofarm.history.step.FaultLog;
 import isofarm.history.table.History;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -37,9 +37,11 @@ final class RecordedTable implements RecordedHistory {
   }
 
   @Override
-public FaultLog getFaults() { return history.getFaults(); }
+  public FaultLog getFaults() {
+    return history.getFaults();
+  }
 
-@Override
+  @Override
   public @Nullable Summary findTransaction(long id) {
     if (!transactionOfId.containsKey(id)) {
       return null;

@@ -1,16 +1,16 @@
 package isofarm.checker.verifier;
 
-import isofarm.history.step.FaultLog;
-import isofarm.history.step.Outcome;
-import java.util.Set;
-import isofarm.history.proof.EdgeType;
-import java.util.List;
-import isofarm.history.proof.Anomaly;
-import isofarm.config.ConsistencyModel;
-import isofarm.history.proof.Observation;
 import static isofarm.checker.verifier.Rejection.require;
 
 import isofarm.checker.verifier.RecordedHistory.Summary;
+import isofarm.config.ConsistencyModel;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.EdgeType;
+import isofarm.history.proof.Observation;
+import isofarm.history.step.FaultLog;
+import isofarm.history.step.Outcome;
+import java.util.List;
+import java.util.Set;
 
 /**
  * Verifies an anomaly of the class {@code recovery}. Its proof cites a write and a read that misses
@@ -28,7 +28,9 @@ final class RecoveryVerifier {
     this.anomaly = anomaly;
     cited = anomaly.proof().observations();
     faults = keys.getHistory().getFaults();
-    require(cited.size() == 2 || cited.size() == 4, "expected 2 or 4 cited operations, got " + cited.size());
+    require(
+        cited.size() == 2 || cited.size() == 4,
+        "expected 2 or 4 cited operations, got " + cited.size());
     missed = new KeyEvidence(keys, cited.subList(0, 2));
     missed.requireShape("wr");
   }
@@ -38,22 +40,34 @@ final class RecoveryVerifier {
     if (hasWitness()) {
       KeyEvidence witness = new KeyEvidence(keys, cited.subList(2, 4));
       witness.requireShape("wr");
-      require(witness.returnsWrite(cited.get(3), cited.get(2)), "the witness does not return its write");
+      require(
+          witness.returnsWrite(cited.get(3), cited.get(2)),
+          "the witness does not return its write");
     }
     for (ConsistencyModel model : List.of(checkedModel, anomaly.weakestViolatedModel())) {
-      boolean isShown = switch (anomaly.anomaly()) {
-        case "lost-commit" -> showsLostCommit();
-        case "partial-commit" -> witnessesWriter() && showsPartialCommit(model);
-        case "vanished-write" -> witnessesWriter() && forbidsEdge(model, EdgeType.REALTIME) && getTransaction(3).end() < getTransaction(1).start();
-        default -> false;
-      };
-      require(isShown && missesWrite(model), "the cited operations do not show " + anomaly.anomaly() + " under " + model);
+      boolean isShown =
+          switch (anomaly.anomaly()) {
+            case "lost-commit" -> showsLostCommit();
+            case "partial-commit" -> witnessesWriter() && showsPartialCommit(model);
+            case "vanished-write" ->
+                witnessesWriter()
+                    && forbidsEdge(model, EdgeType.REALTIME)
+                    && getTransaction(3).end() < getTransaction(1).start();
+            default -> false;
+          };
+      require(
+          isShown && missesWrite(model),
+          "the cited operations do not show " + anomaly.anomaly() + " under " + model);
     }
   }
 
-  private boolean hasWitness() { return cited.size() == 4; }
+  private boolean hasWitness() {
+    return cited.size() == 4;
+  }
 
-  private Summary getTransaction(int index) { return missed.getTransaction(cited.get(index)); }
+  private Summary getTransaction(int index) {
+    return missed.getTransaction(cited.get(index));
+  }
 
   private boolean witnessesWriter() {
     return hasWitness() && cited.get(2).transaction() == cited.get(0).transaction();
@@ -64,25 +78,32 @@ final class RecoveryVerifier {
   }
 
   private boolean isWitnessReadFirst() {
-    return cited.get(3).transaction() == cited.get(1).transaction() && cited.get(3).operation() <= cited.get(1).operation();
+    return cited.get(3).transaction() == cited.get(1).transaction()
+        && cited.get(3).operation() <= cited.get(1).operation();
   }
 
   private boolean isOnlyNodeRestarted() {
-    return !faults.hasSeveralNodes() && faults.hasKillBetween(getTransaction(0).start(), getTransaction(1).start());
+    return !faults.hasSeveralNodes()
+        && faults.hasKillBetween(getTransaction(0).start(), getTransaction(1).start());
   }
 
   private boolean showsLostCommit() {
     Summary writer = getTransaction(0);
     Summary reader = getTransaction(1);
-    boolean isCaughtUp = hasWitness() && isWitnessReadFirst()
-        && faults.getNode(writer.session()) == faults.getNode(reader.session())
-        && faults.hasKillBetween(writer.end(), getTransaction(2).start());
-    return writer.outcome() == Outcome.COMMITTED && faults.hasKillBetween(writer.end(), reader.start()) && (!faults.hasSeveralNodes() || isCaughtUp);
+    boolean isCaughtUp =
+        hasWitness()
+            && isWitnessReadFirst()
+            && faults.getNode(writer.session()) == faults.getNode(reader.session())
+            && faults.hasKillBetween(writer.end(), getTransaction(2).start());
+    return writer.outcome() == Outcome.COMMITTED
+        && faults.hasKillBetween(writer.end(), reader.start())
+        && (!faults.hasSeveralNodes() || isCaughtUp);
   }
 
   private boolean showsPartialCommit(ConsistencyModel model) {
     EdgeType type = missed.isAbsentFromScan(cited.get(1)) ? EdgeType.PREDICATE_RW : EdgeType.RW;
-    return cited.get(3).transaction() == cited.get(1).transaction() && (forbidsEdge(model, type) || (isOnlyNodeRestarted() && isWitnessReadFirst()));
+    return cited.get(3).transaction() == cited.get(1).transaction()
+        && (forbidsEdge(model, type) || (isOnlyNodeRestarted() && isWitnessReadFirst()));
   }
 
   private boolean missesWrite(ConsistencyModel model) {
@@ -95,11 +116,20 @@ final class RecoveryVerifier {
       return !version.contains(write.value());
     }
     boolean isRealTime = forbidsEdge(model, EdgeType.REALTIME);
-    List<Observation> laterAccesses = keys.getHistory().listAccesses(write.transaction(), write.key()).stream().filter(access -> KeyEvidence.precedes(write, access)).toList();
+    List<Observation> laterAccesses =
+        keys.getHistory().listAccesses(write.transaction(), write.key()).stream()
+            .filter(access -> KeyEvidence.precedes(write, access))
+            .toList();
     Set<Long> sources = missed.getWrites().findSources(read);
     return laterAccesses.stream().allMatch(access -> access.verb().isRead())
         && (isRealTime || !EdgeVerifier.isBlindDelete(keys.getHistory(), write))
         && (version.isEmpty() || !sources.isEmpty())
-        && sources.stream().map(keys.getHistory()::getTransaction).allMatch(source -> (isRealTime || isOnlyNodeRestarted()) && source.outcome() == Outcome.COMMITTED && source.end() < getTransaction(0).start());
+        && sources.stream()
+            .map(keys.getHistory()::getTransaction)
+            .allMatch(
+                source ->
+                    (isRealTime || isOnlyNodeRestarted())
+                        && source.outcome() == Outcome.COMMITTED
+                        && source.end() < getTransaction(0).start());
   }
 }

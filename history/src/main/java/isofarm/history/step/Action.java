@@ -1,6 +1,7 @@
 package isofarm.history.step;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.util.List;
 import java.util.Locale;
 
 /** What one step of a schedule does. Nodes are numbered from 1. */
@@ -24,9 +25,21 @@ public sealed interface Action
   }
 
   /** Returns whether this is a kill, a pause or a stall. */
-default boolean startsFault() { return this instanceof Kill || this instanceof Pause || this instanceof Stall; }
+  default boolean startsFault() {
+    return this instanceof Kill || this instanceof Pause || this instanceof Stall;
+  }
 
-/**
+  /** Returns the node of a fault, of its end or of a wait for recovery, or a link's two nodes. */
+  default List<Integer> listNodes() {
+    if (this instanceof NodeAction action) {
+      return List.of(action.node());
+    } else if (this instanceof AwaitRecovery action) {
+      return List.of(action.node());
+    }
+    return this instanceof LinkAction link ? List.of(link.from(), link.to()) : List.of();
+  }
+
+  /**
    * Opens the connection of the step's session to {@code node}. Without this step a session
    * connects to node 1 on first use.
    */

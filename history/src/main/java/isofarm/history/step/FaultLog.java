@@ -1,8 +1,9 @@
 package isofarm.history.step;
 
-import java.util.TreeSet;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.NavigableSet;
+import java.util.TreeSet;
+
 /** The nodes and faults of a list of steps. */
 public final class FaultLog {
   private final NavigableSet<Integer> killIndexes = new TreeSet<>();
@@ -16,11 +17,8 @@ public final class FaultLog {
     if (action instanceof Action.Connect connect) {
       nodesBySession.put(step.session(), connect.node());
       highestNode = Math.max(highestNode, connect.node());
-    } else if (action instanceof Action.NodeAction fault) {
-      highestNode = Math.max(highestNode, fault.node());
-    } else if (action instanceof Action.LinkAction link) {
-      highestNode = Math.max(highestNode, Math.max(link.from(), link.to()));
     }
+    highestNode = action.listNodes().stream().reduce(highestNode, Math::max);
     if (action instanceof Action.Kill) {
       killIndexes.add(index);
     }
@@ -28,6 +26,10 @@ public final class FaultLog {
 
   public int getNode(int session) {
     return nodesBySession.getOrDefault(session, 1);
+  }
+
+  public int getHighestNode() {
+    return highestNode;
   }
 
   /** Returns whether a step names a node other than the first. */
@@ -40,7 +42,9 @@ public final class FaultLog {
     return faultCount;
   }
 
-  /** Returns whether a step from {@code startIndex} up to but excluding {@code endIndex} is a kill. */
+  /**
+   * Returns whether a step from {@code startIndex} up to but excluding {@code endIndex} is a kill.
+   */
   public boolean hasKillBetween(int startIndex, int endIndex) {
     Integer killIndex = killIndexes.ceiling(startIndex);
     return killIndex != null && killIndex < endIndex;

@@ -19,7 +19,7 @@ final class TransactionSplitter {
   private final int[] transactionIndexOfStep;
   private final int[] statementStartOfStep;
   private final List<Builder> builders = new ArrayList<>();
-private final FaultLog faults = new FaultLog();
+  private final FaultLog faults = new FaultLog();
   private final Int2ObjectOpenHashMap<Session> sessions = new Int2ObjectOpenHashMap<>();
 
   private static final class Session {
@@ -83,13 +83,16 @@ private final FaultLog faults = new FaultLog();
       transactions.add(builder.build(steps));
     }
     return new Transactions(
-        Collections.unmodifiableList(transactions), transactionIndexOfStep, statementStartOfStep, faults);
+        Collections.unmodifiableList(transactions),
+        transactionIndexOfStep,
+        statementStartOfStep,
+        faults);
   }
 
   private void acceptStep(int index, Step step) {
     if (!step.isRequest()) {
       faults.recordAction(index, step);
-acceptAction(step);
+      acceptAction(step);
       statementStartOfStep[index] = index;
       return;
     }

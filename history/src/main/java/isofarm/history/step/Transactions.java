@@ -13,11 +13,14 @@ public final class Transactions {
   private final int[] transactionIndexOfStep;
   private final int[] statementStartOfStep;
   private final FaultLog faults;
-private volatile @Nullable WriteIndex writeIndex;
+  private volatile @Nullable WriteIndex writeIndex;
 
   Transactions(
-      List<Transaction> transactions, int[] transactionIndexOfStep, int[] statementStartOfStep, FaultLog faults) {
-this.faults = faults;
+      List<Transaction> transactions,
+      int[] transactionIndexOfStep,
+      int[] statementStartOfStep,
+      FaultLog faults) {
+    this.faults = faults;
     this.transactions = transactions;
     this.transactionIndexOfStep = transactionIndexOfStep;
     this.statementStartOfStep = statementStartOfStep;
@@ -28,9 +31,11 @@ this.faults = faults;
     return new TransactionSplitter(steps).splitSteps();
   }
 
-  public FaultLog getFaults() { return faults; }
+  public FaultLog getFaults() {
+    return faults;
+  }
 
-/** Returns the transactions in ascending order of identifier. */
+  /** Returns the transactions in ascending order of identifier. */
   public List<Transaction> listTransactions() {
     return transactions;
   }

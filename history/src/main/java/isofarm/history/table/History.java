@@ -1,7 +1,7 @@
 package isofarm.history.table;
 
-import isofarm.history.step.FaultLog;
 import isofarm.history.proof.Observation;
+import isofarm.history.step.FaultLog;
 import isofarm.history.step.Outcome;
 import isofarm.history.step.Verb;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -52,7 +52,7 @@ public final class History {
   private int accessCount;
   private long operationCount;
   private boolean hasRealTimeOrder = true;
-private FaultLog faults = new FaultLog();
+  private FaultLog faults = new FaultLog();
   private final List<String> warnings = new ArrayList<>();
   private final List<String> omissions = new ArrayList<>();
 
@@ -140,12 +140,16 @@ private FaultLog faults = new FaultLog();
     textKeys.set(key);
   }
 
-  void setFaults(FaultLog newFaults) { faults = newFaults; }
+  void setFaults(FaultLog newFaults) {
+    faults = newFaults;
+  }
 
-/** Returns the faults, whose step indexes are positions of this history. */
-public FaultLog getFaults() { return faults; }
+  /** Returns the faults, whose step indexes are positions of this history. */
+  public FaultLog getFaults() {
+    return faults;
+  }
 
-void addMalformedScan(MalformedScan scan) {
+  void addMalformedScan(MalformedScan scan) {
     malformedScans.add(scan);
   }
 

@@ -75,9 +75,9 @@ public final class StepTabulator {
 
   public static History tabulateSteps(List<Step> steps) {
     Transactions split = Transactions.splitSteps(steps);
-List<Transaction> transactions = split.listTransactions();
-StepTabulator tabulator = new StepTabulator(steps.size());
-tabulator.history.setFaults(split.getFaults());
+    List<Transaction> transactions = split.listTransactions();
+    StepTabulator tabulator = new StepTabulator(steps.size());
+    tabulator.history.setFaults(split.getFaults());
     transactions.forEach(tabulator::classifyKeys);
     transactions.forEach(tabulator::addTransaction);
     tabulator.history.finishAdding();

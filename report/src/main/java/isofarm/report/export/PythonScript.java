@@ -8,6 +8,7 @@ import isofarm.history.finding.Counterexample;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Proof;
 import isofarm.history.step.Action;
+import isofarm.history.step.Outcome;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
@@ -21,10 +22,16 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Renders a RESP schedule as a Python script: the resource replay.py with its data inserted. */
 public final class PythonScript {
-  private static final String TEMPLATE = Resources.readText(PythonScript.class, "replay.py");
+  private static final String TEMPLATE =
+      Resources.readText(PythonScript.class, "replay.py")
+          .replace(
+              "from deployment import Deployment\n",
+              Resources.readText(PythonScript.class, "deployment.py")
+                  .replaceFirst("(?s).*import annotations\n+", ""));
   private static final Pattern DATA_BLOCK = Pattern.compile("(?s)# BEGIN CASE.*# END CASE\n");
 
   private PythonScript() {}
@@ -43,6 +50,7 @@ public final class PythonScript {
                 counterexample.failure().anomaly(),
                 target.statementTimeout(),
                 target.startTimeout()),
+        target.nodes(),
         counterexample.steps(),
         counterexample.failure() instanceof Anomaly
             ? findDecisiveSteps(counterexample, Transactions.splitSteps(counterexample.steps()))
@@ -56,6 +64,7 @@ public final class PythonScript {
             "crash or hang",
             TargetSpec.DEFAULT_STATEMENT_TIMEOUT,
             TargetSpec.DEFAULT_START_TIMEOUT),
+        Transactions.splitSteps(steps).getFaults().getHighestNode(),
         steps,
         Set.of());
   }
@@ -71,15 +80,23 @@ public final class PythonScript {
         + "\n";
   }
 
-  private static String fillTemplate(String header, List<Step> steps, Set<Integer> decisiveSteps) {
+  private static String fillTemplate(
+      String header, int nodeCount, List<Step> steps, Set<Integer> decisiveSteps) {
     Transactions transactions = Transactions.splitSteps(steps);
     Reply[] finalReplies = steps.stream().map(Step::reply).toArray(Reply[]::new);
     for (int index = 0; index < steps.size(); index++) {
       finalReplies[transactions.getStatementStart(index)] = steps.get(index).reply();
     }
-    StringBuilder data = new StringBuilder(header).append("STEPS = [\n");
+    StringBuilder data =
+        new StringBuilder(header).append("NODE_COUNT = " + nodeCount + "\nSTEPS = [\n");
     for (int index = 0; index < steps.size(); index++) {
-      data.append(formatStep(steps.get(index), finalReplies[index], decisiveSteps.contains(index)));
+      Step step = steps.get(index);
+      data.append(
+          formatStep(
+              step,
+              transactions.getFaults().getNode(step.session()),
+              finalReplies[index],
+              decisiveSteps.contains(index)));
     }
     return DATA_BLOCK.matcher(TEMPLATE).replaceFirst(Matcher.quoteReplacement(data + "]\n"));
   }
@@ -105,20 +122,34 @@ public final class PythonScript {
         transaction
             .stepIndexes()
             .intStream()
-            .filter(index -> isWriteOrCommit(counterexample.steps().get(index).request().verb()))
+            .filter(index -> isWriteOrSettledCommit(counterexample.steps().get(index), transaction))
             .forEach(decisiveSteps::add);
       }
     }
     return decisiveSteps;
   }
 
-  private static boolean isWriteOrCommit(Verb verb) {
-    return verb.isWrite() || verb == Verb.COMMIT;
+  /** A proof holds for every outcome of a commit that it does not know. */
+  private static boolean isWriteOrSettledCommit(Step step, Transaction transaction) {
+    return step.request().verb().isWrite()
+        || (step.hasVerb(Verb.COMMIT) && transaction.outcome() != Outcome.UNKNOWN);
   }
 
-  private static String formatStep(Step step, Reply finalReply, boolean isDecisive) {
+  private static String formatStep(Step step, int node, Reply finalReply, boolean isDecisive) {
     if (step.action() instanceof Action.Sleep sleep) {
       return "    Step(0, [], \"+OK\", sleep=" + sleep.millis() / 1000.0 + "),\n";
+    } else if (!step.action().listNodes().isEmpty()) {
+      Stream<Integer> counts =
+          step.action() instanceof Action.Stall stall
+              ? Stream.of(stall.afterMessageCount())
+              : Stream.empty();
+      return "    Step(0, [], \"+OK\", action="
+          + quoteString(step.action().getName())
+          + ", arguments="
+          + Stream.concat(step.action().listNodes().stream(), counts)
+              .map(Object::toString)
+              .collect(joining(", ", "(", ",)"))
+          + "),\n";
     } else if (!step.isRequest()) {
       return "    Step("
           + step.session()
@@ -132,6 +163,7 @@ public final class PythonScript {
         + formatList(step.request().listWords(), "")
         + ", "
         + formatReply(finalReply)
+        + (node > 1 ? ", node=" + node : "")
         + (step.delay() > 0 ? ", delay=" + step.delay() : "")
         + (step.raced() ? ", raced=True" : "")
         + (step.reply().equals(Reply.CLOSED) ? ", closes=True" : "")

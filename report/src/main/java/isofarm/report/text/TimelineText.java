@@ -14,7 +14,7 @@ final class TimelineText {
 
   static String renderTimeline(Timeline timeline) {
     List<String> header = new ArrayList<>(List.of("Step"));
-    timeline.sessions().forEach(session -> header.add(Timeline.formatColumnName(session)));
+    timeline.sessions().forEach(session -> header.add(timeline.formatColumnName(session)));
     List<List<String>> lines = new ArrayList<>(List.of(header));
     timeline.listEvents().forEach(event -> lines.add(listCells(timeline, event)));
     int[] widths = TableText.measureColumns(lines);

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import isofarm.history.finding.Counterexample;
 import isofarm.history.proof.Failure;
+import isofarm.history.step.FaultLog;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,11 @@ import org.jspecify.annotations.Nullable;
  * @param failure the counterexample's, with its cycle starting at the earliest transaction
  */
 public record Timeline(
-    List<Integer> sessions, List<Row> rows, Map<Long, String> transactionNames, Failure failure) {
+    List<Integer> sessions,
+    List<Row> rows,
+    Map<Long, String> transactionNames,
+    Failure failure,
+    FaultLog faults) {
   /** One line of the table. */
   public sealed interface Row {}
 
@@ -62,8 +67,9 @@ public record Timeline(
     return new TimelineBuilder(counterexample, false).buildTimeline();
   }
 
-  public static String formatColumnName(int session) {
-    return session == 0 ? "Environment" : "Session " + session;
+  public String formatColumnName(int session) {
+    String node = faults.hasSeveralNodes() ? ", node " + faults.getNode(session) : "";
+    return session == 0 ? "Environment" : "Session " + session + node;
   }
 
   public String getTransactionName(long transaction) {

@@ -7,6 +7,7 @@ import isofarm.history.proof.Failure;
 import isofarm.history.proof.Observation;
 import isofarm.history.proof.Proof;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
@@ -142,7 +143,8 @@ final class TimelineBuilder {
       }
     }
     closeFold();
-    return new Timeline(List.copyOf(sessions), rows, transactionNames, failure);
+    return new Timeline(
+        List.copyOf(sessions), rows, transactionNames, failure, transactions.getFaults());
   }
 
   private SortedSet<Integer> citeObservation(Observation observation) {
@@ -157,7 +159,9 @@ final class TimelineBuilder {
 
   private void addStep(int stepIndex) {
     Step step = steps.get(stepIndex);
-    if (!step.isRequest()) {
+    if (step.action() instanceof Action.Connect) {
+      return; // The column name shows the node.
+    } else if (!step.isRequest()) {
       addEvent(Kind.STATEMENT, stepIndex, "");
       return;
     }

@@ -4,6 +4,8 @@
   python3 SCRIPT --port 6380                 uses a running server, which must be empty
   python3 SCRIPT -- ./server --port {port} --data-dir {data_dir}     starts a fresh server
 
+A case with faults or several nodes needs the second form, which takes the placeholders of a campaign.
+
 Exit status: 1 if the recorded anomaly recurs, or the server crashes, hangs, answers a valid
 statement with an error or returns a value that no live transaction wrote; 0 if none of that
 happens in any run, and the same transactions commit and read correctly when they run one at a
@@ -14,17 +16,15 @@ from __future__ import annotations
 
 import argparse
 import contextlib
-import os
-import re
+import itertools
 import select
-import signal
 import socket
-import subprocess
 import sys
-import tempfile
 import time
 from dataclasses import dataclass
-from typing import Iterator, List, Union
+from typing import List, Union
+
+from deployment import Deployment
 
 # A reply is None (nil), bytes (bulk string), int, a list, or a str that starts with + or -.
 Reply = Union[None, bytes, int, str, List["Reply"]]
@@ -45,14 +45,19 @@ class Step:
     closes: bool = False  # the connection was closed before this request's reply
     decisive: bool = False  # the anomaly recurs if every decisive step gets its recorded result
     sleep: float = 0.0
+    node: int = 1  # the node of the session
+    action: str = ""  # a fault, its end, or await-recovery
+    arguments: tuple[int, ...] = ()  # the node; or the link's source, destination and message count
 
 
 # BEGIN CASE: the export replaces this block.
 ANOMALY = ""
 TIMEOUT = 0.0
 START_TIMEOUT = 0.0
+NODE_COUNT = 1
 STEPS: list[Step] = []
 # END CASE
+HAS_FAULTS = any(step.action for step in STEPS)
 
 
 class ScheduleBlocked(Exception):
@@ -108,6 +113,7 @@ class Connection:
 @dataclass
 class Session:
     connection: Connection
+    node: int
     identifier: Reply  # the reply to SESSION, or None without the waits feature
     statement_index: int = -1  # the step that the next reply answers
     outstanding_index: int | None = None  # the step that was sent and has no reply yet
@@ -116,27 +122,49 @@ class Session:
 
 
 class Replay:
-    def __init__(self, port: int, timeout: float, block_timeout: float, prefix: str) -> None:
-        """Connects to port. Every key is sent with prefix, so that a server can be reused."""
+    def __init__(self, deployment: Deployment, options: argparse.Namespace, prefix: str) -> None:
+        """Every key is sent with prefix, so that a server can be reused."""
         self.prefix = prefix
         # A listed waiter may still be woken by deadlock resolution, so the full timeout applies.
         self.trust_waits = False
         self.lines: list[str] = []
-        self.port = port
-        self.timeout = timeout
-        self.block_timeout = block_timeout
-        self.control = Connection(port, timeout)
+        self.deployment = deployment
+        self.port = deployment.get_port(1)
+        self.timeout: float = options.timeout
+        self.block_timeout: float = options.block_timeout
+        self.start_timeout: float = options.start_timeout
+        self.control = Connection(self.port, self.timeout)
         features = self.control.call_command("FEATURES")
-        self.has_waits = isinstance(features, list) and b"waits" in features
-        self.sessions = {
-            number: self.open_session()
-            for number in sorted({step.session for step in STEPS} - {0})
-        }
+        # WAITS shows neither a wait behind a fault nor one on another node.
+        self.has_waits = NODE_COUNT == 1 and not HAS_FAULTS
+        self.has_waits &= isinstance(features, list) and b"waits" in features
+        self.sessions: dict[int, Session] = {}
         self.results: dict[int, Reply] = {}
+        for step in itertools.takewhile(lambda each: not each.action, STEPS):
+            if step.request and step.session not in self.sessions:
+                self.open_session(step)
 
-    def open_session(self) -> Session:
-        connection = Connection(self.port, self.timeout)
-        return Session(connection, connection.call_command("SESSION") if self.has_waits else None)
+    def open_session(self, step: Step) -> None:
+        connection = Connection(self.deployment.get_port(step.node), self.timeout)
+        identifier = connection.call_command("SESSION") if self.has_waits else None
+        self.sessions[step.session] = Session(connection, step.node, identifier)
+
+    def apply_action(self, step: Step) -> None:
+        node = step.arguments[0]
+        if step.action == "await-recovery":
+            try:
+                wait_until_ready(self.deployment, node, self.start_timeout)
+            except TimeoutError:
+                if not self.deployment.has_fault():
+                    raise
+            return
+        self.deployment.apply_action(step.action, *step.arguments)
+        if step.action == "start":
+            wait_until_ready(self.deployment, node, self.start_timeout, needs_pong=False)
+        for session in self.sessions.values():
+            if step.action == "kill" and session.node == node:
+                self.receive_reply(session)
+                self.close_session(session)
 
     def run_steps(self) -> None:
         for index, step in enumerate(STEPS):
@@ -147,11 +175,18 @@ class Replay:
             self.finish_statement(session)
 
     def release_step(self, index: int, step: Step) -> None:
+        if step.action:
+            self.lines.append(f"{index + 1:4}  {step.action} {' '.join(map(str, step.arguments))}")
+            self.apply_action(step)
         if not step.request:
             time.sleep(step.sleep)
-            if step.closes:
+            if step.closes and step.session in self.sessions:
                 self.close_session(self.sessions[step.session])
             return
+        if step.session not in self.sessions:
+            if step.node not in self.deployment.processes:
+                return
+            self.open_session(step)
         session = self.sessions[step.session]
         if step.request == ["RESUME"]:
             self.receive_reply(session)
@@ -159,6 +194,8 @@ class Replay:
                 return
         else:
             self.finish_statement(session)
+            if session.connection.stream.closed:
+                return
             if session.aborted and step.request[0] in (*READ_VERBS, *WRITE_VERBS, "COMMIT"):
                 return
             session.statement_index = index
@@ -216,9 +253,16 @@ class Replay:
             step_number = session.outstanding_index + 1
             if self.has_waits and not self.is_waiting(session):
                 raise TimeoutError(f"step {step_number} got no reply in {self.timeout} s")
-            self.control.call_command("PING")
-            raise ScheduleBlocked(f"step {step_number} waits for a lock, unlike the recording")
-        reply = session.connection.read_reply()
+            if not HAS_FAULTS:
+                self.control.call_command("PING")
+            raise ScheduleBlocked(f"step {step_number} is blocked, unlike in the recording")
+        try:
+            reply = session.connection.read_reply()
+        except ConnectionError:
+            if not HAS_FAULTS:
+                raise
+            self.close_session(session)
+            return
         session.outstanding_index = None
         session.paused = isinstance(reply, str) and reply.startswith("+YIELD")
         if not session.paused:
@@ -233,7 +277,7 @@ class Replay:
         if not are_equivalent(reply, step.reply):
             line += f"  (recorded: {abbreviate_value(step.reply)})"
         self.lines.append(line)
-        if are_equivalent(reply, "-ERR"):
+        if are_equivalent(reply, "-ERR") and (not HAS_FAULTS or ANOMALY == "error-reply"):
             raise ServerFailure(f"step {index + 1} got {abbreviate_value(reply)}")
 
     def check_reads(self) -> None:
@@ -255,7 +299,7 @@ class Replay:
 
     def find_unknown_outcome(self) -> str | None:
         for index, reply in self.results.items():
-            if are_equivalent(reply, "-UNKNOWN"):
+            if are_equivalent(reply, "-UNKNOWN") and not HAS_FAULTS:
                 return f"the outcome of step {index + 1} is unknown"
         return None
 
@@ -386,42 +430,28 @@ def abbreviate_value(value: Reply) -> str:
     return text if len(text) <= 72 else f"{text[:32]}...{text[-32:]}"
 
 
-@contextlib.contextmanager
-def start_server(command: list[str], start_timeout: float) -> Iterator[int]:
-    """Starts command on an empty directory, yields its port, and ends its process group."""
-    with tempfile.TemporaryDirectory() as data_directory:
-        ports: dict[str, int] = {}
-        with contextlib.ExitStack() as reservations:
-            for placeholder in {"{port}", *re.findall(r"\{port:[\w.-]+}", " ".join(command))}:
-                listener = reservations.enter_context(socket.create_server(("127.0.0.1", 0)))
-                ports[placeholder] = listener.getsockname()[1]
-        for placeholder, value in [*ports.items(), ("{data_dir}", data_directory)]:
-            command = [word.replace(placeholder, str(value)) for word in command]
-        process = subprocess.Popen(command, stdout=sys.stderr, start_new_session=True)
-        try:
-            wait_until_ready(process, ports["{port}"], start_timeout)
-            yield ports["{port}"]
-        finally:
-            with contextlib.suppress(ProcessLookupError):
-                os.killpg(process.pid, signal.SIGKILL)
-            process.wait()
-
-
-def is_ready(port: int) -> bool:
+def is_ready(port: int, needs_pong: bool = True) -> bool:
     with contextlib.suppress(OSError), contextlib.closing(Connection(port, 1)) as connection:
-        return connection.call_command("PING") == "+PONG"
+        return not needs_pong or connection.call_command("PING") == "+PONG"
     return False
 
 
-def wait_until_ready(process: subprocess.Popen[bytes], port: int, timeout: float) -> None:
+def wait_until_ready(
+    deployment: Deployment, node: int, timeout: float, needs_pong: bool = True
+) -> None:
+    """Waits until node answers PING; without needs_pong, only until it accepts connections."""
     deadline = time.monotonic() + timeout
-    while process.poll() is None:
-        if is_ready(port):
-            return
+    while not is_ready(deployment.get_port(node), needs_pong):
+        deployment.check_processes()
         if time.monotonic() > deadline:
-            raise TimeoutError(f"the server did not answer PING on port {port} in {timeout} s")
-        time.sleep(0.02)
-    raise ConnectionError(f"the server exited with status {process.returncode} during start-up")
+            raise TimeoutError(f"node {node} did not answer PING in {timeout} s")
+        time.sleep(0.01)
+
+
+def start_all_nodes(deployment: Deployment, timeout: float) -> None:
+    deployment.end_faults()
+    for node in deployment.processes:
+        wait_until_ready(deployment, node, timeout)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -436,14 +466,16 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--block-timeout",
         type=float,
-        default=0.5,
-        help="seconds for a statement to reach its lock on a server without WAITS",
+        default=0.05 if HAS_FAULTS else 0.5,
+        help="seconds for a statement to reach a fault, or its lock on a server without WAITS",
     )
     parser.add_argument("--runs", type=int, default=20, help="replays before exit status 0")
     parser.add_argument("command", nargs="*", help="the server's command line, after --")
     arguments = parser.parse_args()
     if (arguments.port is None) == (not arguments.command):
         parser.error("expected either --port or a server command after --")
+    if arguments.port and (HAS_FAULTS or NODE_COUNT > 1):
+        parser.error("a case with faults or several nodes needs a server command after --")
     if arguments.runs < 1:
         parser.error(f"--runs must be at least 1, got {arguments.runs}")
     return arguments
@@ -461,6 +493,7 @@ def judge_replay(replay: Replay, serial_prefix: str) -> str | None:
             raise ServerFailure(ANOMALY)
         replay.check_reads()
         replay.close()
+        start_all_nodes(replay.deployment, replay.start_timeout)
         with contextlib.closing(Connection(replay.port, replay.timeout)) as connection:
             difference = find_serial_difference(connection, serial_prefix)
         return replay.find_unknown_outcome() or difference
@@ -476,11 +509,11 @@ def replay_case(arguments: argparse.Namespace) -> int:
     was_blocked = False
     for run_index in range(arguments.runs):
         with contextlib.ExitStack() as resources:
-            port = arguments.port or resources.enter_context(
-                start_server(arguments.command, arguments.start_timeout)
-            )
+            deployment = Deployment(arguments.command, NODE_COUNT, arguments.port)
+            resources.callback(deployment.close)
+            start_all_nodes(deployment, arguments.start_timeout)
             prefix = f"!{run_index}:" if arguments.port and run_index else ""
-            replay = Replay(port, arguments.timeout, arguments.block_timeout, prefix)
+            replay = Replay(deployment, arguments, prefix)
             resources.callback(replay.close)
             replay.trust_waits = was_blocked
             try:

@@ -1,0 +1,194 @@
+"""The processes and link proxies of a target. The export inserts this file into replay.py."""
+
+from __future__ import annotations
+
+import contextlib
+import os
+import re
+import select
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import threading
+from pathlib import Path
+from typing import Callable
+
+PLACEHOLDER = re.compile(r"\{(node|data_dir|port|proxy|proxies)(?::([\w.-]+))?(?::(\d+))?}")
+
+
+class Link:
+    """The traffic from one node to another. A message is the result of one read."""
+
+    def __init__(self) -> None:
+        self.condition = threading.Condition()
+        self.allowed_count: int | None = None  # the messages before a stall; None without one
+        self.sockets: set[socket.socket] = set()
+
+    def set_stall(self, allowed_count: int | None) -> None:
+        with self.condition:
+            self.allowed_count = allowed_count
+            self.condition.notify_all()
+
+    def reset_connections(self) -> None:
+        with self.condition:
+            shut_down_sockets(*self.sockets)
+            self.sockets.clear()
+        self.set_stall(None)
+
+    def forward_messages(self, source: socket.socket, destination: socket.socket) -> None:
+        with self.condition:
+            self.sockets |= {source, destination}
+        with contextlib.suppress(OSError):
+            while select.select([source], [], []):
+                with self.condition:
+                    self.condition.wait_for(lambda: self.allowed_count != 0)
+                    if self.allowed_count is not None:
+                        self.allowed_count -= 1
+                message = source.recv(1 << 16)
+                if not message:
+                    break
+                destination.sendall(message)
+        shut_down_sockets(source, destination)
+
+
+def shut_down_sockets(*sockets: socket.socket) -> None:
+    for each in sockets:
+        with contextlib.suppress(OSError):
+            each.shutdown(socket.SHUT_RDWR)
+
+
+def start_thread(function: Callable[..., None], *arguments: object) -> None:
+    threading.Thread(target=function, args=arguments, daemon=True).start()
+
+
+class Deployment:
+    """Nodes whose ports and directories stay the same across restarts. Nodes count from 1."""
+
+    def __init__(self, command: list[str], node_count: int, port: int | None = None) -> None:
+        """Starts no process. With port, the only node is a server that is already running."""
+        self.nodes = range(1, node_count + 1)
+        self.resources = contextlib.ExitStack()
+        self.reservations = contextlib.ExitStack()
+        self.directories = [
+            self.resources.enter_context(tempfile.TemporaryDirectory()) for _ in self.nodes
+        ]
+        self.ports: dict[tuple[int, str], int] = {(1, ""): port} if port else {}
+        self.proxy_ports: dict[tuple[int | None, int, str], int] = {}
+        self.links = {(source, to): Link() for source in self.nodes for to in self.nodes}
+        self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        self.paused_nodes: set[int] = set()
+        with self.reservations:
+            self.commands = {node: self.expand_command(command, node) for node in self.nodes}
+
+    def expand_command(self, command: list[str], node: int) -> list[str]:
+        def expand_placeholder(match: re.Match[str]) -> str:
+            kind, name, to = match.groups("")
+            if kind == "proxies":
+                return ",".join(self.get_proxy_address(node, each, name) for each in self.nodes)
+            if kind == "proxy":
+                return self.get_proxy_address(node if to else None, int(to or node), name)
+            if kind == "port":
+                return str(self.get_port(node, name))
+            return str(node) if kind == "node" else self.directories[node - 1]
+
+        return [PLACEHOLDER.sub(expand_placeholder, word) for word in command]
+
+    def get_port(self, node: int, name: str = "") -> int:
+        if (node, name) not in self.ports:
+            listener = self.reservations.enter_context(socket.create_server(("127.0.0.1", 0)))
+            self.ports[node, name] = listener.getsockname()[1]
+        return self.ports[node, name]
+
+    def get_proxy_address(self, source: int | None, to: int, name: str) -> str:
+        """With source None, the proxy serves all nodes, and finds the source of each connection."""
+        if (source, to, name) not in self.proxy_ports:
+            listener = self.resources.enter_context(socket.create_server(("127.0.0.1", 0)))
+            self.resources.callback(shut_down_sockets, listener)
+            self.proxy_ports[source, to, name] = listener.getsockname()[1]
+            start_thread(self.accept_connections, listener, source, to, self.get_port(to, name))
+        return f"127.0.0.1:{self.proxy_ports[source, to, name]}"
+
+    def accept_connections(
+        self, listener: socket.socket, fixed_source: int | None, to: int, port: int
+    ) -> None:
+        with contextlib.suppress(OSError):
+            while True:
+                client, (_, client_port) = listener.accept()
+                source = fixed_source or self.find_port_owner(client_port) or to
+                try:
+                    server = socket.create_connection(("127.0.0.1", port))
+                except OSError:
+                    client.close()
+                    continue
+                for each in (client, server):
+                    each.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                start_thread(self.links[source, to].forward_messages, client, server)
+                start_thread(self.links[to, source].forward_messages, server, client)
+
+    def find_port_owner(self, port: int) -> int | None:
+        """Returns the node with a process that has a socket on the local port. Needs Linux."""
+        tables = [path.read_text() for path in Path("/proc/net").glob("tcp*")]
+        rows = [line.split() for table in tables for line in table.splitlines()]
+        names = {f"socket:[{row[9]}]" for row in rows if row[1].endswith(f":{port:04X}")}
+        nodes_by_session = {process.pid: node for node, process in list(self.processes.items())}
+        for directory in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                node = nodes_by_session.get(os.getsid(int(directory.name)))
+                paths = (directory / "fd").iterdir() if node else iter(())
+                if any(os.path.basename(os.path.realpath(path)) in names for path in paths):
+                    return node
+        return None
+
+    def apply_action(self, name: str, node: int, to: int = 0, message_count: int = 0) -> None:
+        if name == "start" and node not in self.processes:
+            self.processes[node] = subprocess.Popen(
+                self.commands[node], stdout=sys.stderr, start_new_session=True
+            )
+        elif name == "kill" and node in self.processes:
+            self.signal_node(node, signal.SIGKILL)
+            self.processes.pop(node).wait()
+            self.paused_nodes.discard(node)
+        elif name == "pause" and self.is_running(node):
+            self.signal_node(node, signal.SIGSTOP)
+            os.waitid(os.P_PID, self.processes[node].pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+            self.paused_nodes.add(node)
+        elif name == "resume" and node in self.paused_nodes:
+            self.signal_node(node, signal.SIGCONT)
+            self.paused_nodes.remove(node)
+        elif name in ("stall", "heal"):
+            self.links[node, to].set_stall(message_count if name == "stall" else None)
+        elif name == "reset":
+            self.links[node, to].reset_connections()
+
+    def signal_node(self, node: int, signal_number: int) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(self.processes[node].pid, signal_number)
+
+    def is_running(self, node: int) -> bool:
+        """Returns whether node is neither killed nor paused."""
+        return not self.commands[node] or (node in self.processes and node not in self.paused_nodes)
+
+    def has_fault(self) -> bool:
+        return not all(map(self.is_running, self.nodes)) or any(
+            link.allowed_count is not None for link in self.links.values()
+        )
+
+    def end_faults(self) -> None:
+        """Heals every link, and starts or resumes every node that is not running."""
+        for link in self.links.values():
+            link.set_stall(None)
+        for node in self.nodes:
+            if not self.is_running(node):
+                self.apply_action("resume" if node in self.paused_nodes else "start", node)
+
+    def check_processes(self) -> None:
+        for node, process in self.processes.items():
+            if process.poll() is not None:
+                raise ConnectionError(f"node {node} exited with status {process.returncode}")
+
+    def close(self) -> None:
+        for node in self.nodes:
+            self.apply_action("kill", node)
+        self.resources.close()
