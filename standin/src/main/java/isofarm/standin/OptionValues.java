@@ -4,6 +4,7 @@ import isofarm.standin.engine.Bug;
 import isofarm.standin.engine.EngineKind;
 import isofarm.standin.server.Feature;
 import java.io.File;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -16,13 +17,35 @@ final class OptionValues {
 
   private OptionValues() {}
 
-  static int parsePort(String text) throws UsageException {
+  static int parsePort(String option, String text) throws UsageException {
     double port = parseDecimal(text);
     if (!(port <= MAX_PORT) || text.contains(".")) {
       throw new UsageException(
-          "--port must be an integer from 0 to " + MAX_PORT + ", not '" + text + "'");
+          option + " must be an integer from 0 to " + MAX_PORT + ", not '" + text + "'");
     }
     return (int) port;
+  }
+
+  static int parseNode(String text) throws UsageException {
+    if (!List.of("1", "2", "3").contains(text)) {
+      throw new UsageException("--node must be 1, 2 or 3, not '" + text + "'");
+    }
+    return Integer.parseInt(text);
+  }
+
+  static List<InetSocketAddress> parsePeers(String text) throws UsageException {
+    List<InetSocketAddress> addresses = new ArrayList<>();
+    for (String address : text.split(",", -1)) {
+      String[] parts = address.strip().split(":", -1);
+      if (parts.length != 2 || !parts[0].equals("127.0.0.1")) {
+        throw new UsageException("each of --peers must be 127.0.0.1:PORT, not '" + address + "'");
+      }
+      addresses.add(new InetSocketAddress(parts[0], parsePort("a port of --peers", parts[1])));
+    }
+    if (addresses.size() != 3) {
+      throw new UsageException("--peers must list 3 addresses, not " + addresses.size());
+    }
+    return addresses;
   }
 
   static File parseDataDirectory(String text) throws UsageException {
@@ -90,7 +113,9 @@ final class OptionValues {
       }
     }
     throw new UsageException(
-        "--engine must be snapshot, serializable or locking, not '" + name + "'");
+        "--engine must be snapshot, serializable, locking, durable or replicated, not '"
+            + name
+            + "'");
   }
 
   static Set<Bug> parseBugs(String names) throws UsageException {

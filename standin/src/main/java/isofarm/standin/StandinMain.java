@@ -1,15 +1,26 @@
 package isofarm.standin;
 
+import static java.util.Objects.requireNonNull;
+
+import isofarm.standin.durable.DurableEngine;
 import isofarm.standin.engine.Bug;
+import isofarm.standin.engine.Engine;
+import isofarm.standin.engine.EngineKind;
+import isofarm.standin.replicated.PeerNetwork;
+import isofarm.standin.replicated.ReplicatedEngine;
 import isofarm.standin.server.Database;
 import isofarm.standin.server.EventLoop;
 import isofarm.standin.server.StatisticsWriter;
+import isofarm.standin.storage.DirectoryDisk;
+import isofarm.standin.storage.Disk;
 import java.io.File;
 import java.io.IOException;
+import java.nio.channels.Selector;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The stand-in's entry point. */
 public final class StandinMain {
@@ -47,7 +58,7 @@ public final class StandinMain {
               bug.getOptionName(),
               bug.getEngine().getOptionName(),
               level,
-              level,
+              bug.getEngine().isPersistent() ? "strict-serializable" : level,
               bug.isReserved() ? "reserved" : "development",
               Integer.toString(bug.getOperationCount()),
               Integer.toString(bug.getTransactionCount())));
@@ -64,15 +75,16 @@ public final class StandinMain {
     if (options.noise.startDelayNanos > 0) {
       TimeUnit.NANOSECONDS.sleep(options.noise.startDelayNanos);
     }
-    Database database =
-        new Database(
-            options.engine,
-            options.bugs,
-            options.features,
-            options.computeBuildIdentifier(),
-            new SplittableRandom());
     try {
-      EventLoop eventLoop = new EventLoop(database, options.noise, options.port);
+      Selector selector = Selector.open();
+      PeerNetwork network =
+          options.engine == EngineKind.REPLICATED ? joinPeers(options, selector) : null;
+      Database database = openDatabase(options, network);
+      EventLoop eventLoop = new EventLoop(database, options.noise, options.port, selector);
+      if (network != null) {
+        eventLoop.repeatTask(
+            TimeUnit.MILLISECONDS.toNanos(ReplicatedEngine.TICK_MILLIS), network::advanceTick);
+      }
       if (options.port == 0) {
         System.out.println(eventLoop.getPort());
       }
@@ -81,8 +93,34 @@ public final class StandinMain {
       }
       eventLoop.serveForever();
     } catch (IOException e) {
-      System.err.println("standin: cannot serve 127.0.0.1:" + options.port + ": " + e.getMessage());
+      String peerAddress = options.peerPort == 0 ? "" : " and 127.0.0.1:" + options.peerPort;
+      System.err.println(
+          "standin: cannot serve 127.0.0.1:" + options.port + peerAddress + ": " + e.getMessage());
       System.exit(EXIT_FAILURE);
     }
+  }
+
+  private static PeerNetwork joinPeers(StandinOptions options, Selector selector)
+      throws IOException {
+    return new PeerNetwork(
+        new PeerNetwork.Membership(options.node, options.peerPort, options.peers),
+        options.bugs,
+        openDisk(options),
+        selector);
+  }
+
+  private static Database openDatabase(StandinOptions options, @Nullable PeerNetwork network) {
+    String build = options.computeBuildIdentifier();
+    if (!options.engine.isPersistent()) {
+      return new Database(
+          options.engine, options.bugs, options.features, build, new SplittableRandom());
+    }
+    Engine engine =
+        network == null ? new DurableEngine(options.bugs, openDisk(options)) : network.getEngine();
+    return new Database(options.engine, engine, options.features, build);
+  }
+
+  private static Disk openDisk(StandinOptions options) {
+    return new DirectoryDisk(requireNonNull(options.dataDirectory));
   }
 }

@@ -9,9 +9,11 @@ import isofarm.standin.engine.EngineKind;
 import isofarm.standin.server.Feature;
 import isofarm.standin.server.Noise;
 import java.io.File;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.zip.CRC32;
@@ -25,6 +27,9 @@ final class StandinOptions {
   Set<Feature> features = EnumSet.complementOf(EnumSet.noneOf(Feature.class));
   int port;
   @Nullable File dataDirectory;
+  int node;
+  int peerPort;
+  List<InetSocketAddress> peers = List.of();
 
   /** Parses options in the forms {@code --name value} and {@code --name=value}. */
   static StandinOptions parseArguments(String... arguments) throws UsageException {
@@ -47,12 +52,30 @@ final class StandinOptions {
                 + options.engine.getOptionName());
       }
     }
+    options.checkEngineOptions();
     return options;
+  }
+
+  private void checkEngineOptions() throws UsageException {
+    if (engine.isPersistent() && dataDirectory == null) {
+      throw new UsageException("--engine " + engine.getOptionName() + " needs --data-dir");
+    }
+    if (engine == EngineKind.REPLICATED) {
+      if (node == 0 || peerPort == 0 || peers.isEmpty()) {
+        throw new UsageException("--engine replicated needs --node, --peer-port and --peers");
+      }
+      features.removeAll(List.of(Feature.LOCK, Feature.WAITS, Feature.RESET, Feature.YIELD));
+    } else if (node != 0 || peerPort != 0 || !peers.isEmpty()) {
+      throw new UsageException("--node, --peer-port and --peers need --engine replicated");
+    }
   }
 
   private void applyOption(String option, String value) throws UsageException {
     switch (option) {
-      case "--port" -> port = OptionValues.parsePort(value);
+      case "--port" -> port = OptionValues.parsePort(option, value);
+      case "--node" -> node = OptionValues.parseNode(value);
+      case "--peer-port" -> peerPort = OptionValues.parsePort(option, value);
+      case "--peers" -> peers = OptionValues.parsePeers(value);
       case "--data-dir" -> dataDirectory = OptionValues.parseDataDirectory(value);
       case "--engine" -> engine = OptionValues.parseEngine(value);
       case "--bug" -> bugs.addAll(OptionValues.parseBugs(value));

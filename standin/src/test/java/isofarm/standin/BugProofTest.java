@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import isofarm.checker.Checker;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Anomaly;
-import isofarm.history.step.Reply;
-import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.standin.engine.Bug;
 import isofarm.standin.engine.EngineKind;
@@ -15,7 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Checks that each bug's script is provable from its replies alone, with the product's checker. */
 class BugProofTest {
@@ -23,7 +21,7 @@ class BugProofTest {
   private static final int SEED_COUNT = 8;
 
   @ParameterizedTest
-  @EnumSource
+  @MethodSource("isofarm.standin.BugScriptTest#listBugs")
   void checkerProvesAnomalyOnlyWithBugOn(Bug bug) throws IOException {
     List<Anomaly> anomalies = new ArrayList<>();
     for (long seed = 0; seed < SEED_COUNT; seed++) {
@@ -45,30 +43,8 @@ class BugProofTest {
             TestDatabases.createDatabase(engine, enabledBugs, seed),
             engine.getStrongestLevel(),
             Script.loadForBug(scriptBug));
-    List<Step> steps = run.exchanges.stream().map(BugProofTest::convertExchange).toList();
+    List<Step> steps = run.exchanges.stream().map(HistorySteps::convertExchange).toList();
     return Checker.checkSteps(steps, ConsistencyModel.valueOf(engine.getStrongestLevel().name()))
         .anomalies();
-  }
-
-  private static Step convertExchange(ScriptRun.Exchange exchange) {
-    Request request = Request.parseWords(exchange.step.request(), 0);
-    return new Step(
-        exchange.step.session(),
-        request,
-        parseReply(TestDatabases.formatReply(exchange.reply)),
-        exchange.delay);
-  }
-
-  private static Reply parseReply(String text) {
-    return switch (text.charAt(0)) {
-      case '+' -> new Reply.Status(text.substring(1));
-      case '-' -> new Reply.Failure(text.substring(1));
-      case '[' ->
-          new Reply.Rows(
-              text.equals("[]")
-                  ? List.of()
-                  : List.of(text.substring(1, text.length() - 1).split(" ")));
-      default -> text.equals("nil") ? Reply.NIL : new Reply.Value(text);
-    };
   }
 }

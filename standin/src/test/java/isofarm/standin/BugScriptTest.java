@@ -11,30 +11,38 @@ import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Runs each bug's smallest known case, bugs/NAME.txt, with the bug on and off. */
 class BugScriptTest {
   private static final int SEED_COUNT = 20;
 
+  /** Returns the bugs of the in-memory engines; {@link FaultScriptTest} has the others. */
+  static Stream<Bug> listBugs() {
+    return Stream.of(Bug.values()).filter(bug -> !bug.getEngine().isPersistent());
+  }
+
+  static Stream<Bug> listDeterministicBugs() {
+    return listBugs().filter(bug -> bug != Bug.COIN_TOSS && bug != Bug.PROCESS_COIN_TOSS);
+  }
+
   @ParameterizedTest
-  @EnumSource(
-      mode = EnumSource.Mode.EXCLUDE,
-      names = {"COIN_TOSS", "PROCESS_COIN_TOSS"})
+  @MethodSource("listDeterministicBugs")
   void bugProducesItsAnomaly(Bug bug) throws IOException {
     assertThat(executeScript(bug, bug.getEngine(), Set.of(bug)).findMismatches(true)).isEmpty();
   }
 
   @ParameterizedTest
-  @EnumSource
+  @MethodSource("listBugs")
   void correctEngineProducesNoAnomaly(Bug bug) throws IOException {
     assertThat(executeScript(bug, bug.getEngine(), Set.of()).findMismatches(false)).isEmpty();
   }
 
   @ParameterizedTest
-  @EnumSource
+  @MethodSource("listBugs")
   void catalogStatesSizeOfScript(Bug bug) throws IOException {
     List<Script.Step> steps = Script.loadForBug(bug).steps();
     assertThat(steps).filteredOn(Script.Step::isOperation).hasSize(bug.getOperationCount());

@@ -71,7 +71,7 @@ class EngineModelTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"SNAPSHOT", "SERIALIZABLE", "LOCKING"})
   void allBugsTogetherKeepWaitsExactAndRepliesDeterministic(EngineKind engine) {
     Set<Bug> bugs = EnumSet.allOf(Bug.class);
     bugs.removeIf(bug -> !engine.supportsBug(bug));

@@ -18,9 +18,18 @@ import java.util.Set;
  * 1 GET x => nil           session, request and the expected reply, which is optional
  * 1 GET x => 1 | nil       the reply with the bug on, then with it off
  * repeat 8: 2 PUT x $i     $i counts from 1; $large is a value of 1024 digits
+ * connect 2 3              session 2 is on node 3; the default is node 1
+ * kill 1                   likewise start, pause and resume
+ * stall 1 2 3              stalls the link from node 1 to node 2, optionally after 3 messages
+ * heal 1 2                 likewise reset, which discards the link's messages
+ * sleep 200                advances simulated time by 200 ms
  * </pre>
+ *
+ * <p>In the replicated engine, nodes 1, 2 and 3 lead the shards of keys x, y and z.
  */
 record Script(List<Script.Step> steps) {
+  static final int NO_SESSION = 0;
+
   private static final Set<String> DATA_VERBS =
       Set.of("GET", "GETFORUPDATE", "SCAN", "PUT", "APPEND", "DELETE");
 
@@ -64,6 +73,9 @@ record Script(List<Script.Step> steps) {
   private static Step parseStep(String text) {
     String[] parts = text.strip().split(" => ", 2);
     List<String> words = List.of(parts[0].split(" ", -1));
+    if (Character.isLetter(parts[0].charAt(0))) {
+      return new Step(NO_SESSION, words, null, null);
+    }
     String[] replies = parts.length == 2 ? parts[1].split(" \\| ", 2) : new String[] {null};
     return new Step(
         Integer.parseInt(words.get(0)),

@@ -127,9 +127,9 @@ class ServerProcessTest {
     try (StandinProcess standin = new StandinProcess(dataDirectory, "--list-bugs")) {
       List<String> lines = standin.process.inputReader(UTF_8).lines().toList();
       assertThat(lines)
-          .hasSize(39)
+          .hasSize(66)
           .contains("write-skew\tserializable\tserializable\tserializable\tdevelopment\t4\t2");
-      assertThat(lines).filteredOn(line -> line.contains("\treserved\t")).hasSize(13);
+      assertThat(lines).filteredOn(line -> line.contains("\treserved\t")).hasSize(22);
     }
   }
 }

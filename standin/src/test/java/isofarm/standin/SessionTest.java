@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** The protocol's rules and the engines' deterministic choices. */
 class SessionTest {
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"SNAPSHOT", "SERIALIZABLE", "LOCKING"})
   void refusesRequestsInWrongState(EngineKind engine) {
     List<String> replies = new ArrayList<>();
     Session session =
@@ -53,7 +53,7 @@ class SessionTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"SNAPSHOT", "SERIALIZABLE", "LOCKING"})
   void resetRemovesAllKeys(EngineKind engine) {
     assertReplies(engine, "1 PUT x 1; 1 COMMIT; 1 RESET => +OK; 1 SCAN a z => []");
   }

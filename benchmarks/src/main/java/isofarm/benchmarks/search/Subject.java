@@ -76,11 +76,12 @@ public record Subject(
         : new Target(campaign.target(), factory, () -> {});
   }
 
-  /** Returns every bug of the stand-in, started with {@code extraArguments}. */
+  /** Returns every bug of the stand-in's in-memory engines, started with {@code extraArguments}. */
   static List<Subject> listStandinBugs(List<String> extraArguments) throws IOException {
     Process listing = new ProcessBuilder(StandinCommand.build("--list-bugs")).start();
     return new String(listing.getInputStream().readAllBytes(), UTF_8)
         .lines()
+        .filter(line -> !line.matches(".*\t(durable|replicated)\t.*"))
         .map(line -> parseBug(List.of(line.split("\t")), extraArguments))
         .toList();
   }

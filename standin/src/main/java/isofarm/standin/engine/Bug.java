@@ -1,6 +1,8 @@
 package isofarm.standin.engine;
 
+import static isofarm.standin.engine.EngineKind.DURABLE;
 import static isofarm.standin.engine.EngineKind.LOCKING;
+import static isofarm.standin.engine.EngineKind.REPLICATED;
 import static isofarm.standin.engine.EngineKind.SERIALIZABLE;
 import static isofarm.standin.engine.EngineKind.SNAPSHOT;
 
@@ -39,6 +41,24 @@ public enum Bug {
   VICTIM_CLEARS_HOLDERS("victim-clears-holders", LOCKING, 6, 3),
   EMPTY_RANGE_UNLOCKED("empty-range-unlocked", LOCKING, 3, 2),
   UNLOCK_BEFORE_UNDO("unlock-before-undo", LOCKING, 2, 2),
+  DELETE_ONLY_UNFLUSHED("delete-only-unflushed", DURABLE, 3, 3),
+  ROLLBACK_REPLAYED("rollback-replayed", DURABLE, 3, 3),
+  CHECKPOINT_DROPS_OPEN_WRITES("checkpoint-drops-open-writes", DURABLE, 2, 2),
+  COMPACTION_DROPS_TOMBSTONES("compaction-drops-tombstones", DURABLE, 3, 3),
+  TRANSACTION_ID_REUSE("transaction-id-reuse", DURABLE, 4, 4),
+  TORN_TAIL_KEPT("torn-tail-kept", DURABLE, 3, 3),
+  STALE_NEGATIVE_CACHE("stale-negative-cache", REPLICATED, 3, 3),
+  FOLLOWER_VALIDATION("follower-validation", REPLICATED, 4, 3),
+  UNFLUSHED_LOG_TAIL("unflushed-log-tail", REPLICATED, 2, 2),
+  SNAPSHOT_OMITS_LOCKS("snapshot-omits-locks", REPLICATED, 3, 2),
+  READ_BEFORE_TERM_COMMIT("read-before-term-commit", REPLICATED, 2, 2),
+  ISOLATED_LEADER_READS("isolated-leader-reads", REPLICATED, 2, 2),
+  ACK_BY_INDEX("ack-by-index", REPLICATED, 2, 2),
+  READ_LOCKS_LOST("read-locks-lost", REPLICATED, 4, 2),
+  PARTIAL_SCAN("partial-scan", REPLICATED, 2, 2),
+  TIMEOUT_REPORTED_ABORTED("timeout-reported-aborted", REPLICATED, 2, 2),
+  RETRY_APPLIED_TWICE("retry-applied-twice", REPLICATED, 2, 2),
+  UNILATERAL_ABORT("unilateral-abort", REPLICATED, 3, 2),
 
   LARGE_VALUE_OVERWRITE("reserved-1", SNAPSHOT, 4, 3),
   COLLATED_STAMP_LOOKUP("reserved-2", SNAPSHOT, 4, 2),
@@ -52,7 +72,16 @@ public enum Bug {
   UPGRADE_ON_ANY_RELEASE("reserved-10", LOCKING, 5, 3),
   REHASH_DROPS_SHARERS("reserved-11", LOCKING, 4, 2),
   READ_BEFORE_LOCK("reserved-12", LOCKING, 4, 3),
-  VICTIM_RESETS_LEVEL("reserved-13", LOCKING, 7, 3);
+  VICTIM_RESETS_LEVEL("reserved-13", LOCKING, 7, 3),
+  UNLOCK_BEFORE_FLUSH("reserved-14", DURABLE, 4, 4),
+  REPLAYED_ROWS_CLEAN("reserved-15", DURABLE, 2, 2),
+  DELETE_CANCELS_DIRTY_ROW("reserved-16", DURABLE, 4, 4),
+  SCAN_VALIDATED_LOCALLY("reserved-17", REPLICATED, 4, 2),
+  LAST_ID_REUSED("reserved-18", REPLICATED, 3, 3),
+  LEASE_COUNTS_TICKS("reserved-19", REPLICATED, 2, 2),
+  RECEIVED_ROWS_IGNORED("reserved-20", REPLICATED, 2, 2),
+  LATE_COMMIT_ACCEPTED("reserved-21", REPLICATED, 3, 2),
+  LOG_GAP_PADDED("reserved-22", REPLICATED, 2, 2);
 
   private final String optionName;
   private final EngineKind engine;

@@ -1,6 +1,7 @@
 package isofarm.standin.engine;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A concurrency control mechanism with its data. */
 public interface Engine {
@@ -15,6 +16,18 @@ public interface Engine {
   /** Runs one of {@link #getTaskNames} to completion. */
   void runTask(String taskName);
 
-  /** Removes all keys. No transaction may be open. */
+  /** Removes all keys that this process alone holds. No transaction may be open. */
   void removeAllKeys();
+
+  /**
+   * Returns a transaction whose commit removes all replicated keys, or null without replication.
+   */
+  default @Nullable Transaction beginRemoteReset(int sessionId) {
+    return null;
+  }
+
+  /** Returns whether the engine has finished starting. */
+  default boolean isReady() {
+    return true;
+  }
 }

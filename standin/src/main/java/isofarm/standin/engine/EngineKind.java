@@ -6,7 +6,9 @@ import java.util.Locale;
 public enum EngineKind {
   SNAPSHOT,
   SERIALIZABLE,
-  LOCKING;
+  LOCKING,
+  DURABLE,
+  REPLICATED;
 
   public String getOptionName() {
     return name().toLowerCase(Locale.ROOT);
@@ -16,10 +18,15 @@ public enum EngineKind {
     return this == SNAPSHOT ? IsolationLevel.SNAPSHOT_ISOLATION : IsolationLevel.SERIALIZABLE;
   }
 
-  /** The locking engine keeps no old versions, so it cannot serve a snapshot. */
+  /** Returns whether the engine keeps its data on disk, and promises real-time order. */
+  public boolean isPersistent() {
+    return this == DURABLE || this == REPLICATED;
+  }
+
+  /** The locking and durable engines keep no old versions, so they cannot serve a snapshot. */
   public boolean supportsLevel(IsolationLevel level) {
     return level.compareTo(getStrongestLevel()) <= 0
-        && !(this == LOCKING && level == IsolationLevel.SNAPSHOT_ISOLATION);
+        && !((this == LOCKING || this == DURABLE) && level == IsolationLevel.SNAPSHOT_ISOLATION);
   }
 
   /** The serializable engine is built on the snapshot engine and can have its bugs too. */

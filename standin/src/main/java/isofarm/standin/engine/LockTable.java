@@ -63,6 +63,11 @@ public final class LockTable {
     return runnable.poll();
   }
 
+  /** Queues {@code transaction} for {@link #pollRunnable} after a wait for anything but a lock. */
+  public void markRunnable(Transaction transaction) {
+    runnable.add(transaction);
+  }
+
   /** Returns the transactions that {@code transaction} waits for; empty if it is not waiting. */
   public Set<Transaction> findBlockers(Transaction transaction) {
     LockRequest request = transaction.awaitedLock;

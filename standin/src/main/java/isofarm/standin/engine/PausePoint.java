@@ -9,7 +9,11 @@ public enum PausePoint {
   /** Locking read or write: the row is located but not yet locked. */
   ROW_LOCATED("row-located"),
   /** Locking rollback: the undo log is not yet applied. */
-  ROLLBACK_UNDO("rollback-undo");
+  ROLLBACK_UNDO("rollback-undo"),
+  /** Durable commit: the commit record is in the log buffer. */
+  COMMIT_BUFFERED("commit-buffered"),
+  /** Durable commit: the log buffer is partly written. */
+  COMMIT_FLUSHING("commit-flushing");
 
   private final String protocolName;
 

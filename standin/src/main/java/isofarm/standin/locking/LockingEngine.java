@@ -8,6 +8,7 @@ import isofarm.standin.engine.Transaction;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,11 @@ public final class LockingEngine implements Engine {
         bugs.contains(Bug.VICTIM_RESETS_LEVEL) && victimSessionIds.remove(sessionId);
     return new LockingTransaction(
         this, sessionId, level == IsolationLevel.SERIALIZABLE && !isLevelReset);
+  }
+
+  /** Returns the mutable rows, uncommitted writes included. */
+  public Map<String, @Nullable String> getRows() {
+    return rows;
   }
 
   @Override

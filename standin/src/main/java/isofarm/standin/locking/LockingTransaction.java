@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A range lock is an entry in {@link #lockedRanges} plus an exclusive lock on the transaction
  * itself. An insert into the range waits for that lock, so deadlock detection covers ranges too.
  */
-final class LockingTransaction extends Transaction {
+public class LockingTransaction extends Transaction {
   private final LockingEngine engine;
   private final boolean isSerializable;
   private final List<KeyRange> lockedRanges = new ArrayList<>();
@@ -34,7 +34,7 @@ final class LockingTransaction extends Transaction {
   /** The value that the paused statement saw when it located its row. */
   private @Nullable String locatedValue;
 
-  LockingTransaction(LockingEngine engine, int sessionId, boolean isSerializable) {
+  protected LockingTransaction(LockingEngine engine, int sessionId, boolean isSerializable) {
     super(sessionId, engine.getLockTable());
     this.engine = engine;
     this.isSerializable = isSerializable;

@@ -1,5 +1,6 @@
 package isofarm.standin.mvcc;
 
+import isofarm.standin.engine.BufferedWrite;
 import isofarm.standin.engine.Bug;
 import java.util.ArrayDeque;
 import java.util.HashSet;

@@ -1,5 +1,6 @@
 package isofarm.standin.mvcc;
 
+import isofarm.standin.engine.BufferedWrite;
 import isofarm.standin.engine.Bug;
 import isofarm.standin.engine.IsolationLevel;
 import isofarm.standin.engine.LockMode;

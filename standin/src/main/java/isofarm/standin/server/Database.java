@@ -26,16 +26,29 @@ public final class Database {
   private final AtomicLong requestCount = new AtomicLong();
   private int lastSessionId;
 
-  /** {@code random} is used only by the coin-toss bugs. */
+  /** Creates an in-memory engine. {@code random} is used only by the coin-toss bugs. */
   public Database(
       EngineKind engineKind,
       Set<Bug> bugs,
       Set<Feature> features,
       String buildIdentifier,
       SplittableRandom random) {
+    this(
+        engineKind,
+        switch (engineKind) {
+          case SNAPSHOT, SERIALIZABLE -> new MvccEngine(bugs, random);
+          case LOCKING -> new LockingEngine(bugs);
+          case DURABLE, REPLICATED ->
+              throw new IllegalArgumentException(engineKind + " needs a disk");
+        },
+        features,
+        buildIdentifier);
+  }
+
+  public Database(
+      EngineKind engineKind, Engine engine, Set<Feature> features, String buildIdentifier) {
     this.engineKind = engineKind;
-    this.engine =
-        engineKind == EngineKind.LOCKING ? new LockingEngine(bugs) : new MvccEngine(bugs, random);
+    this.engine = engine;
     this.features = features;
     this.buildIdentifier = buildIdentifier;
   }
@@ -60,7 +73,7 @@ public final class Database {
   }
 
   /** Continues each statement whose lock wait has ended, until none is runnable. */
-  void continueRunnableStatements() {
+  public void continueRunnableStatements() {
     Transaction transaction;
     while ((transaction = engine.getLockTable().pollRunnable()) != null) {
       Session session = sessions.get(transaction.getSessionId());

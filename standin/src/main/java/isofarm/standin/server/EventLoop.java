@@ -32,11 +32,14 @@ public final class EventLoop {
   private final Queue<Connection> pipelinedConnections = new ArrayDeque<>();
   private final Queue<Runnable> postedTasks = new ConcurrentLinkedQueue<>();
 
-  /** Listens on 127.0.0.1 at {@code port}; 0 lets the system choose. */
-  public EventLoop(Database database, Noise noise, int port) throws IOException {
+  /**
+   * Listens on 127.0.0.1 at {@code port}; 0 lets the system choose. The engine may register its own
+   * channels in {@code selector}, each with a {@link Runnable} that handles its readiness.
+   */
+  public EventLoop(Database database, Noise noise, int port, Selector selector) throws IOException {
     this.database = database;
     this.noise = noise;
-    selector = Selector.open();
+    this.selector = selector;
     listener = ServerSocketChannel.open();
     listener.bind(
         new InetSocketAddress(InetAddress.getByAddress(new byte[] {127, 0, 0, 1}), port),
@@ -59,6 +62,7 @@ public final class EventLoop {
       for (Runnable task = postedTasks.poll(); task != null; task = postedTasks.poll()) {
         task.run();
       }
+      database.continueRunnableStatements();
       while (!pipelinedConnections.isEmpty()) {
         pipelinedConnections.remove().handleNextRequest();
       }
@@ -69,6 +73,12 @@ public final class EventLoop {
   void postTask(Runnable task) {
     postedTasks.add(task);
     selector.wakeup();
+  }
+
+  /** Runs {@code task} now, and again {@code intervalNanos} after the end of each run. */
+  public void repeatTask(long intervalNanos, Runnable task) {
+    task.run();
+    timers.scheduleTask(intervalNanos, () -> repeatTask(intervalNanos, task));
   }
 
   void queuePipelinedConnection(Connection connection) {
@@ -105,6 +115,10 @@ public final class EventLoop {
     public void accept(SelectionKey key) {
       if (key.attachment() instanceof Connection connection) {
         connection.handleReadiness(readBuffer);
+        return;
+      }
+      if (key.attachment() instanceof Runnable handler) {
+        handler.run();
         return;
       }
       try {

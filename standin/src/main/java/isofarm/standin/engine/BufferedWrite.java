@@ -1,26 +1,25 @@
-package isofarm.standin.mvcc;
+package isofarm.standin.engine;
 
-import isofarm.standin.engine.Statement;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A transaction's accumulated writes to one key: a replacement value (null deletes), or a suffix
  * for the committed value.
  */
-record BufferedWrite(@Nullable String value, boolean isSuffix) {
+public record BufferedWrite(@Nullable String value, boolean isSuffix) {
   /** Returns the write that equals {@code earlier}, if any, followed by {@code statement}. */
-  static BufferedWrite mergeStatement(@Nullable BufferedWrite earlier, Statement statement) {
+  public static BufferedWrite mergeStatement(@Nullable BufferedWrite earlier, Statement statement) {
     boolean isSuffix =
         statement.getKind() == Statement.Kind.APPEND && (earlier == null || earlier.isSuffix);
     return new BufferedWrite(
         statement.computeNewValue(earlier == null ? null : earlier.value), isSuffix);
   }
 
-  @Nullable String applyTo(@Nullable String committedValue) {
+  public @Nullable String applyTo(@Nullable String committedValue) {
     return isSuffix && committedValue != null ? committedValue + value : value;
   }
 
-  boolean isDelete() {
+  public boolean isDelete() {
     return value == null;
   }
 }
