@@ -21,6 +21,7 @@
     <module>checker</module>
     <module>shim</module>
     <module>standin</module>
+    <module>jdbc</module>
     <module>target</module>
     <module>execution</module>
     <module>search</module>
@@ -89,6 +90,11 @@
       <dependency>
         <groupId>isofarm</groupId>
         <artifactId>isofarm-standin</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>isofarm</groupId>
+        <artifactId>isofarm-jdbc</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

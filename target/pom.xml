@@ -15,6 +15,10 @@
       <artifactId>isofarm-history</artifactId>
     </dependency>
     <dependency>
+      <groupId>isofarm</groupId>
+      <artifactId>isofarm-jdbc</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>

@@ -33,7 +33,7 @@ public final class PromisedModels {
    * value. Only a serializable database makes the two indistinguishable.
    */
   public static boolean maySkipWrites(TargetSpec target, IsolationLevel isolation) {
-    return target.protocol() != Protocol.RESP
+    return target.protocol().isSql()
         && getPromisedModel(target, isolation, SettingReader.DECLARED)
             != ConsistencyModel.SERIALIZABLE;
   }
@@ -41,7 +41,7 @@ public final class PromisedModels {
   private static boolean providesSnapshotIsolation(
       TargetSpec target, IsolationLevel isolation, SettingReader settings) {
     return switch (target.protocol()) {
-      case RESP, POSTGRESQL -> true;
+      case RESP, JDBC, POSTGRESQL -> true;
       case MYSQL -> false;
       case MARIADB -> settings.isSettingEnabled(target, "innodb_snapshot_isolation");
       case H2 -> isolation == IsolationLevel.SNAPSHOT_ISOLATION;

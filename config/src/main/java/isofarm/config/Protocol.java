@@ -10,7 +10,14 @@ public enum Protocol {
   POSTGRESQL,
   MYSQL,
   MARIADB,
-  H2;
+  H2,
+  /** A child process that serves a JDBC database over the target protocol. */
+  JDBC;
+
+  /** Returns whether isofarm sends SQL text itself, and not target-protocol requests. */
+  public boolean isSql() {
+    return this != RESP && this != JDBC;
+  }
 
   @JsonCreator
   public static Protocol parseName(String name) {

@@ -19,6 +19,10 @@ final class TargetSection {
           "env",
           "bin_dir",
           "settings",
+          "driver",
+          "url",
+          "statements",
+          "abort_errors",
           "start_timeout",
           "statement_timeout",
           "stop_timeout",
@@ -31,9 +35,10 @@ final class TargetSection {
     Optional<Path> bundle =
         section.findValue("bundle", text -> resolveExistingPath(fileDirectory, text));
     Path directory = bundle.filter(Files::isDirectory).orElse(fileDirectory);
+    Protocol protocol = section.findValue("protocol", Protocol::parseName).orElse(Protocol.RESP);
     TargetSpec target =
         new TargetSpec(
-            section.findValue("protocol", Protocol::parseName).orElse(Protocol.RESP),
+            protocol,
             section.readList("command", word -> relocatePath(word, fileDirectory, directory)),
             directory.toString(),
             section.readMap("env"),
@@ -54,7 +59,9 @@ final class TargetSection {
             bundle.map(Path::toString).orElse(null),
             section.findValue("nodes", ScalarParsers::parseCount).orElse(1),
             section.findValue("cores", ScalarParsers::parseCount).orElse(null),
-            faults);
+            faults,
+            JdbcSection.readJdbcSpec(
+                section, protocol, word -> relocatePath(word, fileDirectory, directory)));
     validateTarget(section, target);
     PlaceholderRules.checkTarget(section, target);
     return target;
@@ -62,7 +69,7 @@ final class TargetSection {
 
   private static void validateTarget(YamlSection section, TargetSpec target) {
     if (target.protocol() != Protocol.RESP) {
-      if (!target.command().isEmpty()) {
+      if (target.protocol().isSql() && !target.command().isEmpty()) {
         throw section.describeKeyError(
             "command", "protocol " + target.protocol() + " takes bin_dir instead of command");
       }

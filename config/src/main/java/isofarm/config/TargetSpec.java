@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param nodes how many processes of the command make up one instance
  * @param cores the cores of one instance; null lets isofarm choose
  * @param faults the faults that the target promises to tolerate
+ * @param jdbc null unless {@code protocol} is JDBC
  */
 public record TargetSpec(
     Protocol protocol,
@@ -36,7 +37,8 @@ public record TargetSpec(
     @Nullable String bundle,
     int nodes,
     @Nullable Integer cores,
-    List<FaultType> faults) {
+    List<FaultType> faults,
+    @Nullable JdbcSpec jdbc) {
   public static final Duration DEFAULT_START_TIMEOUT = Duration.ofSeconds(60);
   public static final Duration DEFAULT_STATEMENT_TIMEOUT = Duration.ofSeconds(10);
   public static final Duration DEFAULT_STOP_TIMEOUT = Duration.ofSeconds(5);
@@ -63,7 +65,8 @@ public record TargetSpec(
         null,
         1,
         null,
-        List.of());
+        List.of(),
+        null);
   }
 
   /** Returns the number of a worker's slots that one instance occupies. */
@@ -92,7 +95,8 @@ public record TargetSpec(
         null,
         nodes,
         cores,
-        faults);
+        faults,
+        jdbc);
   }
 
   public TargetSpec withNodesAndFaults(int nodeCount, List<FaultType> faultTypes) {
@@ -110,6 +114,7 @@ public record TargetSpec(
         bundle,
         nodeCount,
         cores,
-        faultTypes);
+        faultTypes,
+        jdbc);
   }
 }

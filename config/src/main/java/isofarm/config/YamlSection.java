@@ -109,6 +109,17 @@ final class YamlSection {
     return sequence.getValue().stream().map(element -> parseScalar(key, element, parser)).toList();
   }
 
+  /** Like {@link #readList}, but a scalar is a list of one element. */
+  <T> List<T> readValueOrList(String key, Function<String, T> parser) {
+    return values.get(key) instanceof ScalarNode
+        ? findValue(key, parser).stream().toList()
+        : readList(key, parser);
+  }
+
+  boolean hasKey(String key) {
+    return findNode(key).isPresent();
+  }
+
   /** Reads a mapping with arbitrary, case-sensitive keys; an absent key is an empty mapping. */
   Map<String, String> readMap(String key) {
     Map<String, String> map = new TreeMap<>();

@@ -42,7 +42,8 @@ public final class TestTargets {
         null,
         1,
         null,
-        List.of());
+        List.of(),
+        null);
   }
 
   /** Returns a {@link ThreadedServer} with {@code properties} such as {@code waits=true}. */

@@ -101,6 +101,7 @@ final class StatementExecutor {
         case GET -> encodeValue(open.getValue(getBytes(request, 1)));
         case GETFORUPDATE -> encodeValue(open.getValueForUpdate(getBytes(request, 1)));
         case SCAN -> scanRange(open, request);
+        case DELETE -> open.deleteKey(getBytes(request, 1)) ? Line.OK : new Line("+OK 0 rows");
         default -> {
           executeUpdate(open, command, request);
           yield Line.OK;
@@ -116,7 +117,7 @@ final class StatementExecutor {
     switch (command) {
       case PUT -> open.putValue(getBytes(request, 1), getBytes(request, 2));
       case APPEND -> open.appendValue(getBytes(request, 1), getBytes(request, 2));
-      case DELETE -> open.deleteKey(getBytes(request, 1));
+
       case COMMIT -> {
         open.commitTransaction();
         transaction = null;

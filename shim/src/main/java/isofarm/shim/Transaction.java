@@ -23,7 +23,8 @@ public interface Transaction {
     throw new UnsupportedOperationException("appendValue");
   }
 
-  default void deleteKey(byte[] key) throws Exception {
+  /** Returns false if {@code key} was absent and the store therefore wrote nothing, as in SQL. */
+  default boolean deleteKey(byte[] key) throws Exception {
     throw new UnsupportedOperationException("deleteKey");
   }
 

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import isofarm.base.InconclusiveException;
-import isofarm.config.Protocol;
 import isofarm.config.TargetSpec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -52,7 +51,7 @@ public final class CpuAffinity {
    * starts share that core. Does nothing for a SQL target, whose start can use several cores.
    */
   public static void shareCoreWithTarget(TargetSpec spec) throws InterruptedException {
-    if (spec.protocol() != Protocol.RESP) {
+    if (spec.protocol().isSql()) {
       return;
     }
     try {

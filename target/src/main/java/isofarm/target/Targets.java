@@ -2,7 +2,6 @@ package isofarm.target;
 
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
-import isofarm.config.Protocol;
 import isofarm.config.SettingReader;
 import isofarm.config.TargetSpec;
 import isofarm.target.process.ProcessLauncher;
@@ -42,9 +41,9 @@ public final class Targets {
   public static Target openTarget(TargetSpec spec, Path workDirectory, boolean keepsData) {
     ProcessLauncher launcher = new ProcessLauncher(spec, workDirectory, keepsData);
     InstanceFactory factory =
-        spec.protocol() == Protocol.RESP
-            ? new RespInstanceFactory(spec, launcher)
-            : new SqlInstanceFactory(spec, launcher);
+        spec.protocol().isSql()
+            ? new SqlInstanceFactory(spec, launcher)
+            : new RespInstanceFactory(spec, launcher);
     return new Target(spec, factory, launcher::close);
   }
 
@@ -58,7 +57,7 @@ public final class Targets {
   public static Target attachTarget(
       TargetSpec spec, InetSocketAddress address, boolean resetsData) {
     InstanceFactory factory =
-        spec.protocol() == Protocol.RESP
+        !spec.protocol().isSql()
             ? () ->
                 RespInstanceFactory.attachInstance(address, ATTACHED_STATEMENT_TIMEOUT, resetsData)
             : new AttachedSqlServer(

@@ -48,7 +48,8 @@ class InstancePoolTest {
             null,
             1,
             null,
-            List.of());
+            List.of(),
+            null);
     return new Target(spec, this::startFakeInstance, () -> {});
   }
 

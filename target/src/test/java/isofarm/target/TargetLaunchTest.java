@@ -49,7 +49,8 @@ class TargetLaunchTest {
         null,
         1,
         null,
-        List.of());
+        List.of(),
+        null);
   }
 
   private Target openWrapper(String script) {

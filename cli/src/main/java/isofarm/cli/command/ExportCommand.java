@@ -39,6 +39,7 @@ import picocli.CommandLine.Parameters;
 public final class ExportCommand implements Callable<Integer> {
   private enum Format {
     PYTHON,
+    JAVA,
     SQL,
     SPEC,
     EDN
@@ -52,9 +53,9 @@ public final class ExportCommand implements Callable<Integer> {
 
   @Option(
       names = "--format",
-      paramLabel = "python|sql|spec|edn",
+      paramLabel = "python|java|sql|spec|edn",
       description =
-          "A Python script, an annotated SQL script, a PostgreSQL isolationtester spec or a Jepsen history (default: python for a RESP case, sql for a SQL case, edn for a finding).")
+          "A Python script, a JDBC program, an annotated SQL script, a PostgreSQL isolationtester spec or a Jepsen history (default: python for a RESP case, java for a JDBC case, sql for a SQL case, edn for a finding).")
   private @Nullable Format format;
 
   @Option(

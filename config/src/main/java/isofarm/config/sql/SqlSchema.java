@@ -43,7 +43,8 @@ public record SqlSchema(String createTable, List<String> sessionSetup) {
                   + TABLE
                   + " (k)",
               List.of("SET LOCK_TIMEOUT 86400000"));
-      case RESP -> throw new IllegalArgumentException("protocol resp has no SQL schema");
+      case RESP, JDBC ->
+          throw new IllegalArgumentException("protocol " + protocol + " has no SQL schema");
     };
   }
 }

@@ -3,7 +3,6 @@ package isofarm.execution.doctor;
 import isofarm.base.EnumNames;
 import isofarm.base.InvalidInputException;
 import isofarm.config.Campaign;
-import isofarm.config.Protocol;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
@@ -60,7 +59,7 @@ public final class Preflight {
                     .contains(EnumNames.formatName(Feature.SCAN));
         new KeyComparisonCheck(client, usesScans).checkKeys();
       }
-      if (campaign.target().protocol() != Protocol.RESP) {
+      if (campaign.target().protocol().isSql()) {
         checkConnectionLimit(client, campaign.search().sessions().maximum());
       }
     } catch (TargetFailureException e) {

@@ -9,6 +9,7 @@ import java.util.List;
 /** The forms in which a case runs without isofarm. */
 public enum ExportFormat {
   PYTHON("py", "Python script"),
+  JAVA("java", "Java program"),
   SQL("sql", "SQL script"),
   SPEC("spec", "isolationtester spec");
 
@@ -24,6 +25,7 @@ public enum ExportFormat {
   public static List<ExportFormat> listFormats(Protocol protocol) {
     return switch (protocol) {
       case RESP -> List.of(PYTHON);
+      case JDBC -> List.of(JAVA);
       case POSTGRESQL -> List.of(SQL, SPEC);
       case MYSQL, MARIADB, H2 -> List.of(SQL);
     };
@@ -42,6 +44,7 @@ public enum ExportFormat {
     }
     return switch (this) {
       case PYTHON -> PythonScript.renderScript(exportedCase);
+      case JAVA -> JdbcProgram.renderProgram(exportedCase);
       case SQL -> SqlScript.renderScript(exportedCase);
       case SPEC -> IsolationSpec.renderSpec(exportedCase);
     };

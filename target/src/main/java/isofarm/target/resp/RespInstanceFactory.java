@@ -5,6 +5,7 @@ import isofarm.config.TargetSpec;
 import isofarm.target.Driver;
 import isofarm.target.Instance;
 import isofarm.target.InstanceFactory;
+import isofarm.target.jdbc.JdbcCommand;
 import isofarm.target.process.DirectoryInitializer;
 import isofarm.target.process.ProcessLauncher;
 import isofarm.target.process.TargetProcess;
@@ -26,7 +27,7 @@ public final class RespInstanceFactory implements InstanceFactory {
   @Override
   public Instance startInstance() throws InterruptedException {
     return launcher.startServer(
-        spec.command(),
+        spec.jdbc() == null ? spec.command() : JdbcCommand.buildCommand(spec),
         DirectoryInitializer.EMPTY,
         (process, timeout) ->
             new Instance(

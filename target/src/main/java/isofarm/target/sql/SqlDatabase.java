@@ -24,7 +24,8 @@ public record SqlDatabase(
       case MARIADB ->
           new SqlDatabase(protocol, new MariadbDialect(), new MariadbCommands(), "10.6");
       case H2 -> new SqlDatabase(protocol, new H2Dialect(), new H2Commands(), "2.0");
-      case RESP -> throw new IllegalArgumentException("protocol resp is not a SQL protocol");
+      case RESP, JDBC ->
+          throw new IllegalArgumentException("protocol " + protocol + " is not a SQL protocol");
     };
   }
 

@@ -1,6 +1,6 @@
 package isofarm.target.sql.server;
 
-import java.net.URISyntaxException;
+import isofarm.target.process.JavaCommand;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,28 +39,13 @@ public final class H2Commands implements ServerCommands {
   /** Initialization leaves a class data archive in the template, which shortens each start. */
   private static List<String> buildJavaCommand(
       ProgramFinder programs, String archiveOption, String mainClass) {
-    Path jar = programs.findInBinDirectory("h2*.jar").orElseGet(H2Commands::findDriverJar);
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-XX:+UseSerialGC",
-                "-XX:TieredStopAtLevel=1",
-                "-XX:-UsePerfData",
-                "-Dh2.bindAddress=127.0.0.1"));
+    Path jar =
+        programs.findInBinDirectory("h2*.jar").orElseGet(() -> JavaCommand.findJar(Driver.class));
+    List<String> options = new ArrayList<>(List.of("-Dh2.bindAddress=127.0.0.1"));
     // A runtime without its own base archive refuses to write one on top.
     if (System.getProperty("java.vm.info", "").contains("sharing")) {
-      command.add(archiveOption + "classes.jsa");
+      options.add(archiveOption + "classes.jsa");
     }
-    command.addAll(List.of("-cp", jar.toString(), mainClass));
-    return command;
-  }
-
-  private static Path findDriverJar() {
-    try {
-      return Path.of(Driver.class.getProtectionDomain().getCodeSource().getLocation().toURI());
-    } catch (URISyntaxException e) {
-      throw new IllegalStateException(e);
-    }
+    return JavaCommand.buildCommand(options, List.of(jar), mainClass);
   }
 }

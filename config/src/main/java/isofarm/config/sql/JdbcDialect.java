@@ -1,0 +1,65 @@
+package isofarm.config.sql;
+
+import isofarm.config.JdbcSpec;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The SQL of a JDBC target: the standard's, then what known engines need, then the campaign's.
+ *
+ * @param statements the templates by name; an empty one turns its feature off
+ * @param abortErrors a regular expression for the SQLSTATE and message of a conflict
+ */
+public record JdbcDialect(
+    Map<String, String> statements, String abortErrors, List<String> javaOptions) {
+  /** Some engines skip an update that changes nothing, so write_id makes equal values differ. */
+  private static final String CREATE =
+      "CREATE TABLE isofarm_kv (k VARCHAR(1024) PRIMARY KEY, v %s, write_id INTEGER)";
+
+  private static final Map<String, String> STANDARD_STATEMENTS =
+      Map.of(
+          "create", CREATE.formatted("VARCHAR(1000000)"),
+          "get", "SELECT v FROM isofarm_kv WHERE k = $key",
+          "scan", "SELECT k, v FROM isofarm_kv WHERE k >= $start AND k < $end ORDER BY k",
+          "update", "UPDATE isofarm_kv SET v = $value, write_id = $write_id WHERE k = $key",
+          "append", "UPDATE isofarm_kv SET v = v || $value, write_id = $write_id WHERE k = $key",
+          "insert", "INSERT INTO isofarm_kv VALUES ($key, $value, $write_id)",
+          "delete", "DELETE FROM isofarm_kv WHERE k = $key",
+          "reset", "DELETE FROM isofarm_kv");
+
+  /** Transaction rollback, and unique violation. */
+  private static final String STANDARD_ABORT_ERRORS = "^(40(?!003)...|23505)";
+
+  public static JdbcDialect forSpec(JdbcSpec spec) {
+    Map<String, String> statements = new TreeMap<>(STANDARD_STATEMENTS);
+    String abortErrors = STANDARD_ABORT_ERRORS;
+    List<String> javaOptions = List.of();
+    switch (spec.url().split(":", 3)[1]) {
+      case "derby" -> {
+        // By default Derby looks for a deadlock after 20 s, and ends a lock wait after 60 s.
+        statements.put(
+            "create",
+            CREATE.formatted("CLOB(1M)")
+                + "; CALL SYSCS_UTIL.SYSCS_SET_DATABASE_PROPERTY('derby.locks.deadlockTimeout', '0')"
+                + "; CALL SYSCS_UTIL.SYSCS_SET_DATABASE_PROPERTY('derby.locks.waitTimeout', '-1')");
+        statements.put("get_for_update", STANDARD_STATEMENTS.get("get") + " FOR UPDATE");
+        // The statistics thread takes locks at times that no schedule records.
+        javaOptions =
+            List.of("-Dderby.system.home={data_dir}", "-Dderby.storage.indexStats.auto=false");
+      }
+      // An interrupt is what cancels the blocked statement of a disconnected client.
+      case "hsqldb" ->
+          statements.merge(
+              "create", "; SET DATABASE TRANSACTION ROLLBACK ON INTERRUPT TRUE", String::concat);
+      // DuckDB's errors have no SQLSTATE.
+      case "duckdb" -> abortErrors += "|Conflict on \\w+|write-write conflict|[Dd]uplicate key";
+      default -> {}
+    }
+    statements.putAll(spec.statements());
+    return new JdbcDialect(
+        statements,
+        abortErrors + (spec.abortErrors() == null ? "" : "|" + spec.abortErrors()),
+        javaOptions);
+  }
+}

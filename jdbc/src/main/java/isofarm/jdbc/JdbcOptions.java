@@ -1,0 +1,82 @@
+package isofarm.jdbc;
+
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The command line of {@link JdbcShim}.
+ *
+ * @param port where the target protocol is served
+ * @param properties the connection properties
+ * @param statements the SQL templates by name; an empty one is unsupported
+ * @param abortErrors a regular expression that is found in the SQLSTATE and message of a conflict
+ * @param serverCommand starts the database's server; empty if the driver embeds the engine
+ */
+public record JdbcOptions(
+    String port,
+    String url,
+    Map<String, String> properties,
+    Map<String, String> statements,
+    String abortErrors,
+    List<String> serverCommand) {
+  private static final String PROPERTY = "--property=";
+  private static final String STATEMENT = "--statement=";
+  private static final String END_OF_OPTIONS = "--";
+
+  public List<String> formatArguments() {
+    List<String> arguments = new ArrayList<>(List.of(port, url, abortErrors));
+    properties.forEach((name, value) -> arguments.add(PROPERTY + name + "=" + value));
+    statements.forEach((name, sql) -> arguments.add(STATEMENT + name + "=" + sql));
+    arguments.add(END_OF_OPTIONS);
+    arguments.addAll(serverCommand);
+    return arguments;
+  }
+
+  static JdbcOptions parseArguments(List<String> arguments) {
+    List<String> options = arguments.subList(0, arguments.indexOf(END_OF_OPTIONS));
+    return new JdbcOptions(
+        options.get(0),
+        options.get(1),
+        parseEntries(options, PROPERTY),
+        parseEntries(options, STATEMENT),
+        options.get(2),
+        arguments.subList(options.size() + 1, arguments.size()));
+  }
+
+  private static Map<String, String> parseEntries(List<String> options, String prefix) {
+    return options.stream()
+        .filter(option -> option.startsWith(prefix))
+        .map(option -> option.substring(prefix.length()).split("=", 2))
+        .collect(Collectors.toMap(entry -> entry[0], entry -> entry[1]));
+  }
+
+  /** Returns the text that {@code abortErrors} matches, or null if {@code error} is no conflict. */
+  @Nullable String findAbortReason(SQLException error) {
+    Matcher matcher =
+        Pattern.compile(abortErrors).matcher(error.getSQLState() + " " + error.getMessage());
+    return matcher.find() ? matcher.group() : null;
+  }
+
+  boolean isEmbedded() {
+    return serverCommand.isEmpty();
+  }
+
+  String getStatement(String name) {
+    return statements.getOrDefault(name, "");
+  }
+
+  Connection openConnection() throws SQLException {
+    Properties connectionProperties = new Properties();
+    connectionProperties.putAll(properties);
+    return DriverManager.getConnection(url, connectionProperties);
+  }
+}

@@ -1,0 +1,177 @@
+package isofarm.jdbc;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
+
+import isofarm.shim.AbortedException;
+import isofarm.shim.Transaction;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The successive transactions of one connection. Keys are stored in hexadecimal, which sorts and
+ * compares bytewise under any collation and padding rule.
+ */
+final class JdbcSession implements Transaction {
+  static final Map<String, Integer> LEVELS =
+      Map.of(
+          "read-committed", Connection.TRANSACTION_READ_COMMITTED,
+          "repeatable-read", Connection.TRANSACTION_REPEATABLE_READ,
+          "snapshot-isolation", Connection.TRANSACTION_REPEATABLE_READ,
+          "serializable", Connection.TRANSACTION_SERIALIZABLE);
+  static final List<String> STATEMENT_NAMES =
+      List.of("get", "get_for_update", "scan", "update", "append", "insert", "delete");
+  private static final HexFormat HEX = HexFormat.of();
+
+  private final Connection connection;
+  private final JdbcOptions options;
+  private final Consumer<JdbcSession> idleListener;
+  private final Map<String, NamedStatement> statements = new HashMap<>();
+  private String level = "";
+
+  /** {@code idleListener} receives this session after each transaction that leaves it usable. */
+  JdbcSession(Connection connection, JdbcOptions options, Consumer<JdbcSession> idleListener)
+      throws SQLException {
+    this.connection = connection;
+    this.options = options;
+    this.idleListener = idleListener;
+    connection.setAutoCommit(false);
+  }
+
+  void setLevel(String newLevel) throws SQLException {
+    if (!newLevel.equals(level)) {
+      connection.setTransactionIsolation(requireNonNull(LEVELS.get(newLevel)));
+      level = newLevel;
+    }
+  }
+
+  @Override
+  public byte @Nullable [] getValue(byte[] key) throws SQLException {
+    return queryValue("get", key);
+  }
+
+  @Override
+  public byte @Nullable [] getValueForUpdate(byte[] key) throws SQLException {
+    return queryValue("get_for_update", key);
+  }
+
+  /** Joins the values of several rows, which the checker then reports as garbage. */
+  private byte @Nullable [] queryValue(String name, byte[] key) throws SQLException {
+    List<String> values = queryCells(name, key, "", 1);
+    return values.isEmpty() ? null : String.join(" | ", values).getBytes(ISO_8859_1);
+  }
+
+  @Override
+  public void scanRange(byte[] start, byte[] end, BiConsumer<byte[], byte[]> rows)
+      throws SQLException {
+    List<String> cells = queryCells("scan", start, HEX.formatHex(end), 2);
+    for (int index = 0; index < cells.size(); index += 2) {
+      rows.accept(HEX.parseHex(cells.get(index)), cells.get(index + 1).getBytes(ISO_8859_1));
+    }
+  }
+
+  @Override
+  public void putValue(byte[] key, byte[] value) throws SQLException {
+    updateOrInsert("update", key, new String(value, ISO_8859_1));
+  }
+
+  @Override
+  public void appendValue(byte[] key, byte[] suffix) throws SQLException {
+    updateOrInsert("append", key, new String(suffix, ISO_8859_1));
+  }
+
+  private void updateOrInsert(String name, byte[] key, String value) throws SQLException {
+    if (updateRows(name, key, value) == 0) {
+      updateRows("insert", key, value);
+    }
+  }
+
+  @Override
+  public boolean deleteKey(byte[] key) throws SQLException {
+    return updateRows("delete", key, "") > 0;
+  }
+
+  @Override
+  public void commitTransaction() throws SQLException {
+    try {
+      connection.commit();
+    } catch (SQLException e) {
+      throw translateError(e);
+    }
+    idleListener.accept(this);
+  }
+
+  /** After a failed rollback the driver's state is unknown, and it may commit by itself. */
+  @Override
+  public void rollBackTransaction() {
+    try {
+      connection.rollback();
+      idleListener.accept(this);
+    } catch (SQLException e) {
+      closeConnection();
+    }
+  }
+
+  void closeConnection() {
+    try {
+      connection.close();
+    } catch (SQLException e) {
+      throw new IllegalStateException("cannot close a connection: " + e.getMessage(), e);
+    }
+  }
+
+  private int updateRows(String name, byte[] key, String value) throws SQLException {
+    try {
+      return bindStatement(name, key, value).executeUpdate();
+    } catch (SQLException e) {
+      throw translateError(e);
+    }
+  }
+
+  private List<String> queryCells(String name, byte[] key, String end, int columnCount)
+      throws SQLException {
+    List<String> cells = new ArrayList<>();
+    try (ResultSet rows = bindStatement(name, key, end).executeQuery()) {
+      while (rows.next()) {
+        for (int column = 1; column <= columnCount; column++) {
+          // Some databases store an empty string as NULL.
+          cells.add(Objects.requireNonNullElse(rows.getString(column), ""));
+        }
+      }
+    } catch (SQLException e) {
+      throw translateError(e);
+    }
+    return cells;
+  }
+
+  private PreparedStatement bindStatement(String name, byte[] key, String second)
+      throws SQLException {
+    NamedStatement statement = statements.get(name);
+    // DuckDB closes a statement that fails.
+    if (statement == null || statement.isClosed()) {
+      statement = new NamedStatement(connection, options.getStatement(name));
+      statements.put(name, statement);
+    }
+    return statement.bindParameters(HEX.formatHex(key), second);
+  }
+
+  /** Throws {@link AbortedException} for a conflict, and returns any other {@code error}. */
+  private SQLException translateError(SQLException error) {
+    String reason = options.findAbortReason(error);
+    if (reason != null) {
+      throw new AbortedException(reason);
+    }
+    return error;
+  }
+}

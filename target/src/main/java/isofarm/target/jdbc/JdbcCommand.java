@@ -1,0 +1,55 @@
+package isofarm.target.jdbc;
+
+import static java.util.Objects.requireNonNull;
+
+import isofarm.base.InvalidInputException;
+import isofarm.config.JdbcSpec;
+import isofarm.config.TargetSpec;
+import isofarm.config.sql.JdbcDialect;
+import isofarm.jdbc.JdbcOptions;
+import isofarm.jdbc.JdbcShim;
+import isofarm.shim.Shim;
+import isofarm.target.process.JavaCommand;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Builds the command that serves a JDBC database over the target protocol. */
+public final class JdbcCommand {
+  private JdbcCommand() {}
+
+  public static List<String> buildCommand(TargetSpec target) {
+    JdbcSpec jdbc = requireNonNull(target.jdbc());
+    JdbcDialect dialect = JdbcDialect.forSpec(jdbc);
+    List<Path> classPath =
+        new ArrayList<>(
+            List.of(JavaCommand.findJar(JdbcShim.class), JavaCommand.findJar(Shim.class)));
+    jdbc.driver().forEach(jar -> classPath.add(resolveJar(target, jar)));
+    List<String> command =
+        JavaCommand.buildCommand(dialect.javaOptions(), classPath, JdbcShim.class.getName());
+    command.addAll(
+        new JdbcOptions(
+                "{port}",
+                renamePort(jdbc.url()),
+                target.settings(),
+                dialect.statements(),
+                dialect.abortErrors(),
+                target.command().stream().map(JdbcCommand::renamePort).toList())
+            .formatArguments());
+    return command;
+  }
+
+  private static Path resolveJar(TargetSpec target, String jar) {
+    Path path = Path.of(target.directory()).resolve(jar).normalize();
+    if (!Files.exists(path)) {
+      throw new InvalidInputException("target.driver: no such file: " + path);
+    }
+    return path;
+  }
+
+  /** The campaign's {port} is the database's, whereas an instance's is the target protocol's. */
+  private static String renamePort(String text) {
+    return text.replace("{port}", "{port:jdbc}");
+  }
+}
