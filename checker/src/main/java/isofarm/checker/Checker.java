@@ -1,6 +1,7 @@
 package isofarm.checker;
 
 import isofarm.checker.derivation.Saturation;
+import isofarm.checker.exact.ExactCheck;
 import isofarm.checker.graph.CycleSearch;
 import isofarm.checker.graph.ModelRules;
 import isofarm.checker.inference.Inference;
@@ -16,6 +17,7 @@ import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /** Checks a history against a consistency model. */
 public final class Checker {
@@ -35,11 +37,16 @@ public final class Checker {
   private final BitSet invalidTransactions;
 
   /** Collects the anomalies that need no derivation. */
-  private Checker(History history, ConsistencyModel model, int signatureLimit, int closureWords) {
+  private Checker(
+      History history,
+      ConsistencyModel model,
+      IntPredicate isSelectedKey,
+      int signatureLimit,
+      int closureWords) {
     this.history = history;
     this.model = model;
     collector = new AnomalyCollector(history, model, signatureLimit);
-    inference = new Inference(history, ModelRules.forModel(model), collector);
+    inference = new Inference(history, ModelRules.forModel(model), isSelectedKey, collector);
     derived = new DerivedAnomalies(history, inference, closureWords);
     CycleSimplifier simplifier = new CycleSimplifier(history, inference);
     invalidTransactions =
@@ -48,9 +55,54 @@ public final class Checker {
             model,
             walk -> collector.acceptCycle(simplifier.simplifyWalk(walk)));
     invalidTransactions.or(collector.getInvalidReaders());
-    RecoveryAnomalies.findAnomalies(history, model).forEach(collector::acceptAnomaly);
+  }
+
+  /** Collects the anomalies that the dependency graph cannot show, and returns a sample of all. */
+  private List<Anomaly> completeCheck(boolean keepsEveryClass) {
+    for (Anomaly anomaly : RecoveryAnomalies.findAnomalies(history, model)) {
+      collector.acceptAnomaly(anomaly);
+      anomaly
+          .proof()
+          .listTransactions()
+          .forEach(id -> invalidTransactions.set(history.findTransaction(id)));
+    }
     for (MalformedScan scan : history.listMalformedScans()) {
       collector.acceptAnomaly(ScanAnomalies.describeScan(scan));
+    }
+    if (model.implies(ConsistencyModel.SERIALIZABLE)) {
+      collectMixedLevelAnomalies();
+    }
+    ExactCheck.findAnomalies(history, inference, model, invalidTransactions)
+        .forEach(collector::acceptAnomaly);
+    return collector.buildAnomalies(inference, keepsEveryClass);
+  }
+
+  /** Checks for snapshot isolation where the {@link MixingRule} omits anti-dependencies. */
+  private void collectMixedLevelAnomalies() {
+    BitSet keys = inference.getMixingRule().findSurroundingKeys();
+    if (keys.isEmpty()) {
+      return;
+    }
+    Checker weaker =
+        new Checker(
+            history,
+            model.findCommonModel(ConsistencyModel.STRONG_SNAPSHOT_ISOLATION),
+            keys::get,
+            RUN_SIGNATURE_LIMIT,
+            derived.closureWords());
+    weaker.collectDerivedAnomaliesIfAny();
+    for (Anomaly anomaly : weaker.collector.buildAnomalies(weaker.inference, false)) {
+      if (anomaly.proof().listCoreTransactions().stream()
+          .noneMatch(id -> invalidTransactions.get(history.findTransaction(id)))) {
+        collector.acceptAnomaly(anomaly);
+      }
+    }
+    invalidTransactions.or(weaker.invalidTransactions);
+  }
+
+  private void collectDerivedAnomaliesIfAny() {
+    if (derived.hasAnomaly(model, invalidTransactions)) {
+      collectDerivedAnomalies(Set.of());
     }
   }
 
@@ -60,13 +112,9 @@ public final class Checker {
    */
   public static CheckResult checkSteps(List<Step> steps, ConsistencyModel model) {
     Checker checker =
-        new Checker(StepTabulator.tabulateSteps(steps), model, RUN_SIGNATURE_LIMIT, 0);
-    if (checker.derived.hasAnomaly(model, checker.invalidTransactions)) {
-      checker.collectDerivedAnomalies(Set.of());
-    }
-    List<Anomaly> anomalies =
-        RecoveryAnomalies.removeExplainedCycles(
-            checker.collector.buildAnomalies(checker.inference, false));
+        new Checker(StepTabulator.tabulateSteps(steps), model, key -> true, RUN_SIGNATURE_LIMIT, 0);
+    checker.collectDerivedAnomaliesIfAny();
+    List<Anomaly> anomalies = RecoveryAnomalies.removeExplainedCycles(checker.completeCheck(false));
     return checker.buildResult(
         anomalies, anomalies.isEmpty() ? Set.of(model) : Set.of(), List.of());
   }
@@ -77,7 +125,7 @@ public final class Checker {
    */
   public static CheckResult checkHistory(
       History history, ConsistencyModel model, int signatureLimit) {
-    Checker checker = new Checker(history, model, signatureLimit, FILE_CLOSURE_WORDS);
+    Checker checker = new Checker(history, model, key -> true, signatureLimit, FILE_CLOSURE_WORDS);
     Set<ConsistencyModel> candidates = EnumSet.allOf(ConsistencyModel.class);
     candidates.removeIf(
         other ->
@@ -88,14 +136,17 @@ public final class Checker {
     if (checker.derived.mayForceOrders(model)) {
       checker.collectDerivedAnomalies(satisfiedModels);
     }
-    List<Anomaly> anomalies = checker.collector.buildAnomalies(checker.inference, true);
+    List<Anomaly> anomalies = checker.completeCheck(true);
+    anomalies.forEach(
+        anomaly ->
+            satisfiedModels.removeIf(other -> other.implies(anomaly.weakestViolatedModel())));
     return checker.buildResult(
         anomalies, satisfiedModels, checker.listOmissions(anomalies.isEmpty()));
   }
 
   /**
-   * Returns the members of {@code candidates} under which a check of {@code steps} finds no
-   * anomaly. It builds one graph and no proof.
+   * Returns the members of {@code candidates} under which the dependency graph of {@code steps} has
+   * no anomaly. It builds no proof, and runs no exact check.
    */
   public static Set<ConsistencyModel> findSatisfiedModels(
       List<Step> steps, Set<ConsistencyModel> candidates) {
@@ -103,7 +154,10 @@ public final class Checker {
     ConsistencyModel weakest = ConsistencyModel.READ_COMMITTED;
     Inference inference =
         new Inference(
-            history, ModelRules.forModel(weakest), new AnomalyCollector(history, weakest, 1));
+            history,
+            ModelRules.forModel(weakest),
+            key -> true,
+            new AnomalyCollector(history, weakest, 1));
     return ModelSurvey.findSatisfiedModels(new DerivedAnomalies(history, inference, 0), candidates);
   }
 

@@ -8,7 +8,6 @@ import isofarm.history.proof.Anomaly;
 import isofarm.history.table.History;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 
@@ -47,8 +46,8 @@ record DerivedAnomalies(History history, Inference inference, int closureWords) 
   List<Anomaly> findAnomalies(Set<ConsistencyModel> models, BitSet excludedTransactions) {
     List<Anomaly> anomalies = new ArrayList<>();
     int limit = Math.max(1, ACCESS_BUDGET / history.getAccessCount());
-    for (ConsistencyModel model : sortModels(models)) {
-      while (anomalies.size() < limit) {
+    for (ConsistencyModel model : ConsistencyModel.ATTRIBUTION_ORDER) {
+      while (models.contains(model) && mayForceOrders(model) && anomalies.size() < limit) {
         try (Saturation saturation = saturateGraph(model, excludedTransactions)) {
           if (!saturation.hasCycle()) {
             break;
@@ -60,19 +59,5 @@ record DerivedAnomalies(History history, Inference inference, int closureWords) 
       }
     }
     return anomalies;
-  }
-
-  /**
-   * An anomaly that violates both repeatable read and snapshot isolation is attributed to the
-   * latter.
-   */
-  private static List<ConsistencyModel> sortModels(Set<ConsistencyModel> models) {
-    return models.stream()
-        .filter(model -> model != ConsistencyModel.READ_COMMITTED)
-        .sorted(
-            Comparator.comparing(
-                    (ConsistencyModel model) -> model != ConsistencyModel.SNAPSHOT_ISOLATION)
-                .thenComparing(Comparator.naturalOrder()))
-        .toList();
   }
 }

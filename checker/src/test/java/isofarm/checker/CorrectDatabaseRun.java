@@ -1,9 +1,11 @@
 package isofarm.checker;
 
+import isofarm.config.ConsistencyModel;
 import isofarm.config.IsolationLevel;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
+import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,6 +36,7 @@ final class CorrectDatabaseRun {
   private static final class OpenTransaction {
     final Map<String, Version> writes = new HashMap<>();
     final Set<String> readKeys = new HashSet<>();
+    IsolationLevel level;
     @Nullable Map<String, Version> snapshot;
   }
 
@@ -42,6 +45,7 @@ final class CorrectDatabaseRun {
   private final SplittableRandom random;
   private final IsolationLevel level;
   private final List<String> keys = new ArrayList<>();
+  private final boolean mixesLevels;
   private final int valueCount;
   private final int deletePercentage;
   private final Map<String, Version> committed = new TreeMap<>();
@@ -51,6 +55,7 @@ final class CorrectDatabaseRun {
 
   CorrectDatabaseRun(long seed, IsolationLevel level) {
     this.level = level;
+    mixesLevels = seed % 3 == 2;
     random = new SplittableRandom(seed);
     valueCount = random.nextInt(4) == 0 ? 20 : Integer.MAX_VALUE;
     deletePercentage = List.of(0, 10, 100).get(random.nextInt(3));
@@ -77,7 +82,12 @@ final class CorrectDatabaseRun {
       transaction = new OpenTransaction();
       transaction.snapshot = random.nextBoolean() ? new HashMap<>(committed) : null;
       transactionOfSession.put(session, transaction);
-      request = new Request(Verb.BEGIN, level.toString(), "");
+      IsolationLevel weaker =
+          random.nextBoolean() ? IsolationLevel.READ_COMMITTED : IsolationLevel.SNAPSHOT_ISOLATION;
+      boolean isWeaker = mixesLevels && weaker.compareTo(level) < 0 && random.nextInt(4) == 0;
+      transaction.level = isWeaker ? weaker : level;
+      ConsistencyModel ownModel = isWeaker ? ConsistencyModel.parseName(weaker.toString()) : null;
+      request = new TransactionMode(transaction.level.toString(), false, ownModel).toRequest();
     } else if (random.nextInt(4) > 0) {
       request = chooseOperation();
       reply = runOperation(transaction, request);
@@ -113,7 +123,7 @@ final class CorrectDatabaseRun {
   }
 
   private Reply runOperation(OpenTransaction transaction, Request request) {
-    if (transaction.snapshot == null || level == IsolationLevel.READ_COMMITTED) {
+    if (transaction.snapshot == null || transaction.level == IsolationLevel.READ_COMMITTED) {
       transaction.snapshot = new HashMap<>(committed);
     }
     if (request.verb() == Verb.SCAN) {
@@ -172,7 +182,7 @@ final class CorrectDatabaseRun {
 
   private boolean commitTransaction(OpenTransaction transaction) {
     releaseLocks(transaction);
-    if (level == IsolationLevel.SERIALIZABLE
+    if (transaction.level == IsolationLevel.SERIALIZABLE
         && transaction.readKeys.stream().anyMatch(key -> isChanged(transaction, key))) {
       return false;
     }

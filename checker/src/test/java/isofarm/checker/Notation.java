@@ -1,8 +1,10 @@
 package isofarm.checker;
 
+import isofarm.config.ConsistencyModel;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
+import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -12,7 +14,8 @@ import java.util.Set;
 /**
  * Parses histories such as {@code 1:r:x 2:w:x:5 2:c 1:r:x:5 1:c}. A token is the session, a verb
  * and its arguments: r (key, result), l (locking read), w, a (key, element), d, s (start, end,
- * rows), c (commit), u (unknown commit), x (rollback). w0 and d0 affect no row. BEGIN is implicit.
+ * rows), c (commit), u (unknown commit), x (rollback). w0 and d0 affect no row. BEGIN is implicit,
+ * except that b (level) begins at a weaker level.
  */
 final class Notation {
   private Notation() {}
@@ -23,7 +26,13 @@ final class Notation {
     for (String token : text.strip().split("\\s+", -1)) {
       List<String> parts = List.of(token.split(":", -1));
       int session = Integer.parseInt(parts.get(0));
-      if (openSessions.add(session)) {
+      if (parts.get(1).equals("b")) {
+        openSessions.add(session);
+        TransactionMode mode =
+            new TransactionMode(parts.get(2), false, ConsistencyModel.parseName(parts.get(2)));
+        steps.add(new Step(session, mode.toRequest(), Reply.OK, 0));
+        continue;
+      } else if (openSessions.add(session)) {
         steps.add(new Step(session, new Request(Verb.BEGIN, "serializable", ""), Reply.OK, 0));
       }
       Step step = parseStep(session, parts.get(1), parts.subList(2, parts.size()));

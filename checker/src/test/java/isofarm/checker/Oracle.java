@@ -121,6 +121,10 @@ final class Oracle {
       }
     }
     int latest = order.size();
+    ConsistencyModel model =
+        transaction.ownModel == null
+            ? this.model
+            : this.model.findCommonModel(transaction.ownModel);
     if (model == ConsistencyModel.READ_COMMITTED) {
       return areReadsExplained(transaction, 0, 0, latest);
     } else if (model == ConsistencyModel.REPEATABLE_READ) {
@@ -136,7 +140,11 @@ final class Oracle {
   }
 
   private boolean mustPrecede(SimulatedTransaction first, SimulatedTransaction second) {
-    boolean isEarlier = first.outcome == Outcome.COMMITTED && first.end < second.start;
+    boolean isEarlier =
+        first.outcome == Outcome.COMMITTED
+            && first.end < second.start
+            && first.ownModel == null
+            && second.ownModel == null;
     return model.toString().startsWith("strong-session")
         ? isEarlier && first.session == second.session
         : isEarlier && model.toString().startsWith("str");

@@ -3,9 +3,11 @@ package isofarm.checker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.checker.SimulatedRun.Workload;
+import isofarm.checker.exact.ExactCheck;
 import isofarm.checker.verifier.ProofVerifier;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Anomaly;
+import isofarm.history.step.Outcome;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transactions;
 import isofarm.history.table.StepTabulator;
@@ -23,19 +25,29 @@ class OracleTest {
     for (ConsistencyModel model : ConsistencyModel.values()) {
       int invalidCount = 0;
       int missedCount = 0;
+      int settledMissCount = 0;
       int passedCount = 0;
       for (int seed = 0; seed < HISTORY_COUNT; seed++) {
         SimulatedRun run = new SimulatedRun(seed, workload);
         List<Anomaly> anomalies = Checker.checkSteps(run.steps, model).anomalies();
-        assertThat(Checker.findSatisfiedModels(run.steps, Set.of(model)).isEmpty())
-            .as("seed %d violates %s", seed, model)
-            .isNotEqualTo(anomalies.isEmpty());
+        // The survey of models omits the exact check, and the second check of mixed levels.
+        if (anomalies.isEmpty()
+            || (workload != Workload.MIXED_LEVELS
+                && anomalies.stream().anyMatch(each -> !each.anomaly().equals(ExactCheck.NAME)))) {
+          assertThat(Checker.findSatisfiedModels(run.steps, Set.of(model)).isEmpty())
+              .as("seed %d violates %s", seed, model)
+              .isNotEqualTo(anomalies.isEmpty());
+        }
         if (Oracle.isValid(run, model)) {
           assertThat(anomalies).as("seed %d under %s", seed, model).isEmpty();
           continue;
         }
         invalidCount++;
         missedCount += anomalies.isEmpty() ? 1 : 0;
+        if (anomalies.isEmpty()
+            && run.transactions.stream().noneMatch(each -> each.outcome == Outcome.UNKNOWN)) {
+          settledMissCount++;
+        }
         if (anomalies.isEmpty()
             && Checker.checkHistory(StepTabulator.tabulateSteps(run.steps), model, 1)
                 .isConclusive()) {
@@ -51,15 +63,16 @@ class OracleTest {
         }
       }
       System.out.printf(
-          "%s under %s: %d histories, %d invalid, %d missed (%.1f%%), %.1f%% passed by check%n",
+          "%s under %s: %d histories, %d invalid, %d missed (%.1f%%), %d of them without an unknown outcome, %.1f%% passed by check%n",
           workload,
           model,
           HISTORY_COUNT,
           invalidCount,
           missedCount,
           100.0 * missedCount / invalidCount,
+          settledMissCount,
           100.0 * passedCount / invalidCount);
-      assertThat(missedCount).as("missed under %s", model).isLessThan(invalidCount / 2);
+      assertThat(missedCount).as("missed under %s", model).isLessThan(invalidCount / 4);
     }
   }
 }

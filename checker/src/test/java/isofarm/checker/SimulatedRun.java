@@ -1,13 +1,16 @@
 package isofarm.checker;
 
+import isofarm.config.ConsistencyModel;
 import isofarm.history.step.Outcome;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
+import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 
@@ -25,7 +28,9 @@ final class SimulatedRun {
     /** A first transaction writes every key, so that no read shows the initial state. */
     LOADED_REGISTER,
     REPEATED_VALUES,
-    MIXED_WRITES;
+    MIXED_WRITES,
+    /** A third of the transactions run at a weaker level, on any other workload. */
+    MIXED_LEVELS;
 
     List<Verb> listVerbs() {
       return switch (this) {
@@ -33,7 +38,7 @@ final class SimulatedRun {
         case LIST_APPEND_WITH_SCANS -> List.of(Verb.GET, Verb.SCAN, Verb.APPEND, Verb.APPEND);
         case REGISTER -> List.of(Verb.GET, Verb.GETFORUPDATE, Verb.PUT, Verb.PUT);
         case LOADED_REGISTER, REPEATED_VALUES -> List.of(Verb.GET, Verb.PUT);
-        case MIXED_WRITES ->
+        case MIXED_WRITES, MIXED_LEVELS ->
             List.of(Verb.GET, Verb.GET, Verb.SCAN, Verb.PUT, Verb.APPEND, Verb.APPEND, Verb.DELETE);
         case REGISTER_WITH_DELETES_AND_SCANS ->
             List.of(Verb.GET, Verb.GET, Verb.SCAN, Verb.PUT, Verb.PUT, Verb.DELETE);
@@ -48,6 +53,7 @@ final class SimulatedRun {
     int start;
     int end;
     int snapshot;
+    ConsistencyModel ownModel;
     Outcome outcome = Outcome.ABORTED;
   }
 
@@ -58,15 +64,17 @@ final class SimulatedRun {
 
   private final SplittableRandom random;
   private final Workload workload;
+  private final boolean mixesLevels;
   private final int keyCount;
   private final boolean repeatsValues;
   private final double stalenessRate;
   private final List<Map<String, String>> states = new ArrayList<>(List.of(Map.of()));
   private final List<SimulatedTransaction> lateCommits = new ArrayList<>();
 
-  SimulatedRun(long seed, Workload workload) {
-    this.workload = workload;
+  SimulatedRun(long seed, Workload requested) {
     random = new SplittableRandom(seed);
+    mixesLevels = requested == Workload.MIXED_LEVELS;
+    workload = mixesLevels ? Workload.values()[random.nextInt(requested.ordinal())] : requested;
     keyCount = 1 + random.nextInt(KEYS.size());
     stalenessRate = random.nextBoolean() ? 0 : 0.3;
     SimulatedTransaction[] open = new SimulatedTransaction[2 + random.nextInt(3)];
@@ -124,7 +132,15 @@ final class SimulatedRun {
     transaction.snapshot =
         random.nextDouble() < stalenessRate ? random.nextInt(states.size()) : states.size() - 1;
     transactions.add(transaction);
-    addStatement(session, new Request(Verb.BEGIN, "serializable", ""), Reply.OK, 0);
+    if (mixesLevels && random.nextInt(3) == 0) {
+      transaction.ownModel =
+          random.nextBoolean()
+              ? ConsistencyModel.READ_COMMITTED
+              : ConsistencyModel.SNAPSHOT_ISOLATION;
+    }
+    String level = Objects.toString(transaction.ownModel, "serializable");
+    addStatement(
+        session, new TransactionMode(level, false, transaction.ownModel).toRequest(), Reply.OK, 0);
     return transaction;
   }
 

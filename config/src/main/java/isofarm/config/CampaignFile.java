@@ -57,11 +57,6 @@ public final class CampaignFile {
             root.readList("faults", FaultType::parseName));
     PlaceholderRules.checkFaults(root, target);
     IsolationLevel isolation = root.requireValue("isolation", IsolationLevel::parseName);
-    if (isolation == IsolationLevel.REPEATABLE_READ && target.protocol() == Protocol.RESP) {
-      throw root.describeKeyError(
-          "isolation",
-          "protocol resp has the levels read-committed, snapshot-isolation and serializable, got repeatable-read");
-    }
     Optional<Instant> deadline =
         root.findValue("deadline", text -> ScalarParsers.parseDeadline(text, now));
     Duration defaultDuration =

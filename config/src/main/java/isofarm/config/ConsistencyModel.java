@@ -3,8 +3,10 @@ package isofarm.config;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import isofarm.base.EnumNames;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** A model that a history is checked against. */
 public enum ConsistencyModel {
@@ -16,6 +18,15 @@ public enum ConsistencyModel {
   STRONG_SESSION_SERIALIZABLE,
   STRONG_SNAPSHOT_ISOLATION,
   STRICT_SERIALIZABLE;
+
+  /**
+   * All models, weakest first. What both forbid is attributed to snapshot isolation, not repeatable
+   * read.
+   */
+  public static final List<ConsistencyModel> ATTRIBUTION_ORDER =
+      Stream.concat(Stream.of(READ_COMMITTED, SNAPSHOT_ISOLATION), Stream.of(values()))
+          .distinct()
+          .toList();
 
   @JsonCreator
   public static ConsistencyModel parseName(String name) {
@@ -41,6 +52,14 @@ public enum ConsistencyModel {
           case STRONG_SNAPSHOT_ISOLATION -> STRONG_SESSION_SNAPSHOT_ISOLATION.implies(other);
           case STRICT_SERIALIZABLE -> true;
         };
+  }
+
+  /** Returns the strongest model that both this one and {@code other} imply. */
+  public ConsistencyModel findCommonModel(ConsistencyModel other) {
+    return Stream.of(values())
+        .filter(model -> implies(model) && other.implies(model))
+        .max(Comparator.naturalOrder())
+        .orElseThrow();
   }
 
   /** Returns the members of {@code models} that no other member implies. */

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import isofarm.base.EnumNames;
 
-/** The level that transactions request. {@link #REPEATABLE_READ} exists only on SQL targets. */
+/** The level that transactions request. */
 public enum IsolationLevel {
   READ_COMMITTED,
   REPEATABLE_READ,

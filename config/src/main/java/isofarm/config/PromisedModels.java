@@ -8,6 +8,9 @@ public final class PromisedModels {
 
   public static ConsistencyModel getPromisedModel(
       TargetSpec target, IsolationLevel isolation, SettingReader settings) {
+    if (isolation == IsolationLevel.REPEATABLE_READ && target.protocol() == Protocol.RESP) {
+      return ConsistencyModel.REPEATABLE_READ;
+    }
     return switch (isolation) {
       case READ_COMMITTED -> ConsistencyModel.READ_COMMITTED;
       case REPEATABLE_READ, SNAPSHOT_ISOLATION ->

@@ -20,7 +20,17 @@ final class ScalarParsers {
   private static final Pattern SHARE = Pattern.compile("0|1|0?\\.\\d+|1\\.0+");
   private static final Pattern WEBHOOK = Pattern.compile("https?://[^\\s/]+\\S*");
   private static final List<String> FEATURES =
-      List.of("append", "delete", "scan", "lock", "waits", "reset", "maintain", "yield");
+      List.of(
+          "append",
+          "delete",
+          "scan",
+          "lock",
+          "waits",
+          "reset",
+          "maintain",
+          "yield",
+          "read-only",
+          "mixed-levels");
 
   private ScalarParsers() {}
 

@@ -21,6 +21,9 @@ final class Session {
   /** Set by an error that leaves the transaction's state open, until the transaction ends. */
   boolean needsRollback;
 
+  /** Whether the latest transaction was declared read-only. */
+  boolean isReadOnly;
+
   boolean isRaced;
   long releaseNanos;
 

@@ -1,6 +1,7 @@
 package isofarm.execution;
 
 import isofarm.history.step.Request;
+import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
 import isofarm.target.Feature;
 import isofarm.target.SessionState;
@@ -21,10 +22,16 @@ record StatementValidator(TargetInfo info) {
     if (state.isPaused()) {
       return request.verb() == Verb.RESUME && session.isRequestValid;
     }
+    if (request.verb() == Verb.BEGIN && !state.isInTransaction()) {
+      session.isReadOnly = TransactionMode.fromRequest(request).isReadOnly();
+    }
+    if (session.isReadOnly && (request.verb().isWrite() || request.verb() == Verb.GETFORUPDATE)) {
+      return false;
+    }
     boolean isIdle = !state.isInTransaction() && !session.needsRollback;
     boolean isOpen = state.isInTransaction() && !session.needsRollback;
     return switch (request.verb()) {
-      case BEGIN -> isIdle;
+      case BEGIN -> isIdle && (!session.isReadOnly || hasFeature(Feature.READ_ONLY));
       case COMMIT -> isOpen;
       case ROLLBACK -> true;
       case RESUME -> false;

@@ -23,6 +23,7 @@ import isofarm.search.swarm.Parameter;
 import isofarm.search.swarm.SeededRandom;
 import isofarm.search.swarm.Settings;
 import isofarm.search.swarm.SettingsSampler;
+import isofarm.search.workload.TransactionModes;
 import isofarm.search.workload.Workload;
 import isofarm.target.Feature;
 import isofarm.target.TargetInfo;
@@ -47,7 +48,8 @@ final class RunGenerator implements PlanListener {
     StrategyName strategy = StrategyName.parseName(parameters.strategy());
     TargetInfo target = selectUsableFeatures(campaign, info, strategy);
     SeededRandom random = new SeededRandom(seed);
-    Workload workload = new Workload(target, campaign.isolation(), campaign.model(), random);
+    Workload workload =
+        new Workload(target, new TransactionModes(campaign), campaign.model(), random);
     SettingsSampler sampler =
         new SettingsSampler(
             selectWeights(campaign, parameters),
@@ -134,9 +136,8 @@ final class RunGenerator implements PlanListener {
       Campaign campaign, TargetInfo info, StrategyName strategy) {
     Set<Feature> features = EnumSet.noneOf(Feature.class);
     features.addAll(info.features());
-    for (String name : campaign.search().disabledFeatures()) {
-      features.remove(EnumNames.parseName(Feature.class, "feature", name));
-    }
+    features.removeIf(
+        feature -> campaign.search().disabledFeatures().contains(EnumNames.formatName(feature)));
     if (info.tasks().isEmpty()) {
       features.remove(Feature.MAINTAIN);
     }

@@ -18,6 +18,7 @@ import isofarm.search.swarm.Parameter;
 import isofarm.search.swarm.RoundSpec;
 import isofarm.search.swarm.SeededRandom;
 import isofarm.search.swarm.SettingsSampler;
+import isofarm.search.workload.TransactionModes;
 import isofarm.search.workload.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -204,7 +205,10 @@ class RoundShapeTest {
     Campaign campaign = createCampaign("portfolio", 0, null);
     Workload workload =
         new Workload(
-            FULL_TARGET, campaign.isolation(), campaign.model(), new SeededRandom(runSeed));
+            FULL_TARGET,
+            new TransactionModes(campaign),
+            campaign.model(),
+            new SeededRandom(runSeed));
     RoundPlan plan =
         new RoundPlan(
             workload,

@@ -9,5 +9,6 @@ public enum Feature {
   WAITS,
   RESET,
   MAINTAIN,
-  YIELD
+  YIELD,
+  READ_ONLY
 }

@@ -143,7 +143,7 @@ public final class Saturation implements AutoCloseable {
         last--;
       }
       int to = path.get(last).to();
-      EdgeType type = isSessionOrdered(from, to) ? EdgeType.PROCESS : EdgeType.REALTIME;
+      EdgeType type = history.precedesInSession(from, to) ? EdgeType.PROCESS : EdgeType.REALTIME;
       shorter.add(
           last == first
               ? path.get(first)
@@ -154,15 +154,8 @@ public final class Saturation implements AutoCloseable {
   }
 
   private boolean isOrdered(int from, int to) {
-    return isSessionOrdered(from, to)
-        || (rules.includesRealTimeOrder()
-            && history.getEndPosition(from) < history.getStartPosition(to));
-  }
-
-  private boolean isSessionOrdered(int from, int to) {
-    return from < to
-        && history.getSession(from) != NONE
-        && history.getSession(from) == history.getSession(to);
+    return history.precedesInSession(from, to)
+        || (rules.includesRealTimeOrder() && history.precedesInRealTime(from, to));
   }
 
   @Override

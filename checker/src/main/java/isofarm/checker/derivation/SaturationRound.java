@@ -223,8 +223,8 @@ final class SaturationRound {
 
   private boolean precedesInRealTime(int first, int second) {
     return rules.includesRealTimeOrder()
-        && history.getEndPosition(history.getTransaction(first))
-            < history.getStartPosition(history.getTransaction(second));
+        && history.precedesInRealTime(
+            history.getTransaction(first), history.getTransaction(second));
   }
 
   /**

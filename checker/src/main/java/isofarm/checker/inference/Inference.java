@@ -13,12 +13,14 @@ import isofarm.history.table.KeyType;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The dependency graph of a history, and the evidence for its edges. */
 public final class Inference {
 
   private final History history;
+  private final KeyAccesses keyAccesses;
   private final KeyContext context;
   private final RegisterVersions versions;
   private final BitSet textKeys = new BitSet();
@@ -28,13 +30,18 @@ public final class Inference {
   private boolean hasProcessEdges;
   private boolean hasRealTimeEdges;
 
-  /** Infers the edges that {@code rules} need, and reports violations to {@code sink}. */
-  public Inference(History history, ModelRules rules, ViolationSink sink) {
+  /**
+   * Infers the edges that {@code rules} need on the selected keys, and reports violations to {@code
+   * sink}.
+   */
+  public Inference(
+      History history, ModelRules rules, IntPredicate isSelectedKey, ViolationSink sink) {
+    keyAccesses = new KeyAccesses(history);
     this.history = history;
     versions = new RegisterVersions(history.getAccessCount());
     context = new KeyContext(history, rules, sink);
     lists = new ListInference(context);
-    inferKeys();
+    inferKeys(isSelectedKey);
     addOrderEdges(rules);
   }
 
@@ -55,33 +62,29 @@ public final class Inference {
     return context.hasViolation(rules);
   }
 
-  private void inferKeys() {
-    // A counting sort by key keeps the accesses of each transaction adjacent and in order.
-    int keyCount = history.getSymbols().getKeyCount();
-    int[] starts = new int[keyCount + 2];
-    int[] accesses = new int[history.getAccessCount()];
-    for (int access = 0; access < accesses.length; access++) {
-      starts[history.getKey(access) + 2]++;
-    }
-    for (int key = 0; key < keyCount; key++) {
-      starts[key + 2] += starts[key + 1];
-    }
-    for (int access = 0; access < accesses.length; access++) {
-      accesses[starts[history.getKey(access) + 1]++] = access;
-    }
+  private void inferKeys(IntPredicate isSelectedKey) {
     RegisterInference registers = new RegisterInference(context, versions);
     ValueIndex uniqueValues = new UniqueValueIndex(context);
-    for (int key = 0; key < keyCount; key++) {
+    for (int key = 0; key < history.getSymbols().getKeyCount(); key++) {
       KeyType type = history.getKeyType(key);
-      if (type == KeyType.INCONSISTENT) {
+      if (type == KeyType.INCONSISTENT || !isSelectedKey.test(key)) {
         continue;
       }
-      boolean isUnique = context.loadKey(accesses, starts[key], starts[key + 1]);
+      boolean isUnique =
+          context.loadKey(
+              keyAccesses.getAccesses(), keyAccesses.getStart(key), keyAccesses.getEnd(key));
       hasCheckedRead |= context.accesses.size() > context.writes.size();
       if (!isUnique || type == KeyType.TEXT) {
         registers.inferKey(new TextValueIndex(context));
         textKeys.set(key);
         ambiguousKeys.set(key, type != KeyType.REGISTER || registers.hasAmbiguousValue());
+        if (ambiguousKeys.get(key)) {
+          context
+              .accesses
+              .intStream()
+              .filter(access -> history.getVerb(access).isRead())
+              .forEach(context.undecidedReads::set);
+        }
       } else if (type == KeyType.LIST) {
         lists.inferKey();
       } else {
@@ -106,6 +109,19 @@ public final class Inference {
   /** Returns the keys with a read whose value the edges explain only in part, or not at all. */
   public BitSet getAmbiguousKeys() {
     return ambiguousKeys;
+  }
+
+  /** Returns the reads of the ambiguous keys, and the nil reads that a delete may explain. */
+  public BitSet getUndecidedReads() {
+    return context.undecidedReads;
+  }
+
+  public KeyAccesses getKeyAccesses() {
+    return keyAccesses;
+  }
+
+  public MixingRule getMixingRule() {
+    return context.mixingRule;
   }
 
   private boolean isList(int key) {

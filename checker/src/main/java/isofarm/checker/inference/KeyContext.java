@@ -20,6 +20,11 @@ import java.util.Set;
 final class KeyContext {
   final History history;
   final DependencyGraph graph;
+  final MixingRule mixingRule;
+
+  /** The reads whose results the edges explain only in part, or not at all. */
+  final BitSet undecidedReads = new BitSet();
+
   private final ViolationSink sink;
   private final ModelRules rules;
   private final Set<Violation> violations = EnumSet.noneOf(Violation.class);
@@ -57,6 +62,7 @@ final class KeyContext {
 
     this.rules = rules;
     this.sink = sink;
+    mixingRule = new MixingRule(history, rules);
     graph = new DependencyGraph(history.getTransactionCount(), history.getAccessCount() * 3 / 2);
     writeOfValue = createTable(history.getSymbols().getValueCount());
     witnessOfValue = createTable(writeOfValue.length);
@@ -206,6 +212,9 @@ final class KeyContext {
   }
 
   void reportViolation(Violation violation, int... evidence) {
+    if (mixingRule.allowsViolation(violation, evidence[0])) {
+      return;
+    }
     violations.add(violation);
     if (violation.isForbiddenBy(rules)) {
       sink.acceptViolation(violation, evidence);
@@ -232,7 +241,9 @@ final class KeyContext {
   void reportLostUpdate(int firstRank, int secondRank) {
     Dependency first = describeAntiDependency(getRead(firstRank), getUpdate(secondRank));
     Dependency second = describeAntiDependency(getRead(secondRank), getUpdate(firstRank));
-    if (first.from() == first.to()) {
+    if (first.from() == first.to()
+        || !mixingRule.isObligatory(first.fromAccess())
+        || !mixingRule.isObligatory(second.fromAccess())) {
       return;
     }
     EdgeType type = first.type() == second.type() ? first.type() : EdgeType.PREDICATE_RW;

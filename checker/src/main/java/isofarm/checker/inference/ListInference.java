@@ -217,7 +217,9 @@ final class ListInference {
       if (lastAppends.getInt(length) != NONE) {
         context.addEdge(EdgeType.WR, lastAppends.getInt(length), read);
       }
-      addSuccessorEdges(context.getAntiDependencyType(read), read, length);
+      if (context.mixingRule.isObligatory(read)) {
+        addSuccessorEdges(context.getAntiDependencyType(read), read, length);
+      }
       int update = context.getUpdate(rank);
       if (update == NONE) {
         continue;
@@ -259,7 +261,9 @@ final class ListInference {
       fork = lists.getPrefix(fork);
     }
     int nextAppend = nextAppends.getInt(lists.getLength(fork));
-    if (nextAppend != NONE && !branchWrites.contains(nextAppend)) {
+    if (nextAppend != NONE
+        && !branchWrites.contains(nextAppend)
+        && context.mixingRule.isObligatory(read)) {
       context.addEdge(EdgeType.RW, read, nextAppend);
     }
   }

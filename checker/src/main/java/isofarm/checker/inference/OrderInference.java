@@ -20,7 +20,7 @@ final class OrderInference {
     Int2IntOpenHashMap lastOfSession = new Int2IntOpenHashMap();
     lastOfSession.defaultReturnValue(NONE);
     for (int transaction = 0; transaction < history.getTransactionCount(); transaction++) {
-      if (history.isCommitted(transaction) && history.getSession(transaction) != NONE) {
+      if (history.isOrdered(transaction) && history.getSession(transaction) != NONE) {
         int previous = lastOfSession.put(history.getSession(transaction), transaction);
         if (previous != NONE) {
           graph.addEdge(previous, transaction, EdgeType.PROCESS, NONE, NONE);
@@ -33,7 +33,7 @@ final class OrderInference {
   static void addRealTimeEdges(History history, DependencyGraph graph) {
     LongArrayList events = new LongArrayList();
     for (int transaction = 0; transaction < history.getTransactionCount(); transaction++) {
-      if (history.isCommitted(transaction)) {
+      if (history.isOrdered(transaction)) {
         events.add((long) history.getStartPosition(transaction) << 33 | transaction);
         events.add((long) history.getEndPosition(transaction) << 33 | END_EVENT_BIT | transaction);
       }

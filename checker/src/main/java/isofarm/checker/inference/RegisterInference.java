@@ -184,10 +184,14 @@ final class RegisterInference {
     for (int rank = start; rank < end; rank++) {
       int read = context.getRead(rank);
       if (version == NONE && deleter != NONE && deleter != history.getTransaction(read)) {
+        context.undecidedReads.set(read);
         continue; // Either the initial state or a delete explains this read.
       }
       if (context.hasOutcome(version, Outcome.COMMITTED)) {
         context.addEdge(EdgeType.WR, version, read);
+      }
+      if (!context.mixingRule.isObligatory(read)) {
+        continue;
       }
       successors.addEdges(context.getAntiDependencyType(read), read);
       if (context.getUpdate(rank) != NONE) {
@@ -232,11 +236,16 @@ final class RegisterInference {
       int write = finalWrites.getInt(index);
       int overwritten = overwrittenVersions.getInt(index);
       boolean isBlindDelete = overwritten == NONE && history.getValue(write) == NONE;
-      versions.addVersion(write, overwritten == AMBIGUOUS ? NONE : overwritten, isBlindDelete);
+      // Such a delete may have been only a read, of any state that its level allows.
+      if (!isBlindDelete || history.getOwnModel(history.getTransaction(write)) == null) {
+        versions.addVersion(write, overwritten == AMBIGUOUS ? NONE : overwritten, isBlindDelete);
+      }
     }
     for (int rank = 0; rank < readCount; rank++) {
       int version = context.getVersion(rank);
-      if (version >= 0 && versions.containsAccess(version)) {
+      if (version >= 0
+          && versions.containsAccess(version)
+          && context.mixingRule.isObligatory(context.getRead(rank))) {
         versions.addRead(context.getRead(rank), version);
       }
     }

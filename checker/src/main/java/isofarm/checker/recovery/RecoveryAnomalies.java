@@ -16,6 +16,7 @@ import isofarm.history.table.KeyType;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -84,7 +85,11 @@ public final class RecoveryAnomalies {
   }
 
   private void indexKeys() {
+    BitSet mixedLevelKeys = new BitSet();
     for (int access = 0; access < history.getAccessCount(); access++) {
+      if (history.getOwnModel(history.getTransaction(access)) != null) {
+        mixedLevelKeys.set(history.getKey(access));
+      }
       KeyType type = history.getKeyType(history.getKey(access));
       if (type == KeyType.LIST || type == KeyType.REGISTER) {
         versionsByKey
@@ -92,6 +97,7 @@ public final class RecoveryAnomalies {
             .addAccess(access);
       }
     }
+    versionsByKey.keySet().removeIf(mixedLevelKeys::get);
     versionsByKey.values().removeIf(versions -> !versions.hasUniqueValues());
   }
 

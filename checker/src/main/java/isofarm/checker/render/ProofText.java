@@ -1,5 +1,6 @@
 package isofarm.checker.render;
 
+import isofarm.checker.exact.ExactCheck;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Derivation;
 import isofarm.history.proof.Edge;
@@ -8,8 +9,10 @@ import isofarm.history.proof.Observation;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Verb;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.LongFunction;
 
 /** Explains a proof in sentences that cite the observed values. */
@@ -35,8 +38,13 @@ public final class ProofText {
     for (Edge edge : anomaly.proof().cycle()) {
       sentences.add(describeEdge(edge, transactionNames));
     }
-    for (Observation observation : anomaly.proof().observations()) {
-      sentences.add(text.describeObservation(observation) + ".");
+    if (anomaly.anomaly().equals(ExactCheck.NAME)) {
+      sentences.addAll(text.describeTransactions(anomaly.proof().observations()));
+    } else {
+      anomaly
+          .proof()
+          .observations()
+          .forEach(observation -> sentences.add(text.describeObservation(observation) + "."));
     }
     List<Derivation> derivations = anomaly.proof().derivations();
     for (int index = 0; index < derivations.size(); index++) {
@@ -119,6 +127,20 @@ public final class ProofText {
         : cause;
   }
 
+  /** Returns one sentence for each transaction of {@code observations}. */
+  private List<String> describeTransactions(List<Observation> observations) {
+    Map<Long, String> actions = new LinkedHashMap<>();
+    for (Observation observation : observations) {
+      actions.merge(
+          observation.transaction(),
+          describeAction(observation),
+          (first, second) -> first + ", " + second);
+    }
+    return actions.entrySet().stream()
+        .map(entry -> names.apply(entry.getKey()) + " " + entry.getValue() + ", and committed.")
+        .toList();
+  }
+
   private String describeObservation(Observation observation) {
     return names.apply(observation.transaction()) + " " + describeAction(observation);
   }
@@ -196,6 +218,8 @@ public final class ProofText {
                   + first
                   + " committed";
           case "duplicate-row" -> "One scan returned the key twice";
+          case ExactCheck.NAME ->
+              "No other write can have produced these reads, and no valid order of these transactions does";
           case "unordered-scan" -> "One scan returned these keys in descending order";
           case "row-out-of-range" -> "The key is outside the range of the scan";
           default -> "No order of the appends gives both values";

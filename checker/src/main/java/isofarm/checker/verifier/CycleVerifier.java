@@ -61,6 +61,7 @@ final class CycleVerifier {
     require(
         isForbidden(anomaly.weakestViolatedModel(), types, isG2()),
         anomaly.weakestViolatedModel() + " allows the cycle");
+    LevelVerifier.verifyEdges(keys.getHistory(), cycle, model, isG2());
   }
 
   static boolean isVulnerable(Edge edge) {

@@ -73,6 +73,10 @@ final class DerivationVerifier {
   private static boolean isForced(
       RecordedHistory history, Derivation derivation, ConsistencyModel model) {
     boolean isBlindDelete = EdgeVerifier.isBlindDelete(history, derivation.later());
+    require(
+        !isBlindDelete
+            || history.getTransaction(derivation.later().transaction()).ownModel() == null,
+        "a delete at a weaker level may have found no row");
     List<EdgeType> types = new ArrayList<>();
     List<Boolean> vulnerabilities = new ArrayList<>();
     for (Edge edge : derivation.path()) {
@@ -82,6 +86,11 @@ final class DerivationVerifier {
     // Read committed forces no order, so the closing edge counts as an anti-dependency.
     types.add(isBlindDelete ? EdgeType.PREDICATE_RW : EdgeType.RW);
     vulnerabilities.add(isBlindDelete || derivation.read() != null);
-    return CycleVerifier.isForbidden(model, types, CycleVerifier.hasAdjacentPair(vulnerabilities));
+    boolean isG2 = CycleVerifier.hasAdjacentPair(vulnerabilities);
+    LevelVerifier.verifyEdges(history, derivation.path(), model, isG2);
+    if (derivation.read() != null) {
+      LevelVerifier.verifyReader(history, derivation.read(), model, isG2);
+    }
+    return CycleVerifier.isForbidden(model, types, isG2);
   }
 }

@@ -69,7 +69,7 @@ final class KeyEvidence {
     if (text == null) {
       return List.of();
     }
-    return isList ? List.of(AFTER_TERMINATOR.split(text)) : List.of(text);
+    return isList ? List.of(splitElements(text)) : List.of(text);
   }
 
   /**
@@ -128,6 +128,10 @@ final class KeyEvidence {
     require(isList ? reflectsOwnWrites(read) : ownCount == 0, "a cited read is not external");
     List<String> values = listValues(read);
     return new ArrayList<>(values.subList(0, values.size() - ownCount));
+  }
+
+  static String[] splitElements(String list) {
+    return AFTER_TERMINATOR.split(list);
   }
 
   boolean isAbsentFromScan(Observation read) {

@@ -67,7 +67,7 @@ final class KeyWrites {
     }
   }
 
-  private static boolean isOneElement(String suffix) {
+  static boolean isOneElement(String suffix) {
     return !suffix.isEmpty() && suffix.indexOf(Request.ELEMENT_TERMINATOR) == suffix.length() - 1;
   }
 

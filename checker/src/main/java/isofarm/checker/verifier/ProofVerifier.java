@@ -40,6 +40,8 @@ public final class ProofVerifier {
         ScanVerifier.verifyScan(keys.getHistory(), anomaly);
       } else if (anomaly.adyaClass().equals("recovery")) {
         new RecoveryVerifier(keys, anomaly).verifyAnomaly(model);
+      } else if (anomaly.anomaly().equals(OrderVerifier.NAME)) {
+        OrderVerifier.verifyOrders(keys.getHistory(), model, anomaly);
       } else {
         new WitnessVerifier(keys, anomaly).verifyWitness(model);
       }

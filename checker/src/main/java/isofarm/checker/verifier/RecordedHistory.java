@@ -1,5 +1,6 @@
 package isofarm.checker.verifier;
 
+import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Observation;
 import isofarm.history.step.FaultLog;
 import isofarm.history.step.Outcome;
@@ -14,8 +15,15 @@ interface RecordedHistory {
    * One transaction. A negative {@code session} or {@code start} is unknown.
    *
    * @param hasFailedWrite whether a write may have had no effect even if the transaction committed
+   * @param ownModel the model of a transaction below the level of the others
    */
-  record Summary(int session, int start, int end, Outcome outcome, boolean hasFailedWrite) {
+  record Summary(
+      int session,
+      int start,
+      int end,
+      Outcome outcome,
+      boolean hasFailedWrite,
+      @Nullable ConsistencyModel ownModel) {
     boolean precedesInSession(Summary other) {
       return session >= 0
           && session == other.session

@@ -7,6 +7,7 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Statement;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
+import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
 import java.util.ArrayList;
@@ -18,12 +19,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers the verifier's questions from requests and replies. */
 final class RecordedSteps implements RecordedHistory {
+  private final List<Step> steps;
   private final Transactions transactions;
 
   /** The transactions that write each key, ascending. */
   private final Map<String, List<Transaction>> writersOfKey = new HashMap<>();
 
   RecordedSteps(List<Step> steps) {
+    this.steps = steps;
     transactions = Transactions.splitSteps(steps);
     for (Transaction transaction : transactions.listTransactions()) {
       for (Statement operation : transaction.operations()) {
@@ -56,7 +59,12 @@ final class RecordedSteps implements RecordedHistory {
                     operation.request().verb().isWrite()
                         && operation.reply() instanceof Reply.Failure);
     return new Summary(
-        found.session(), found.id(), found.endIndex(), found.outcome(), hasFailedWrite);
+        found.session(),
+        found.id(),
+        found.endIndex(),
+        found.outcome(),
+        hasFailedWrite,
+        TransactionMode.findOwnModel(steps.get(found.id())));
   }
 
   @Override

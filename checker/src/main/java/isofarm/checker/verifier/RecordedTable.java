@@ -52,7 +52,8 @@ final class RecordedTable implements RecordedHistory {
         history.getStartPosition(transaction),
         history.getEndPosition(transaction),
         history.getOutcome(transaction),
-        history.isPartial(transaction));
+        history.isPartial(transaction),
+        history.getOwnModel(transaction));
   }
 
   @Override

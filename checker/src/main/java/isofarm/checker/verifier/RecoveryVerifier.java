@@ -44,7 +44,11 @@ final class RecoveryVerifier {
           witness.returnsWrite(cited.get(3), cited.get(2)),
           "the witness does not return its write");
     }
-    for (ConsistencyModel model : List.of(checkedModel, anomaly.weakestViolatedModel())) {
+    for (ConsistencyModel model :
+        List.of(
+            LevelVerifier.findPromisedModel(
+                keys.getHistory(), cited.get(1).transaction(), checkedModel),
+            anomaly.weakestViolatedModel())) {
       boolean isShown =
           switch (anomaly.anomaly()) {
             case "lost-commit" -> showsLostCommit();

@@ -24,7 +24,9 @@ final class WitnessVerifier {
     evidence = new KeyEvidence(keys, anomaly.proof().observations());
   }
 
-  void verifyWitness(ConsistencyModel model) {
+  void verifyWitness(ConsistencyModel checkedModel) {
+    ConsistencyModel model =
+        LevelVerifier.findPromisedModel(history, getCited(0).transaction(), checkedModel);
     require(anomaly.signature().equals(anomaly.anomaly()), "the signature does not match the name");
     boolean isShown =
         switch (anomaly.anomaly()) {

@@ -5,6 +5,7 @@ import static isofarm.execution.doctor.ScriptClient.createPut;
 
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
+import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
 import isofarm.target.Feature;
 import isofarm.target.Instance;
@@ -31,6 +32,7 @@ final class FeatureRules {
       case DELETE -> "bugs in tombstones and in re-inserting keys";
       case SCAN -> "phantoms and other predicate anomalies";
       case LOCK -> "bugs in locking reads";
+      case READ_ONLY -> "bugs in the optimizations for declared read-only transactions";
       case WAITS ->
           "exact, repeatable schedules and no timeout per blocked statement; it matters only if statements can block";
       case RESET ->
@@ -54,6 +56,9 @@ final class FeatureRules {
           new Rule(
               "WAITS lists a blocked statement until just before it is unblocked",
               FeatureRules::checkWaits);
+      case READ_ONLY ->
+          new Rule(
+              "BEGIN level read-only opens a transaction that reads", FeatureRules::checkReadOnly);
       case RESET -> new Rule("RESET removes all keys", FeatureRules::checkReset);
       case MAINTAIN ->
           new Rule("MAINTAIN runs each task and keeps the data", FeatureRules::checkMaintenance);
@@ -99,6 +104,23 @@ final class FeatureRules {
     client.expectRead(
         new Request(Verb.GETFORUPDATE, client.createKey("k"), ""), new Reply.Value("1"));
     client.expectRead(new Request(Verb.GETFORUPDATE, client.createKey("absent"), ""), Reply.NIL);
+  }
+
+  private static void checkReadOnly(ScriptClient client)
+      throws RuleViolation, InterruptedException {
+    String key = client.createKey("k");
+    client.commitWrites(createPut(key, "1"));
+    int session = client.openSession();
+    client.expectReply(
+        session,
+        TransactionMode.fromRequest(client.createBegin()).withReadOnly(true).toRequest(),
+        Reply.OK);
+    client.expectReply(session, createGet(key), new Reply.Value("1"));
+    // The declaration must end with its transaction.
+    for (Request request :
+        List.of(Request.COMMIT, client.createBegin(), createPut(key, "2"), Request.COMMIT)) {
+      client.expectReply(session, request, Reply.OK);
+    }
   }
 
   private static void checkWaits(ScriptClient client) throws RuleViolation, InterruptedException {

@@ -4,18 +4,21 @@ import isofarm.base.InvalidInputException;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.step.Step;
+import isofarm.history.step.TransactionMode;
 import java.util.List;
 
 /**
  * The version that every stored form of this package carries. A file states the lowest version that
- * can express it: format 2 adds steps that are not requests, failures that are not anomalies, and
- * derivations.
+ * can express it: format 2 adds steps that are not requests, transaction modes, failures that are
+ * not anomalies, and derivations.
  */
 final class FormatVersion {
   private FormatVersion() {}
 
   static int chooseVersion(List<Step> steps) {
-    return steps.stream().allMatch(Step::isRequest) ? 1 : 2;
+    return steps.stream().allMatch(step -> step.isRequest() && !TransactionMode.hasOptions(step))
+        ? 1
+        : 2;
   }
 
   static int chooseVersion(Counterexample counterexample) {

@@ -8,7 +8,8 @@ import java.util.List;
  * One target-protocol request.
  *
  * @param first the key, scan start, isolation level or task name; empty if the verb takes none
- * @param second the value, suffix or scan end; empty if the verb takes none
+ * @param second the value, suffix, scan end or rest of a {@link TransactionMode}; empty if the verb
+ *     takes none
  * @param form which equivalent statement form a SQL target uses, modulo the number that it has
  */
 public record Request(Verb verb, String first, String second, int form) implements Action {
@@ -32,6 +33,13 @@ public record Request(Verb verb, String first, String second, int form) implemen
     Request request =
         new Request(
             verb, words.size() > 1 ? words.get(1) : "", words.size() > 2 ? words.get(2) : "", form);
+    if (verb == Verb.BEGIN && words.size() == 3) {
+      if (!words.get(2).equalsIgnoreCase(TransactionMode.READ_ONLY)) {
+        throw new InvalidInputException(
+            "BEGIN takes a level and optionally read-only, got '" + words.get(2) + "'");
+      }
+      return new Request(verb, words.get(1), TransactionMode.READ_ONLY, form);
+    }
     int expectedCount = request.listWords().size() - 1;
     if (words.size() - 1 != expectedCount) {
       throw new InvalidInputException(
@@ -58,7 +66,11 @@ public record Request(Verb verb, String first, String second, int form) implemen
   public List<String> listWords() {
     return switch (verb) {
       case COMMIT, ROLLBACK, RESUME -> List.of(verb.name());
-      case BEGIN, GET, GETFORUPDATE, DELETE, MAINTAIN, YIELDS -> List.of(verb.name(), first);
+      case BEGIN ->
+          second.startsWith(TransactionMode.READ_ONLY)
+              ? List.of(verb.name(), first, TransactionMode.READ_ONLY)
+              : List.of(verb.name(), first);
+      case GET, GETFORUPDATE, DELETE, MAINTAIN, YIELDS -> List.of(verb.name(), first);
       case PUT, APPEND, SCAN -> List.of(verb.name(), first, second);
     };
   }

@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
+import isofarm.config.ConsistencyModel;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -76,6 +77,10 @@ public final class StepJson {
     writeStrings(generator, step.request().listWords());
     if (step.request().form() != 0) {
       generator.writeNumberField("form", step.request().form());
+    }
+    ConsistencyModel ownModel = TransactionMode.findOwnModel(step);
+    if (ownModel != null) {
+      generator.writeStringField("model", ownModel.toString());
     }
     if (step.isBlocked()) {
       generator.writeBooleanField("blocked", true);

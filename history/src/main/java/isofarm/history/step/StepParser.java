@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
+import isofarm.config.ConsistencyModel;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,7 +17,9 @@ import org.jspecify.annotations.Nullable;
 /** Parses the steps that {@link StepJson} writes from a token stream. */
 public final class StepParser {
   private static final Set<String> FIELDS =
-      Set.of("session", "request", "form", "blocked", "delay", "raced", "reply", "sql", "action");
+      Set.of(
+          "session", "request", "form", "model", "blocked", "delay", "raced", "reply", "sql",
+          "action");
   private static final Set<String> ACTION_FIELDS =
       Set.of("node", "millis", "timeout_millis", "from", "to", "after_message_count");
   private static final int ABSENT = -1;
@@ -59,6 +62,7 @@ public final class StepParser {
     }
     int session = ABSENT;
     int form = 0;
+    ConsistencyModel ownModel = null;
     int delay = ABSENT;
     boolean isBlocked = false;
     boolean isRaced = false;
@@ -74,6 +78,7 @@ public final class StepParser {
         case "session" -> session = parseCount(name);
         case "request" -> words = parseStrings();
         case "reply" -> reply = parseReply();
+        case "model" -> ownModel = ConsistencyModel.parseName(parser.getText());
         case "form" -> form = parseCount(name);
         case "blocked" -> isBlocked = parseFlag(name);
         case "delay" -> delay = parseCount(name);
@@ -108,7 +113,24 @@ public final class StepParser {
     if (delay == ABSENT) {
       delay = isBlocked ? UNKNOWN_DELAY : 0;
     }
-    return new Step(session, Request.parseWords(words, form), reply, delay, isRaced, sql);
+    Request request = Request.parseWords(words, form);
+    return new Step(
+        session,
+        ownModel == null ? request : addOwnModel(request, ownModel),
+        reply,
+        delay,
+        isRaced,
+        sql);
+  }
+
+  private static Request addOwnModel(Request request, ConsistencyModel ownModel) {
+    if (request.verb() != Verb.BEGIN) {
+      throw new InvalidInputException("only BEGIN has the field 'model', got " + request.verb());
+    }
+    TransactionMode mode =
+        new TransactionMode(
+            request.first(), TransactionMode.fromRequest(request).isReadOnly(), ownModel);
+    return new Request(Verb.BEGIN, request.first(), mode.toRequest().second(), request.form());
   }
 
   /** Gives each blocked step with no stated delay the latest reply position that is possible. */

@@ -1,9 +1,11 @@
 package isofarm.history.table;
 
+import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Observation;
 import isofarm.history.step.FaultLog;
 import isofarm.history.step.Outcome;
 import isofarm.history.step.Verb;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -40,6 +42,7 @@ public final class History {
   private int transactionCount;
   private int committedCount;
   private final BitSet partialTransactions = new BitSet();
+  private final Int2ObjectOpenHashMap<ConsistencyModel> ownModels = new Int2ObjectOpenHashMap<>();
 
   /** Holds the transaction in the high half and the operation in the low half. */
   private final LongOpenHashSet unchangedWrites = new LongOpenHashSet();
@@ -133,6 +136,33 @@ public final class History {
   /** Records that a read of the transaction that is being added is a write of no row. */
   void markUnchangedWrite(int operation) {
     unchangedWrites.add((long) transactionCount << Integer.SIZE | operation);
+  }
+
+  /** Records that the transaction that is being added runs below the level of the others. */
+  void setOwnModel(ConsistencyModel model) {
+    ownModels.put(transactionCount, model);
+  }
+
+  /** Returns the model of a transaction below the level of the others, and otherwise null. */
+  public @Nullable ConsistencyModel getOwnModel(int transaction) {
+    return ownModels.isEmpty() ? null : ownModels.get(transaction);
+  }
+
+  /** Returns whether session and real-time order apply to {@code transaction}. */
+  public boolean isOrdered(int transaction) {
+    return isCommitted(transaction) && getOwnModel(transaction) == null;
+  }
+
+  public boolean precedesInSession(int first, int second) {
+    return first < second
+        && sessions[first] != NONE
+        && sessions[first] == sessions[second]
+        && isOrdered(first)
+        && isOrdered(second);
+  }
+
+  public boolean precedesInRealTime(int first, int second) {
+    return endPositions[first] < startPositions[second] && isOrdered(first) && isOrdered(second);
   }
 
   /** Declares that the values of {@code key} are strings, which appends extend. */
@@ -242,6 +272,11 @@ public final class History {
 
   public long getTransactionId(int transaction) {
     return transactionIds[transaction];
+  }
+
+  /** Returns the transaction with {@code id}, in a history of steps, whose identifiers ascend. */
+  public int findTransaction(long id) {
+    return Arrays.binarySearch(transactionIds, 0, transactionCount, id);
   }
 
   public int getSession(int transaction) {

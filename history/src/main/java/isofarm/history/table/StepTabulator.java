@@ -2,6 +2,7 @@ package isofarm.history.table;
 
 import static isofarm.history.table.History.NONE;
 
+import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Observation;
 import isofarm.history.step.Outcome;
 import isofarm.history.step.Reply;
@@ -9,6 +10,7 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Statement;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
+import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
 import java.util.ArrayList;
@@ -18,7 +20,9 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Converts steps to a {@link History}. */
@@ -28,6 +32,11 @@ public final class StepTabulator {
    * nil access for at most this many.
    */
   private static final int MAXIMUM_FUTURE_KEYS_PER_SCAN = 64;
+
+  /**
+   * A range with more deleted keys is not the scan of a small round, which the exact check decides.
+   */
+  private static final int MAXIMUM_DELETED_KEYS_PER_SCAN = 4;
 
   private static final Comparator<KeyState> BY_NAME =
       (first, second) -> first.name.compareTo(second.name);
@@ -43,6 +52,9 @@ public final class StepTabulator {
 
   /** The keys that a committed transaction writes and none may have deleted, sorted on demand. */
   private KeyState @Nullable [] sortedPermanentKeys;
+
+  /** The keys that a transaction may have deleted. */
+  private final NavigableMap<String, KeyState> deletableKeys = new TreeMap<>();
 
   private static final class KeyState {
     final String name;
@@ -79,7 +91,13 @@ public final class StepTabulator {
     StepTabulator tabulator = new StepTabulator(steps.size());
     tabulator.history.setFaults(split.getFaults());
     transactions.forEach(tabulator::classifyKeys);
-    transactions.forEach(tabulator::addTransaction);
+    for (Transaction transaction : transactions) {
+      ConsistencyModel ownModel = TransactionMode.findOwnModel(steps.get(transaction.id()));
+      if (ownModel != null) {
+        tabulator.history.setOwnModel(ownModel);
+      }
+      tabulator.addTransaction(transaction);
+    }
     tabulator.history.finishAdding();
     return tabulator.history;
   }
@@ -106,7 +124,10 @@ public final class StepTabulator {
       boolean appendsElement = operation.request().appendsElement();
       state.hasElementAppend |= appendsElement;
       state.hasOtherWrite |= verb.isWrite() && !appendsElement;
-      state.mayBeDeleted |= verb == Verb.DELETE && transaction.outcome() != Outcome.ABORTED;
+      if (verb == Verb.DELETE && transaction.outcome() != Outcome.ABORTED && !state.mayBeDeleted) {
+        state.mayBeDeleted = true;
+        deletableKeys.put(state.name, state);
+      }
       if (verb.isWrite() && transaction.isCommitted()) {
         state.firstCommittedWriteStep =
             Math.min(state.firstCommittedWriteStep, operation.stepIndex());
@@ -167,7 +188,7 @@ public final class StepTabulator {
 
   /**
    * Returns the keys that {@code operations} access and that any transaction may have deleted. The
-   * absence of another deleted key from a scan implies nothing, and there may be very many.
+   * absence of another deleted key from a scan gives no edge, and there may be very many.
    */
   private Set<KeyState> listDeletedKeys(List<Statement> operations) {
     Set<KeyState> accessedKeys = new LinkedHashSet<>();
@@ -264,7 +285,15 @@ public final class StepTabulator {
   private void addAbsentRows(
       int index, Statement scan, Set<KeyState> deletedKeys, int transactionEnd) {
     Request request = scan.request();
-    for (KeyState state : deletedKeys) {
+    List<KeyState> rangeKeys = new ArrayList<>();
+    for (KeyState state : deletableKeys.tailMap(request.first()).values()) {
+      if (rangeKeys.size() > MAXIMUM_DELETED_KEYS_PER_SCAN || !request.coversKey(state.name)) {
+        break;
+      }
+      rangeKeys.add(state);
+    }
+    for (KeyState state :
+        rangeKeys.size() > MAXIMUM_DELETED_KEYS_PER_SCAN ? deletedKeys : rangeKeys) {
       if (state.lastScanStep != scan.stepIndex() && request.coversKey(state.name)) {
         addRead(index, Verb.SCAN, state, null);
       }

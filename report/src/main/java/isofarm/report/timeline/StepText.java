@@ -6,6 +6,7 @@ import isofarm.checker.render.ProofText;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
+import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
 import java.util.List;
 import java.util.Locale;
@@ -34,10 +35,14 @@ public final class StepText {
   }
 
   private static String formatRequest(Request request) {
-    // Every transaction of a run has the same level, which the case's header states.
-    return request.verb() == Verb.BEGIN
-        ? "BEGIN"
-        : request.listWords().stream().map(StepText::formatValue).collect(joining(" "));
+    if (request.verb() == Verb.BEGIN) {
+      // The case's header states the run's level.
+      TransactionMode mode = TransactionMode.fromRequest(request);
+      return "BEGIN"
+          + (mode.ownModel() == null ? "" : " " + formatValue(mode.level()))
+          + (mode.isReadOnly() ? " " + TransactionMode.READ_ONLY : "");
+    }
+    return request.listWords().stream().map(StepText::formatValue).collect(joining(" "));
   }
 
   public static String formatReply(Reply reply) {

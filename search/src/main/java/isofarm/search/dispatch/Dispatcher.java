@@ -131,6 +131,11 @@ public final class Dispatcher implements StatementSource {
     if (task.isInTransaction()) {
       recordOutcome(task, request.verb(), reply);
     }
+    if (request.verb() == Verb.BEGIN
+        && reply instanceof Reply.Failure error
+        && error.text().startsWith("ERR")) {
+      plan.acceptRefusal(request);
+    }
     boolean isCompleted = task.acceptReply(reply);
     if (reply instanceof Reply.Status point && Reply.isYield(reply)) {
       task.suspendTask(task.program.yielding() ? startPause(task, point.text()) : 0);

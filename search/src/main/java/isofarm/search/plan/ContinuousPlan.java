@@ -1,5 +1,6 @@
 package isofarm.search.plan;
 
+import isofarm.history.step.Request;
 import isofarm.search.dispatch.DispatchLimits;
 import isofarm.search.dispatch.Injector;
 import isofarm.search.dispatch.Plan;
@@ -80,6 +81,11 @@ public final class ContinuousPlan implements Plan {
         0);
   }
 
+  @Override
+  public void acceptRefusal(Request begin) {
+    workload.getModes().acceptRefusal(begin);
+  }
+
   private Program takeProgram() {
     if (batch.isEmpty()) {
       Settings settings = sampler.drawSettings();
@@ -96,7 +102,9 @@ public final class ContinuousPlan implements Plan {
               keyCount,
               transactionCount);
       Optional.ofNullable(AuxiliaryPrograms.createPreload(round)).ifPresent(batch::add);
-      batch.addAll(RandomTransactions.createPrograms(round, transactionCount));
+      List<Program> programs = RandomTransactions.createPrograms(round, transactionCount);
+      round.assignModes(programs);
+      batch.addAll(programs);
       Optional.ofNullable(AuxiliaryPrograms.createFinalRead(List.of(round))).ifPresent(batch::add);
       batchInjector = new RoundInjector(round, settings, workload.getRandom(), 0);
     }

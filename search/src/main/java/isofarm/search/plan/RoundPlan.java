@@ -1,5 +1,6 @@
 package isofarm.search.plan;
 
+import isofarm.history.step.Request;
 import isofarm.search.dispatch.Injector;
 import isofarm.search.dispatch.Plan;
 import isofarm.search.dispatch.Progress;
@@ -112,6 +113,11 @@ public final class RoundPlan implements Plan {
     return pendingStages.poll();
   }
 
+  @Override
+  public void acceptRefusal(Request begin) {
+    workload.getModes().acceptRefusal(begin);
+  }
+
   /** Deletes every key, so that the next round runs on an empty store. */
   private void planClearing(int stepIndex) {
     listener.acceptClearing(stepIndex);
@@ -140,6 +146,9 @@ public final class RoundPlan implements Plan {
         densePolicy
             .adjustSettings(drawn, progress.blockedCount(), random)
             .withValue(Parameter.CLEARING, isClearing ? 1 : 0);
+    if (!workload.getModes().hasWeakerLevel()) {
+      settings = settings.withValue(Parameter.WEAKER_LEVELS, 0);
+    }
     if (isClearing) {
       settings = settings.withValue(Parameter.LONG_LIVED, 0);
     } else if (buildUp == null || buildUp.isFinished()) {
@@ -269,8 +278,8 @@ public final class RoundPlan implements Plan {
     } else if (epoch.hasHotKeys()) {
       return selectHotGroup(settings);
     }
-    // Irregular writes would make the earlier rounds' reads of a key ambiguous.
-    int reuse = settings.hasIrregularWrites() ? 0 : settings.getValue(Parameter.KEY_REUSE);
+
+    int reuse = settings.needsOwnKeys() ? 0 : settings.getValue(Parameter.KEY_REUSE);
     int lastIndex = unreadRounds.size() - 1;
     if (reuse == 1 && lastIndex >= 0 && unreadRounds.get(lastIndex).getGroup().isReusable()) {
       return unreadRounds.remove(lastIndex).getGroup();
@@ -302,6 +311,7 @@ public final class RoundPlan implements Plan {
       List<Program> programs,
       int concurrency,
       Strategy strategy) {
+    round.assignModes(programs);
     List<Program> allPrograms = new ArrayList<>();
     int idleCount =
         Math.min(settings.getValue(Parameter.IDLE_TRANSACTIONS), idleSessionCount - concurrency);

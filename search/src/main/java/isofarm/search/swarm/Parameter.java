@@ -130,6 +130,10 @@ public enum Parameter {
   LOCKING_READS(Feature.LOCK, 0, 52, 35, 30, 80, 18),
   /** The percentage of transaction ends that are followed by maintenance tasks. */
   MAINTENANCE(Feature.MAINTAIN, 0, 55, 35, 25, 90, 20),
+  /** The percentage of transactions without a write or a lock that declare it in BEGIN. */
+  DECLARED_READ_ONLY(Feature.READ_ONLY, 0, 55, 50, 15, 100, 30),
+  /** The percentage of transactions that run below the campaign's isolation level. */
+  WEAKER_LEVELS(0, 96, 35, 4),
   /** The percentage of programs that stop at the target's pause points. */
   YIELDS(Feature.YIELD, 0, 55, 50, 20, 100, 25);
 

@@ -59,11 +59,12 @@ public final class Settings {
     return values[parameter.ordinal()];
   }
 
-  /** Returns whether writes repeat values, are empty, or append to registers. */
-  public boolean hasIrregularWrites() {
+  /** Returns whether the round would weaken what the reads of other rounds prove about its keys. */
+  public boolean needsOwnKeys() {
     return isEnabled(Parameter.EQUAL_VALUES)
         || isEnabled(Parameter.EMPTY_VALUES)
-        || isEnabled(Parameter.MIXED_WRITES);
+        || isEnabled(Parameter.MIXED_WRITES)
+        || isEnabled(Parameter.WEAKER_LEVELS);
   }
 
   public boolean isEnabled(Parameter parameter) {

@@ -30,6 +30,7 @@ public final class SizePolicy {
           Parameter.EQUAL_VALUES,
           Parameter.EMPTY_VALUES,
           Parameter.MIXED_WRITES,
+          Parameter.WEAKER_LEVELS,
           Parameter.WIDE_SCANS,
           Parameter.LOCKING_READS,
           Parameter.LONG_LIVED,
@@ -43,7 +44,8 @@ public final class SizePolicy {
           Parameter.VALUE_SIZE,
           Parameter.EQUAL_VALUES,
           Parameter.EMPTY_VALUES,
-          Parameter.MIXED_WRITES);
+          Parameter.MIXED_WRITES,
+          Parameter.WEAKER_LEVELS);
 
   private static final int INITIAL_SIZE_LIMIT = 4;
   private static final int LARGE_SIZE = 8;

@@ -23,8 +23,8 @@ public final class KeyGroup {
   private final String commonPrefix;
   private final boolean isHot;
 
-  /** Reads of such a group's keys may have several possible writers. */
-  private final boolean hasIrregularWrites;
+  /** Whether the group serves one round only. */
+  private final boolean needsOwnKeys;
 
   private final int variant;
   private final String rangePrefix;
@@ -35,7 +35,7 @@ public final class KeyGroup {
   KeyGroup(Workload workload, KeySpace keySpace, Settings settings, boolean isHot) {
     this.keySpace = keySpace;
     this.isHot = isHot;
-    hasIrregularWrites = settings.hasIrregularWrites();
+    needsOwnKeys = settings.needsOwnKeys();
     SeededRandom random = workload.getRandom();
     this.workload = workload;
     spelling = KeySpelling.values()[settings.getValue(Parameter.SPELLING)];
@@ -55,7 +55,7 @@ public final class KeyGroup {
     for (Key key : allKeys) {
       byteCount += key.writtenByteCount + (key.isWritten ? key.name.length() : 0);
     }
-    return !hasIrregularWrites && byteCount < (isHot ? HOT_REUSE_BYTE_LIMIT : REUSE_BYTE_LIMIT);
+    return !needsOwnKeys && byteCount < (isHot ? HOT_REUSE_BYTE_LIMIT : REUSE_BYTE_LIMIT);
   }
 
   /**
@@ -96,7 +96,7 @@ public final class KeyGroup {
   private Key createContendedKey(Settings settings) {
     boolean isScattered = spelling == KeySpelling.SCATTERED && !contendedKeys.isEmpty();
     int listPercent =
-        workload.hasFeature(Feature.APPEND) && !hasIrregularWrites
+        workload.hasFeature(Feature.APPEND) && !needsOwnKeys
             ? settings.getValue(Parameter.LISTS)
             : 0;
     if (settings.isEnabled(Parameter.DELETES)) {

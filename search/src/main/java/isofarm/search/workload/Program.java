@@ -27,6 +27,15 @@ public record Program(List<Statement> statements, boolean yielding) {
         .collect(Collectors.toCollection(ArrayList::new));
   }
 
+  boolean hasVerb(Predicate<Verb> filter) {
+    for (Statement statement : statements) {
+      if (filter.test(statement.request().verb())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   double getEndRank() {
     return statements.get(statements.size() - 1).rank();
   }

@@ -57,6 +57,11 @@ public final class RoundContext {
     return group;
   }
 
+  /** Chooses the BEGIN of each of the round's {@code programs}, once their operations are final. */
+  public void assignModes(List<Program> programs) {
+    programs.forEach(program -> workload.getModes().assignMode(this, program, true));
+  }
+
   /** Returns true with the percentage that {@code parameter} has in this round. */
   boolean drawChance(Parameter parameter) {
     return random.drawChance(settings.getValue(parameter));

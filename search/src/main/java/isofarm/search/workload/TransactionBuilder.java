@@ -68,7 +68,9 @@ final class TransactionBuilder {
   /** Ends a transaction that only prepares or observes keys. */
   Program buildAuxiliaryProgram() {
     statements.add(COMMIT);
-    return new Program(statements, false);
+    Program program = new Program(statements, false);
+    round.workload.getModes().assignMode(round, program, false);
+    return program;
   }
 
   private boolean drawBlindWrite(Key key) {

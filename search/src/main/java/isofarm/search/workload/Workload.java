@@ -1,9 +1,6 @@
 package isofarm.search.workload;
 
 import isofarm.config.ConsistencyModel;
-import isofarm.config.IsolationLevel;
-import isofarm.history.step.Request;
-import isofarm.history.step.Verb;
 import isofarm.search.swarm.SeededRandom;
 import isofarm.search.swarm.Settings;
 import isofarm.target.Feature;
@@ -24,6 +21,7 @@ public final class Workload {
   private final TargetInfo target;
   private final ConsistencyModel model;
   private final SeededRandom random;
+  private final TransactionModes modes;
   private final Statement begin;
   private final KeySpace mainKeySpace;
   private final List<Key> oldRows = new ArrayList<>();
@@ -33,11 +31,12 @@ public final class Workload {
 
   /** Creates a workload that uses only the features that {@code target} lists. */
   public Workload(
-      TargetInfo target, IsolationLevel isolation, ConsistencyModel model, SeededRandom random) {
+      TargetInfo target, TransactionModes modes, ConsistencyModel model, SeededRandom random) {
     this.target = target;
     this.model = model;
     this.random = random;
-    begin = new Statement(new Request(Verb.BEGIN, isolation.toString(), ""));
+    this.modes = modes;
+    begin = new Statement(modes.getDefaultBegin());
     mainKeySpace = new KeySpace("", 0, random);
   }
 
@@ -55,6 +54,10 @@ public final class Workload {
         "|" + Integer.toString(keySpaceCount++, Character.MAX_RADIX) + "|",
         FULL_SCAN_COUNT,
         random);
+  }
+
+  public TransactionModes getModes() {
+    return modes;
   }
 
   public SeededRandom getRandom() {

@@ -2,6 +2,7 @@ package isofarm.shrinker.reduction;
 
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
+import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Renaming;
@@ -44,6 +45,7 @@ public final class Simplifier {
     applyRewrite(Rewrites::removeRaces);
     applyRewrite(Rewrites::makeAbortsExplicit);
     applyRewrite(Rewrites::resetForms);
+    resetModes();
     applyRewrite(Reordering::releaseAtReplies);
     removeYields();
     if (!applyRewrite(
@@ -68,6 +70,15 @@ public final class Simplifier {
     if (!applyRewrite(schedule -> Renaming.renameValues(schedule, write -> true)) && isShort) {
       for (Request write : Renaming.listValueWrites(reduction.getSchedule())) {
         applyRewrite(schedule -> Renaming.renameValues(schedule, write::equals));
+      }
+    }
+  }
+
+  private void resetModes() throws InterruptedException {
+    for (int index = 0; index < reduction.getSchedule().countSteps(); index++) {
+      int beginIndex = index;
+      if (TransactionMode.hasOptions(reduction.getSchedule().getStep(index))) {
+        applyRewrite(schedule -> Rewrites.resetMode(schedule, beginIndex));
       }
     }
   }

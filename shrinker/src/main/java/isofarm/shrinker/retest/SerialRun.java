@@ -8,6 +8,7 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Statement;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
+import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.schedule.Schedule;
@@ -57,9 +58,9 @@ final class SerialRun {
             .limit(FINAL_READ_LIMIT)
             .toList());
     List<Step> serial = new ArrayList<>();
-    for (Step begin : steps.stream().filter(step -> step.hasVerb(Verb.BEGIN)).limit(1).toList()) {
+    for (Request begin : TransactionMode.findDefaultBegin(steps).stream().toList()) {
       for (List<Request> body : bodies) {
-        Stream.of(List.of(begin.request()), body, List.of(Request.COMMIT))
+        Stream.of(List.of(begin), body, List.of(Request.COMMIT))
             .flatMap(List::stream)
             .forEach(request -> serial.add(new Step(SESSION, request, Reply.OK, 0)));
       }

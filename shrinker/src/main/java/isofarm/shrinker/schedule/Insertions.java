@@ -4,6 +4,7 @@ import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
+import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
 import java.util.List;
 import java.util.Optional;
@@ -61,8 +62,7 @@ public final class Insertions {
    */
   static Schedule insertFiller(
       Schedule schedule, IntUnaryOperator countAtIndex, IntFunction<String> formatKeySuffix) {
-    Optional<Step> begin =
-        schedule.getSteps().stream().filter(step -> step.hasVerb(Verb.BEGIN)).findFirst();
+    Optional<Request> begin = TransactionMode.findDefaultBegin(schedule.getSteps());
     List<String> keys = Renaming.listKeys(schedule);
     if (begin.isEmpty() || keys.isEmpty()) {
       return schedule;
@@ -73,7 +73,7 @@ public final class Insertions {
     IntFunction<List<Step>> createFiller =
         number ->
             Stream.of(
-                    begin.get().action(),
+                    begin.get(),
                     new Request(Verb.PUT, key + formatKeySuffix.apply(number), "0"),
                     Request.COMMIT)
                 .map(action -> createStep(session, action))

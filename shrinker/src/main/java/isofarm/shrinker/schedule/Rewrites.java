@@ -3,6 +3,7 @@ package isofarm.shrinker.schedule;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
+import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -27,6 +28,18 @@ public final class Rewrites {
   public static Schedule resetForms(Schedule schedule) {
     return schedule.mapRequests(
         request -> new Request(request.verb(), request.first(), request.second()));
+  }
+
+  /** Gives the BEGIN at {@code index} the run's level, and removes its read-only declaration. */
+  public static Schedule resetMode(Schedule schedule, int index) {
+    Schedule.Builder builder = schedule.createBuilder();
+    IntStream.range(0, index).forEach(builder::copyStep);
+    Step old = schedule.getStep(index);
+    Request begin = TransactionMode.findDefaultBegin(schedule.getSteps()).orElseThrow();
+    builder.replaceStep(
+        index, new Step(old.session(), begin, old.reply(), old.delay(), old.raced(), null));
+    IntStream.range(index + 1, schedule.countSteps()).forEach(builder::copyStep);
+    return builder.build();
   }
 
   /** Turns pause points off on the {@code isSelected} sessions. */

@@ -2,6 +2,7 @@ package isofarm.shrinker.schedule;
 
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
+import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -35,6 +36,7 @@ public final class ScheduleOrder {
       countSteps(steps, Step::raced),
       countSteps(steps, step -> Reply.isAborted(step.reply())),
       countSteps(steps, step -> step.hasVerb(Verb.YIELDS)),
+      countSteps(steps, TransactionMode::hasOptions),
       countSteps(steps, Step::isBlocked),
       countSteps(steps, step -> step.isRequest() && step.request().form() != 0),
       steps.stream().mapToInt(Step::session).distinct().count(),

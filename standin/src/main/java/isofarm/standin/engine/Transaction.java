@@ -1,13 +1,22 @@
 package isofarm.standin.engine;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a transaction that is common to all engines: its identity, locks and life cycle. */
 public abstract class Transaction {
   /** The abort reason of a deadlock victim. */
   public static final String DEADLOCK = "deadlock";
+
+  private static final Set<Statement.Kind> LOCKING_KINDS =
+      EnumSet.of(
+          Statement.Kind.PUT,
+          Statement.Kind.APPEND,
+          Statement.Kind.DELETE,
+          Statement.Kind.GET_FOR_UPDATE);
 
   protected final LockTable lockTable;
   final long startOrder;
@@ -16,6 +25,7 @@ public abstract class Transaction {
 
   private final int sessionId;
   private boolean isFinished;
+  private boolean isDeclaredReadOnly;
   private @Nullable String abortReason;
 
   protected Transaction(int sessionId, LockTable lockTable) {
@@ -32,10 +42,20 @@ public abstract class Transaction {
     return isFinished;
   }
 
+  public final void declareReadOnly() {
+    isDeclaredReadOnly = true;
+  }
+
+  public final boolean isDeclaredReadOnly() {
+    return isDeclaredReadOnly;
+  }
+
   /** Executes {@code statement}, or continues it after it blocked or paused. */
   public final Outcome executeStatement(Statement statement) {
     if (abortReason == null) {
-      return executeActive(statement);
+      return isDeclaredReadOnly && LOCKING_KINDS.contains(statement.getKind())
+          ? Reply.Line.ofError(statement.getKind() + " in a read-only transaction")
+          : executeActive(statement);
     }
     return statement.getKind() == Statement.Kind.ROLLBACK ? Reply.Line.OK : createAbortReply();
   }

@@ -11,9 +11,10 @@ public enum Feature {
   WAITS,
   RESET,
   MAINTAIN,
-  YIELD;
+  YIELD,
+  READ_ONLY;
 
   public String getProtocolName() {
-    return name().toLowerCase(Locale.ROOT);
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 }

@@ -38,7 +38,7 @@ public final class Session implements RequestHandler {
     if (command == null
         || (command.feature != null && !database.features.contains(command.feature))) {
       sendError("unknown command '" + request.get(0) + "'");
-    } else if (request.size() - 1 != command.argumentCount) {
+    } else if (request.size() - 1 != command.argumentCount && !declaresReadOnly(command, request)) {
       sendError(
           command + " takes " + command.argumentCount + " arguments, not " + (request.size() - 1));
     } else if ((statement != null) != (command == Command.RESUME)) {
@@ -48,12 +48,21 @@ public final class Session implements RequestHandler {
               : "no statement is paused");
     } else if (command == Command.RESUME) {
       continueStatement();
+    } else if (command == Command.BEGIN) {
+      replySink.sendReply(beginTransaction(request.get(1), declaresReadOnly(command, request)));
     } else if (command.statementKind != null) {
       startStatement(command.statementKind, request);
     } else {
       replySink.sendReply(executeControlCommand(command, getArgument(request, 1)));
     }
     database.continueRunnableStatements();
+  }
+
+  private boolean declaresReadOnly(Command command, List<String> request) {
+    return command == Command.BEGIN
+        && request.size() == 3
+        && database.features.contains(Feature.READ_ONLY)
+        && request.get(2).equalsIgnoreCase(Feature.READ_ONLY.getProtocolName());
   }
 
   private static String getArgument(List<String> request, int index) {
@@ -66,7 +75,6 @@ public final class Session implements RequestHandler {
 
   private Reply executeControlCommand(Command command, String argument) {
     return switch (command) {
-      case BEGIN -> beginTransaction(argument);
       case PING -> new Reply.Line("+PONG");
       case BUILD -> new Reply.Bulk(database.buildIdentifier);
       case FEATURES -> database.listFeatures();
@@ -83,7 +91,7 @@ public final class Session implements RequestHandler {
     };
   }
 
-  private Reply beginTransaction(String levelName) {
+  private Reply beginTransaction(String levelName, boolean isReadOnly) {
     if (transaction != null) {
       return Reply.Line.ofError("BEGIN inside a transaction");
     }
@@ -97,6 +105,9 @@ public final class Session implements RequestHandler {
               + "'");
     }
     transaction = database.engine.beginTransaction(sessionId, level);
+    if (isReadOnly) {
+      transaction.declareReadOnly();
+    }
     return Reply.Line.OK;
   }
 

@@ -3,6 +3,7 @@ package isofarm.target.resp;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import isofarm.base.EnumNames;
 import isofarm.history.step.Reply;
 import isofarm.target.Feature;
 import isofarm.target.TargetFailureException;
@@ -61,7 +62,7 @@ final class ControlConnection {
     List<String> featureNames = callArrayCommand(List.of("FEATURES"));
     Set<Feature> features = EnumSet.noneOf(Feature.class);
     for (Feature feature : Feature.values()) {
-      if (featureNames.stream().anyMatch(feature.name()::equalsIgnoreCase)) {
+      if (featureNames.stream().anyMatch(EnumNames.formatName(feature)::equalsIgnoreCase)) {
         features.add(feature);
       }
     }

@@ -1,0 +1,102 @@
+package isofarm.checker.exact;
+
+import isofarm.checker.inference.KeyAccesses;
+import isofarm.history.step.Outcome;
+import isofarm.history.step.Request;
+import isofarm.history.step.Verb;
+import isofarm.history.table.History;
+import isofarm.history.table.KeyType;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Collections;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the writes that a part of a history must contain together with an access. */
+final class Contributors {
+  /** A key with more accesses costs more to examine than the search of a whole part. */
+  private static final int MAXIMUM_KEY_ACCESSES = 256;
+
+  private final History history;
+  private final KeyAccesses keys;
+  private final Int2ObjectOpenHashMap<@Nullable String> texts = new Int2ObjectOpenHashMap<>();
+
+  Contributors(History history, KeyAccesses keys) {
+    this.history = history;
+    this.keys = keys;
+  }
+
+  /** Returns {@link History#formatValue}, which is computed once. */
+  @Nullable String getText(int access) {
+    return texts.computeIfAbsent(access, history::formatValue);
+  }
+
+  /** Returns whether the result of {@code read} can contain the effect of {@code write}. */
+  boolean mayContribute(int write, int read) {
+    String result = getText(read);
+    String written = getText(write);
+    boolean hasAppends = history.getKeyType(history.getKey(read)) != KeyType.REGISTER;
+    if (written == null || result == null) {
+      return written == null && (result == null || hasAppends);
+    } else if (history.getVerb(write) == Verb.APPEND) {
+      String separator =
+          history.getKeyType(history.getKey(read)) == KeyType.LIST
+              ? String.valueOf(Request.ELEMENT_TERMINATOR)
+              : "";
+      return result.startsWith(written) || result.contains(separator + written);
+    }
+    return hasAppends ? result.startsWith(written) : result.equals(written);
+  }
+
+  /**
+   * Returns {@code access} and the writes that it needs, or null if one of those has an unknown
+   * outcome or the key is too large. A transaction's writes to a key are needed together. A delete
+   * needs all other deletes, which decide whether it found a row.
+   */
+  @Nullable IntList listClosure(int access) {
+    int key = history.getKey(access);
+    if (keys.getEnd(key) - keys.getStart(key) > MAXIMUM_KEY_ACCESSES
+        || history.getKeyType(key) == KeyType.INCONSISTENT) {
+      return null;
+    }
+    IntList writes = listPossibleWrites(key);
+    boolean isRead = history.getVerb(access).isRead();
+    IntSet writers = new IntArraySet(new int[] {history.getTransaction(access)});
+    for (int write : writes) {
+      if (isRead && mayContribute(write, access)) {
+        writers.add(history.getTransaction(write));
+      }
+    }
+    IntList deleters = new IntArrayList();
+    for (int write : writes) {
+      if (history.getVerb(write) == Verb.DELETE) {
+        deleters.add(history.getTransaction(write));
+      }
+    }
+    if (!Collections.disjoint(writers, deleters)) {
+      writers.addAll(deleters);
+    }
+    writes.removeIf(write -> !writers.contains(history.getTransaction(write)));
+    for (int writer : writers) {
+      if (!history.isCommitted(writer)) {
+        return null;
+      }
+    }
+    writes.add(access);
+    return writes;
+  }
+
+  private IntList listPossibleWrites(int key) {
+    IntList writes = new IntArrayList();
+    for (int rank = keys.getStart(key); rank < keys.getEnd(key); rank++) {
+      int access = keys.getAccess(rank);
+      if (history.getVerb(access).isWrite()
+          && history.getOutcome(history.getTransaction(access)) != Outcome.ABORTED) {
+        writes.add(access);
+      }
+    }
+    return writes;
+  }
+}

@@ -1,0 +1,92 @@
+package isofarm.checker.exact;
+
+import isofarm.config.ConsistencyModel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The accesses of one committed transaction in a part of a history. Keys are numbered in the part.
+ */
+final class Member {
+  /**
+   * A read that follows no put or delete of its transaction.
+   *
+   * @param ownSuffix what the transaction appended before, or null if nothing
+   * @param mayBeStale whether any state before the commit may explain it, and not only the snapshot
+   * @param contributors the mask of the other members that may have written a part of the result
+   * @param bit identifies the read in a mask
+   */
+  record Read(
+      int key,
+      @Nullable String result,
+      @Nullable String ownSuffix,
+      boolean mayBeStale,
+      int contributors,
+      long bit) {
+    boolean isExplainedBy(@Nullable String[] values) {
+      return Objects.equals(
+          result, ownSuffix == null ? values[key] : appendText(values[key], ownSuffix));
+    }
+  }
+
+  /** A put, an append, or a delete if {@code text} is null. */
+  record Write(int key, boolean isAppend, @Nullable String text) {}
+
+  final int transaction;
+  final List<Read> reads = new ArrayList<>();
+  final List<Write> writes = new ArrayList<>();
+
+  /** The model that this transaction has to satisfy, without session and real-time order. */
+  final ConsistencyModel model;
+
+  /** The mask of the members that must commit before the snapshot. */
+  int predecessors;
+
+  Member(int transaction, ConsistencyModel model) {
+    this.transaction = transaction;
+    this.model = model;
+  }
+
+  static String appendText(@Nullable String value, @Nullable String suffix) {
+    return Objects.requireNonNullElse(value, "") + suffix;
+  }
+
+  /**
+   * Returns the mask of the keys that the writes lock. A key that is and stays absent has no row.
+   */
+  long findLockedKeys(@Nullable String[] values) {
+    @Nullable String[] results = applyWrites(values, -1, 0);
+    long keys = 0;
+    for (Write write : writes) {
+      keys |= values[write.key] == null && results[write.key] == null ? 0 : 1L << write.key;
+    }
+    return keys;
+  }
+
+  /** Returns the mask of the keys whose first write is a delete that may have missed a phantom. */
+  long findOptionalDeletes() {
+    long written = 0;
+    long keys = 0;
+    for (Write write : writes) {
+      keys |= write.text == null ? 1L << write.key & ~written : 0;
+      written |= 1L << write.key;
+    }
+    return model.implies(ConsistencyModel.SNAPSHOT_ISOLATION) ? 0 : keys;
+  }
+
+  /** Applies the writes to {@code keys}, without the leading deletes of {@code skippedDeletes}. */
+  @Nullable String[] applyWrites(@Nullable String[] values, long keys, long skippedDeletes) {
+    @Nullable String[] results = values.clone();
+    long skipped = skippedDeletes;
+    for (Write write : writes) {
+      skipped &= write.text == null ? -1 : ~(1L << write.key);
+      if ((keys & ~skipped & (1L << write.key)) != 0) {
+        results[write.key] =
+            write.isAppend ? appendText(results[write.key], write.text) : write.text;
+      }
+    }
+    return results;
+  }
+}
