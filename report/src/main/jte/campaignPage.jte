@@ -4,17 +4,18 @@
 @import isofarm.report.html.CampaignView
 @import isofarm.report.html.CaseView
 @import isofarm.report.html.Link
+@import isofarm.report.html.PageMode
 @import isofarm.report.table.CampaignTables
 @import isofarm.report.table.ControlCharacters
 @import isofarm.report.table.Formats
 @import isofarm.report.table.ReportPaths
 @import java.util.List
+@param PageMode mode
 @param CampaignView campaign
-@param boolean isDashboard
 !{CampaignReport report = campaign.report();}
 !{CampaignSummary summary = report.summary();}
-!{List<Link> parents = isDashboard ? List.of(new Link("Cluster", "../../index.html")) : List.of();}
-@template.layout(title = summary.name(), parents = parents, body = @`
+!{List<Link> parents = mode.isDashboard() ? List.of(new Link("Cluster", "../../index.html")) : List.of();}
+@template.layout(mode = mode, title = summary.name(), parents = parents, body = @`
   <header>
     <h1>${summary.name()}</h1>
     <span class="badge ${summary.state().toString()}">${summary.state().toString()}</span>
@@ -30,7 +31,7 @@
     <p class="verdict preformatted ${EnumNames.formatName(campaign.verdict().outcome())}">${ControlCharacters.escapeLog(campaign.verdict().reason())}</p>
   @else
     <p class="verdict">
-      ${campaign.describeProgress()} Reload for newer results.
+      ${campaign.describeProgress()}${mode.isDashboard() ? "" : " Reload for newer results."}
       <progress max="${summary.duration().toSeconds()}" value="${summary.totals().fuzzSeconds()}"></progress>
     </p>
   @endif

@@ -2,6 +2,8 @@
 @import isofarm.report.html.Link
 @import isofarm.report.html.ScheduleView
 @import isofarm.report.table.ControlCharacters
+@import isofarm.report.table.Fact
+@import isofarm.report.table.ReportPaths
 @param CaseView view
 @param String root
 <article class="case card" id="${view.id()}">
@@ -12,6 +14,7 @@
     @endfor
     <p>${ControlCharacters.escapeLine(view.subtitle())}</p>
   </header>
+  @template.note(text = view.group().note())
   !{ScheduleView schedule = view.schedule();}
   @if(schedule != null)
     <div class="evidence-panes">
@@ -29,10 +32,11 @@
   @else
     <p class="muted">The schedule is too long to show until shrinking has reduced it.</p>
   @endif
-  @if(!view.replayCommand().isEmpty())
-    <div class="command"><code>${view.replayCommand()}</code><button type="button" class="copy">Copy</button></div>
-  @endif
+  @for(Fact command : view.replayCommands())
+    <div class="command"><span class="muted">${command.label()}</span><code>${command.value()}</code><button type="button" class="copy">Copy</button></div>
+  @endfor
   <p class="links">
+    <a class="button" href="${root}${ReportPaths.getGroupPage(view.group().id())}">Group ${view.group().id()}</a>
     @for(Link link : view.downloads())
       <a class="button" href="${root}${link.path()}" download="${link.getFileName()}">${link.text()}</a>
     @endfor

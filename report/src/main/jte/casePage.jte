@@ -1,12 +1,11 @@
 @import isofarm.report.html.CaseView
 @import isofarm.report.html.Link
+@import isofarm.report.html.PageMode
 @import java.util.List
+@param PageMode mode
 @param CaseView view
-@param String campaignName
-@param boolean isDashboard
-!{Link campaign = new Link(campaignName, "../index.html");}
-!{List<Link> parents = isDashboard ? List.of(new Link("Cluster", "../../../index.html"), campaign) : List.of(campaign);}
-@template.layout(title = view.id(), parents = parents, body = @`
+@param List<Link> parents
+@template.layout(mode = mode, title = view.id(), parents = parents, body = @`
   @template.caseCard(view = view, root = "../")
   @template.glossary()
 `)

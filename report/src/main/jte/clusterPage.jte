@@ -1,9 +1,11 @@
 @import isofarm.api.status.ClusterStatus
 @import isofarm.api.status.WorkerSummary
+@import isofarm.report.html.PageMode
 @import isofarm.report.table.ClusterTables
 @import java.util.List
+@param PageMode mode
 @param ClusterStatus status
-@template.layout(title = "Cluster", parents = List.of(), body = @`
+@template.layout(mode = mode, title = "Cluster", parents = List.of(), body = @`
   <h2>Campaigns</h2>
   @if(status.campaigns().isEmpty())
     <p class="card muted">No campaign has been submitted. Start one with <code>isofarm submit</code>.</p>

@@ -2,19 +2,17 @@
 @import isofarm.report.html.Assets
 @import isofarm.report.html.Link
 @import java.util.List
+@import isofarm.report.html.PageMode
+@param PageMode mode
 @param String title
 @param List<Link> parents
 @param Content body
-@param boolean refreshes = false
 <!doctype html>
 <html lang="en">
 <head>
 <meta charset="utf-8">
 <meta name="viewport" content="width=device-width, initial-scale=1">
 <meta http-equiv="Content-Security-Policy" content="${Assets.CONTENT_SECURITY_POLICY}">
-@if(refreshes)
-<meta http-equiv="refresh" content="15">
-@endif
 <link rel="icon" href="data:,">
 <title>${title} · isofarm</title>
 $unsafe{Assets.STYLE_ELEMENT}
@@ -26,6 +24,9 @@ $unsafe{Assets.STYLE_ELEMENT}
     <a href="${parent.path()}">${parent.text()}</a>
   @endfor
   <span>${title}</span>
+  @if(mode.isDashboard())
+    <form method="post"><span id="age" class="muted"></span> <button name="command" value="logout">Log out</button></form>
+  @endif
 </nav>
 <main>
 ${body}

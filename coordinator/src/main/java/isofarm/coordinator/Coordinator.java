@@ -67,7 +67,7 @@ public final class Coordinator implements AutoCloseable {
           Services.createServices(
               new ReplicatedState(replica, machine, config, TimeSource.SYSTEM, settings.timeouts()),
               config,
-              directory.openClient(Role.READ));
+              directory.openClient(Role.TRIAGE));
       ApiServer server =
           ApiServer.startServer(
               services,

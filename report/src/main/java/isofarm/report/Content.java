@@ -1,7 +1,7 @@
 package isofarm.report;
 
 /** The bytes of one file, and the value of its Content-Type header. */
-public record Content(String mediaType, byte[] bytes) {
+public record Content(String mediaType, byte[] bytes) implements Dashboard.Response {
   static Content forPath(String path, byte[] bytes) {
     String mediaType =
         switch (path.substring(path.lastIndexOf('.') + 1)) {

@@ -2,62 +2,94 @@ package isofarm.report;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import isofarm.api.ApiException;
+import isofarm.api.ErrorCode;
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.ReportSource;
-import isofarm.api.status.ReplicaSummary;
 import isofarm.report.ci.FailOn;
 import isofarm.report.html.Pages;
 import isofarm.report.table.ReplayCommand;
 import isofarm.report.table.ReportPaths;
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Serves the cluster's page at {@code index.html} and each campaign's report files under {@code
- * campaigns/ID/}. Links are relative, so the mount point must end with a slash. Thread-safe.
+ * campaigns/ID/}. Thread-safe.
  */
 public final class Dashboard {
+  /** The path under which every replica serves the dashboard. */
+  public static final String MOUNT = "/dashboard/";
+
+  private static final Pattern FINDING_FILE =
+      Pattern.compile("\\w+/(?<id>(?<campaign>c\\d+)-\\p{XDigit}+)\\.\\w+");
+
   private final ReportSource source;
-  private final ReportContext context;
+  private final ScheduleCache schedules;
+
+  /** The answer to a request for a path. */
+  public sealed interface Response permits Content, Redirect {}
+
+  /** {@code path} is relative to the mount point. */
+  public record Redirect(String path) implements Response {}
 
   public Dashboard(ReportSource source) {
     this.source = source;
-    this.context =
-        new ReportContext(
-            new ScheduleCache(source), ReplayCommand.FOR_DOWNLOADS, List.of(FailOn.ANY), true);
+    this.schedules = new ScheduleCache(source);
   }
 
   /**
-   * Returns the content at {@code path}, or empty if there is none. Exceptions of the source, such
-   * as for an unknown campaign, propagate.
+   * Returns the content at {@code path}, or where it has moved.
    *
    * @param path decoded, relative to the mount point, and without a leading slash
+   * @throws ApiException if there is no such path or campaign
    */
-  public Optional<Content> renderPath(String path) throws IOException, InterruptedException {
+  public Response renderPath(String path, Pages pages) throws IOException, InterruptedException {
     String fullPath = path.isEmpty() || path.endsWith("/") ? path + ReportPaths.INDEX : path;
     if (fullPath.equals(ReportPaths.INDEX)) {
-      return Optional.of(encodePage(Pages.renderCluster(source.getStatus())));
+      return Content.forPath(fullPath, pages.renderCluster(source.getStatus()).getBytes(UTF_8));
     }
     String[] parts = fullPath.split("/", 3);
-    if (parts.length < 3 || !parts[0].equals(ReportPaths.CAMPAIGNS_DIRECTORY)) {
-      return Optional.empty();
+    if (parts.length < 2 || !parts[0].equals(ReportPaths.CAMPAIGNS_DIRECTORY)) {
+      throw new ApiException(ErrorCode.NOT_FOUND, "the dashboard has no page " + path);
     }
     CampaignReport report = source.getReport(parts[1]);
+    if (parts.length == 2) {
+      return redirectTo(report.summary().id(), "");
+    }
+    ReportContext context =
+        new ReportContext(schedules, ReplayCommand.FOR_DASHBOARD, List.of(FailOn.ANY), pages);
     for (ReportFile file : new ReportFiles(source, context, report, true).listFiles()) {
       if (file.path().equals(parts[2])) {
-        return Optional.of(Content.forPath(file.path(), file.renderer().renderContent()));
+        return Content.forPath(file.path(), file.renderer().renderContent());
       }
     }
-    return Optional.empty();
+    return locateMovedFile(report, parts[2]);
   }
 
-  /** Returns the page that replaces every other while the cluster has no leader. */
-  public static Content renderOutage(String cause, List<ReplicaSummary> replicas) {
-    return encodePage(Pages.renderOutage(cause, replicas));
+  /** A campaign's name moves on every night, and a pending finding gets a case or a duplicate. */
+  private Redirect locateMovedFile(CampaignReport report, String path) throws InterruptedException {
+    String campaignId = report.summary().id();
+    Matcher finding = FINDING_FILE.matcher(path);
+    if (finding.matches()) {
+      String id = finding.group("id");
+      if (!finding.group("campaign").equals(campaignId)) {
+        return redirectTo(finding.group("campaign"), path);
+      }
+      if (path.equals(ReportPaths.getPendingPage(id))) {
+        return redirectTo(
+            campaignId,
+            report.cases().stream().anyMatch(published -> published.id().equals(id))
+                ? ReportPaths.getCasePage(id)
+                : ReportPaths.getGroupPage(source.getRetestCase(id, /* retained= */ false).group()));
+      }
+    }
+    throw new ApiException(ErrorCode.NOT_FOUND, "campaign " + campaignId + " has no file " + path);
   }
 
-  private static Content encodePage(String html) {
-    return Content.forPath(ReportPaths.INDEX, html.getBytes(UTF_8));
+  private static Redirect redirectTo(String campaignId, String path) {
+    return new Redirect(ReportPaths.getDashboardPath(campaignId, path));
   }
 }

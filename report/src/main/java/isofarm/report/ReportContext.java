@@ -1,16 +1,10 @@
 package isofarm.report;
 
+import isofarm.report.html.Pages;
 import isofarm.report.ci.FailOn;
 import isofarm.report.table.ReplayCommand;
 import java.util.List;
 
-/**
- * What stays the same between two renderings of a report.
- *
- * @param isDashboard whether pages link to the cluster's page
- */
+/** What stays the same between two renderings of a report. */
 record ReportContext(
-    ScheduleCache schedules,
-    ReplayCommand replayCommand,
-    List<FailOn> failOn,
-    boolean isDashboard) {}
+    ScheduleCache schedules, ReplayCommand replayCommand, List<FailOn> failOn, Pages pages) {}

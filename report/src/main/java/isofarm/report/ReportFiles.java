@@ -1,5 +1,7 @@
 package isofarm.report;
 
+import static java.util.Objects.requireNonNull;
+import isofarm.report.table.Fact;
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.CampaignSummary;
 import isofarm.api.report.CaseSummary;
@@ -72,7 +74,12 @@ final class ReportFiles {
         addCaseFiles(summary, row, protocol);
       }
     }
-    report.pending().forEach(this::addPendingFiles);
+    Map<String, GroupRow> rowsByPendingId = new HashMap<>();
+    groups.forEach(row -> row.group().pendingIds().forEach(id -> rowsByPendingId.put(id, row)));
+    for (FindingSummary finding : report.pending()) {
+      addPendingFiles(finding, requireNonNull(rowsByPendingId.get(finding.id())));
+    }
+    groups.forEach(this::addGroupPage);
     if (includesHistories) {
       report.targetFailures().forEach(this::addFailureSchedule);
     }
@@ -114,17 +121,25 @@ final class ReportFiles {
     files.add(
         ReportFile.ofText(
             ReportPaths.getCasePage(id),
-            List.of(
-                summary,
-                row.group().status(),
-                row.group().note(),
-                row.describeRetest(),
-                row.cases().size(),
-                includesHistories),
+            List.of(summary, computePageVersion(row), row.cases().size()),
             () -> renderPage(views.viewCase(fetcher.renderContent(), summary, row))));
   }
 
-  private void addPendingFiles(FindingSummary finding) {
+  private void addGroupPage(GroupRow row) {
+    files.add(
+        ReportFile.ofText(
+            ReportPaths.getGroupPage(row.group().id()),
+            List.of(computePageVersion(row), row.cases(), row.group().pendingIds()),
+            () -> context.pages().renderGroup(row, report)));
+  }
+
+  /** Omits the counts of a group, which change at every poll of a running campaign. */
+  private Object computePageVersion(GroupRow row) {
+    return List.of(
+        row.group().id(), row.describeStatus(), row.group().note(), row.listFacts(), includesHistories);
+  }
+
+  private void addPendingFiles(FindingSummary finding, GroupRow row) {
     String id = finding.id();
     addHistory(id);
     if (includesHistories) {
@@ -137,11 +152,11 @@ final class ReportFiles {
     files.add(
         ReportFile.ofText(
             ReportPaths.getPendingPage(id),
-            List.of(finding, includesHistories),
+            List.of(finding, computePageVersion(row)),
             () ->
                 renderPage(
                     views.viewFinding(
-                        finding, context.schedules().findShortSchedule(finding).orElse(null)))));
+                        finding, row, context.schedules().findShortSchedule(finding).orElse(null)))));
   }
 
   private void addHistory(String findingId) {
@@ -198,15 +213,17 @@ final class ReportFiles {
       CaseSummary best = row.findBestCase().orElseThrow();
       bestCases.add(views.viewCase(context.schedules().getCase(best), best, row));
     }
-    return Pages.renderCampaign(
-        new CampaignView(report, verdict, bestCases, includesHistories), context.isDashboard());
+    return context.pages().renderCampaign(new CampaignView(report, verdict, bestCases, includesHistories));
   }
 
   private Map<String, String> renderCaseTexts() throws IOException, InterruptedException {
     Map<String, String> textsByGroup = new HashMap<>();
     for (GroupRow row : listInlineGroups()) {
       CaseSummary best = row.findBestCase().orElseThrow();
-      String command = context.replayCommand().formatForCase(best.id());
+      // These texts are pasted into tickets, so they get the most portable command.
+      List<Fact> commands =
+          context.replayCommand().listPageCommands(best.id(), ReportPaths.getCaseFile(best.id()));
+      String command = commands.get(commands.size() - 1).value();
       textsByGroup.put(
           row.group().id(), CaseText.renderCase(context.schedules().getCase(best), command));
     }
@@ -221,7 +238,7 @@ final class ReportFiles {
   }
 
   private String renderPage(CaseView view) {
-    return Pages.renderCase(view, report.summary().name(), context.isDashboard());
+    return context.pages().renderCase(view, report);
   }
 
   private byte[] encodeBestSchedule(FindingSummary summary)

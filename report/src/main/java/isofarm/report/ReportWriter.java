@@ -1,5 +1,7 @@
 package isofarm.report;
 
+import isofarm.report.html.Pages;
+import isofarm.report.html.PageMode;
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.ReportSource;
 import isofarm.base.DurableFiles;
@@ -32,7 +34,7 @@ public final class ReportWriter {
     this.source = source;
     this.directory = directory.toAbsolutePath().normalize();
     this.context =
-        new ReportContext(new ScheduleCache(source), replayCommand, List.copyOf(failOn), false);
+        new ReportContext(new ScheduleCache(source), replayCommand, List.copyOf(failOn), new Pages(PageMode.STATIC));
     checkDirectory(directory);
   }
 

@@ -22,7 +22,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 
-/** The routes that only the admin token permits. */
+/** The routes of the admin token, one of which the triage token permits too. */
 final class AdminRoutes {
   private static final Set<Role> ROLES = Set.of(Role.ADMIN);
 
@@ -52,9 +52,10 @@ final class AdminRoutes {
             admin.saveBundle(
                 context.pathParam("hash"),
                 RequestBodies.openBody(context, ApiLimits.MAX_BUNDLE_BYTES)));
-    addRoute(
+    router.addLeaderRoute(
         POST,
         "/v1/groups/{id}/edits",
+        Set.of(Role.TRIAGE),
         context ->
             admin.editGroup(context.pathParam("id"), readSmallJson(context, GroupEdit.class)));
     addRoute(DELETE, "/v1/findings/{id}", context -> admin.deleteFinding(context.pathParam("id")));

@@ -1,5 +1,6 @@
 package isofarm.coordinator.http;
 
+import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.javalin.http.Context;
@@ -30,7 +31,10 @@ public final class Authenticator {
   public static Authenticator loadTokens(ClusterDirectory directory) throws IOException {
     Map<Role, String> tokens = new EnumMap<>(Role.class);
     for (Role role : Role.values()) {
-      tokens.put(role, ClusterDirectory.readToken(directory.getTokenFile(role)));
+      // A configuration directory of version 0.1 has no triage token.
+      if (role != Role.TRIAGE || Files.exists(directory.getTokenFile(role))) {
+        tokens.put(role, ClusterDirectory.readToken(directory.getTokenFile(role)));
+      }
     }
     if (Set.copyOf(tokens.values()).size() < tokens.size()) {
       throw new InvalidInputException("the token files in " + directory.path() + " must differ");
@@ -38,7 +42,7 @@ public final class Authenticator {
     return new Authenticator(tokens);
   }
 
-  /** Throws unless the request's bearer token is the admin's or has one of {@code roles}. */
+  /** Throws unless the request's bearer token has one of {@code roles}. */
   void requireRole(Context context, Set<Role> roles) {
     String header = Objects.requireNonNullElse(context.header("Authorization"), "");
     boolean isBearer = header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length());
@@ -46,7 +50,7 @@ public final class Authenticator {
         findRole(isBearer ? header.substring(BEARER_PREFIX.length()) : "")
             .orElseThrow(
                 () -> new ApiException(ErrorCode.UNAUTHENTICATED, "the token is missing or wrong"));
-    if (role != Role.ADMIN && !roles.contains(role)) {
+    if (roles.stream().noneMatch(role::includesRole)) {
       throw new ApiException(
           ErrorCode.FORBIDDEN, "the " + role + " token does not permit this request");
     }
@@ -61,14 +65,16 @@ public final class Authenticator {
 
   /**
    * Returns the value of the dashboard's cookie. Browsers send cookies to every port of a host, so
-   * it is derived from the read token instead of being that token.
+   * it is derived from the token instead of being that token.
    */
-  String computeSessionKey() {
-    return BlobHash.computeHash(("dashboard " + tokens.get(Role.READ)).getBytes(UTF_8)).hex();
+  String computeSessionKey(Role role) {
+    return BlobHash.computeHash(("dashboard " + tokens.get(role)).getBytes(UTF_8)).hex();
   }
 
-  boolean isSessionKey(String candidate) {
-    return areEqual(candidate, computeSessionKey());
+  Optional<Role> findSessionRole(String sessionKey) {
+    return tokens.keySet().stream()
+        .filter(role -> role.includesRole(Role.READ) && areEqual(sessionKey, computeSessionKey(role)))
+        .findFirst();
   }
 
   private static boolean areEqual(String candidate, String secret) {

@@ -1,10 +1,10 @@
 package isofarm.coordinator.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
+import io.javalin.http.Handler;
 import io.javalin.http.HttpStatus;
 import isofarm.api.ApiException;
 import isofarm.api.CoordinatorClient;
@@ -13,114 +13,156 @@ import isofarm.api.ErrorCode;
 import isofarm.coordinator.setup.Role;
 import isofarm.report.Content;
 import isofarm.report.Dashboard;
+import isofarm.report.html.PageMode;
+import isofarm.report.html.Pages;
 import java.io.IOException;
-import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.eclipse.jetty.util.URIUtil;
 
 /**
- * Serves the dashboard on every replica. Pages are rendered from the leader's answers, so they are
- * never stale. A browser trades the read token for a cookie that is valid only for these routes.
+ * Serves the dashboard on every replica, from the leader's answers. A browser trades a token for a
+ * cookie that is valid only for these routes. Each form posts to the page that shows it, so that a
+ * link to a case survives the login.
  */
 final class DashboardRoutes {
-  private static final String MOUNT = "/dashboard/";
   private static final String COOKIE_NAME = "isofarm_session";
   private static final Duration COOKIE_LIFETIME = Duration.ofDays(30);
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(3);
-  private static final int MAX_FORM_BYTES = 4096;
-  private static final Pattern PAGE_PATH = Pattern.compile(MOUNT + "[\\w./-]*");
+  private static final Pattern GROUP_PAGE = Pattern.compile(".*/groups/(\\w+)\\.html");
 
   private final Authenticator authenticator;
   private final CoordinatorClient client;
   private final Dashboard dashboard;
-  private final AdmissionLimit pages = new AdmissionLimit("dashboard requests", 8, Long.MAX_VALUE);
+  private final AdmissionLimit requests = new AdmissionLimit("page requests", 48, Long.MAX_VALUE);
+  private final Semaphore renderPermits = new Semaphore(8, /* fair= */ true);
 
   DashboardRoutes(Authenticator authenticator, CoordinatorClient client) {
     this.authenticator = authenticator;
-    this.client = client;
-    this.dashboard = new Dashboard(client.withRetryTimeout(LEADER_TIMEOUT));
+    this.client = client.withRetryTimeout(LEADER_TIMEOUT);
+    this.dashboard = new Dashboard(this.client);
   }
 
   void addRoutes(RoutesConfig routes) {
-    routes.get("/", context -> context.redirect(MOUNT));
-    for (String path : List.of(MOUNT, MOUNT + "<path>")) {
-      routes.get(path, this::servePage);
-      routes.post(path, this::logIn);
+    routes.get("/", context -> context.redirect(Dashboard.MOUNT));
+    for (String path : List.of(Dashboard.MOUNT, Dashboard.MOUNT + "<path>")) {
+      routes.get(path, context -> handleRequest(context, this::servePage, PageMode.READ_ONLY));
+      // The page of a refused edit must not update itself, which would remove the message.
+      routes.post(path, context -> handleRequest(context, this::acceptForm, PageMode.STATIC));
+    }
+  }
+
+  private void handleRequest(Context context, Handler handler, PageMode errorMode)
+      throws Exception {
+    context.header("X-Content-Type-Options", "nosniff");
+    context.header("X-Frame-Options", "DENY");
+    context.header("Cache-Control", "no-store");
+    Pages pages = new Pages(errorMode);
+    try {
+      handler.handle(context);
+    } catch (CoordinatorUnavailableException e) {
+      context.status(HttpStatus.SERVICE_UNAVAILABLE);
+      context.html(
+          pages.renderError(String.valueOf(e.getMessage()), Dashboard.MOUNT, client.probeReplicas()));
+    } catch (ApiException e) {
+      context.status(e.getCode().getHttpStatus());
+      context.html(pages.renderError(String.valueOf(e.getMessage()), Dashboard.MOUNT, List.of()));
     }
   }
 
   private void servePage(Context context) throws Exception {
-    addSecurityHeaders(context);
-    if (!context.path().startsWith(MOUNT)) {
-      context.redirect(MOUNT);
+    if (!context.path().startsWith(Dashboard.MOUNT)) {
+      context.redirect(Dashboard.MOUNT);
       return;
     }
     if (context.header("Authorization") != null) {
       authenticator.requireRole(context, Set.of(Role.READ));
-    } else if (!authenticator.isSessionKey(
-        Objects.requireNonNullElse(context.cookie(COOKIE_NAME), ""))) {
-      writeLoginForm(context, "");
+    } else if (findSessionRole(context).isEmpty()) {
+      context.status(HttpStatus.UNAUTHORIZED).html(Pages.renderLogin(""));
       return;
     }
-    Content content = pages.runAdmitted(0, () -> renderPage(context));
-    context.contentType(content.mediaType()).result(content.bytes());
+    Dashboard.Response response = requests.runAdmitted(0, () -> renderPage(context));
+    if (response instanceof Content content) {
+      context.contentType(content.mediaType()).result(content.bytes());
+    } else if (response instanceof Dashboard.Redirect redirect) {
+      context.redirect(Dashboard.MOUNT + redirect.path());
+    }
   }
 
-  private Content renderPage(Context context) throws IOException, InterruptedException {
+  private Dashboard.Response renderPage(Context context) throws IOException, InterruptedException {
+    // The route's path parameter would drop a trailing slash.
+    String path = URIUtil.decodePath(context.path()).substring(Dashboard.MOUNT.length());
+    renderPermits.acquire();
     try {
-      return dashboard
-          // The route's path parameter would drop a trailing slash.
-          .renderPath(context.path().substring(MOUNT.length()))
-          .orElseThrow(() -> new ApiException(ErrorCode.NOT_FOUND, "no page " + context.path()));
-    } catch (CoordinatorUnavailableException e) {
-      context.status(HttpStatus.SERVICE_UNAVAILABLE);
-      return Dashboard.renderOutage(String.valueOf(e.getMessage()), client.probeReplicas());
+      return dashboard.renderPath(
+          path, new Pages(mayEditGroups(context) ? PageMode.EDITABLE : PageMode.READ_ONLY));
+    } finally {
+      renderPermits.release();
     }
   }
 
-  /** The form posts to the page that showed it, so that a link to a case survives the login. */
-  private void logIn(Context context) throws IOException {
-    addSecurityHeaders(context);
-    String form = new String(RequestBodies.openBody(context, MAX_FORM_BYTES).readAllBytes(), UTF_8);
-    if (authenticator.findRole(parseToken(form)).filter(role -> role != Role.WORKER).isEmpty()) {
-      writeLoginForm(context, "That is not this cluster's read token.");
+  private void acceptForm(Context context) throws IOException, InterruptedException {
+    DashboardForm form = DashboardForm.readForm(context);
+    if (form.getField("command").isEmpty()) {
+      logIn(context, form.getField("token"));
       return;
     }
+    // SameSite admits other ports and subdomains. No page can set this header, and browsers send
+    // it over HTTPS and on loopback, which are the only ways to reach a replica.
+    if (!"same-origin".equals(context.header("Sec-Fetch-Site"))) {
+      throw new ApiException(ErrorCode.FORBIDDEN, "the form was not sent by a dashboard page");
+    }
+    if (form.getField("command").equals("logout")) {
+      setCookie(context, "", Duration.ZERO);
+    } else {
+      editGroup(context, form);
+    }
+  }
+
+  private void logIn(Context context, String token) {
+    Optional<Role> role = authenticator.findRole(token).filter(each -> each.includesRole(Role.READ));
+    if (role.isPresent()) {
+      setCookie(context, authenticator.computeSessionKey(role.get()), COOKIE_LIFETIME);
+    } else {
+      context.status(HttpStatus.UNAUTHORIZED);
+      context.html(Pages.renderLogin("That is not this cluster's read or triage token."));
+    }
+  }
+
+  private void editGroup(Context context, DashboardForm form) throws InterruptedException {
+    Matcher page = GROUP_PAGE.matcher(context.path());
+    if (!page.matches() || !mayEditGroups(context)) {
+      throw new ApiException(
+          ErrorCode.FORBIDDEN, "an edit needs a group's page and a login with the triage token");
+    }
+    String resultId = client.editGroup(page.group(1), form.parseEdit());
+    context.redirect(resultId + ".html", HttpStatus.SEE_OTHER);
+  }
+
+  private boolean mayEditGroups(Context context) {
+    return findSessionRole(context).filter(role -> role.includesRole(Role.TRIAGE)).isPresent();
+  }
+
+  private Optional<Role> findSessionRole(Context context) {
+    return authenticator.findSessionRole(requireNonNullElse(context.cookie(COOKIE_NAME), ""));
+  }
+
+  /** Sets the session cookie, and has the browser request the same page again. */
+  private static void setCookie(Context context, String value, Duration lifetime) {
     context.header(
         "Set-Cookie",
         "%s=%s; Path=%s; Max-Age=%d; HttpOnly; SameSite=Lax%s"
             .formatted(
                 COOKIE_NAME,
-                authenticator.computeSessionKey(),
-                MOUNT,
-                COOKIE_LIFETIME.toSeconds(),
+                value,
+                Dashboard.MOUNT,
+                lifetime.toSeconds(),
                 context.req().isSecure() ? "; Secure" : ""));
-    context.redirect(
-        PAGE_PATH.matcher(context.path()).matches() ? context.path() : MOUNT, HttpStatus.SEE_OTHER);
-  }
-
-  private static String parseToken(String form) {
-    try {
-      return java.net.URLDecoder.decode(form.replaceFirst("^token=", ""), UTF_8);
-    } catch (IllegalArgumentException e) {
-      return "";
-    }
-  }
-
-  private static void writeLoginForm(Context context, String message) throws IOException {
-    try (InputStream template =
-        requireNonNull(DashboardRoutes.class.getResourceAsStream("login.html"))) {
-      context.status(HttpStatus.UNAUTHORIZED).contentType("text/html; charset=utf-8");
-      context.result(new String(template.readAllBytes(), UTF_8).replace("{{message}}", message));
-    }
-  }
-
-  private static void addSecurityHeaders(Context context) {
-    context.header("X-Content-Type-Options", "nosniff");
-    context.header("X-Frame-Options", "DENY");
-    context.header("Cache-Control", "no-store");
+    context.redirect(context.path(), HttpStatus.SEE_OTHER);
   }
 }

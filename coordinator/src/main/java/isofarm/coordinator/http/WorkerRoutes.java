@@ -47,7 +47,7 @@ final class WorkerRoutes {
     addFindingRoutes();
 
     router.addLeaderRoute(GET, "/v1/campaigns/{id}/definition", ROLES, this::getDefinition);
-    router.addLeaderRoute(GET, "/v1/bundles/{hash}/content", ROLES, this::downloadBundle);
+    router.addLeaderRoute(GET, "/v1/bundles/{hash}/content", Set.of(Role.WORKER, Role.READ), this::downloadBundle);
   }
 
   private void addTaskRoutes() {

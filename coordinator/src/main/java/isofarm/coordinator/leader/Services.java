@@ -20,7 +20,7 @@ public record Services(
   /**
    * Connects the services.
    *
-   * @param peerClient reaches the other replicas with the read token
+   * @param peerClient reaches the other replicas with a token that permits reads and group edits
    */
   public static Services createServices(
       ReplicatedState state, ClusterConfig config, CoordinatorClient peerClient) {

@@ -1,5 +1,7 @@
 package isofarm.coordinator.leader;
 
+import isofarm.report.Dashboard;
+import isofarm.report.table.ReportPaths;
 import isofarm.api.campaign.Submission;
 import isofarm.base.Json;
 import isofarm.coordinator.command.Command;
@@ -37,6 +39,10 @@ final class WebhookSender {
   }
 
   void sendDueNotifications() {
+    URI endpoint = state.findLeader();
+    if (endpoint == null) {
+      return;
+    }
     Map<String, Notification> outbox = state.readLocal(StateView::listNotifications);
     attempts.keySet().retainAll(outbox.keySet());
     long now = System.nanoTime();
@@ -48,14 +54,14 @@ final class WebhookSender {
             long retryNanos = now + TimeUnit.SECONDS.toNanos(1L << (number - 1));
             attempts.put(
                 groupId,
-                new Attempt(number, retryNanos, sendNotification(groupId, notification, number)));
+                new Attempt(number, retryNanos, sendNotification(groupId, notification, number, endpoint)));
           }
         });
   }
 
   /** The URL is often a secret, so it is never logged. */
   private CompletableFuture<?> sendNotification(
-      String groupId, Notification notification, int number) {
+      String groupId, Notification notification, int number, URI endpoint) {
     String url =
         notification.url().equals(Submission.WEBHOOK_VARIABLE)
             ? System.getenv(Submission.WEBHOOK_VARIABLE)
@@ -74,14 +80,14 @@ final class WebhookSender {
               .connectTimeout(TIMEOUT)
               .build();
     }
+    Notification.Payload payload = notification.payload();
+    URI link =
+        endpoint.resolve(
+            Dashboard.MOUNT
+                + ReportPaths.getDashboardPath(
+                    payload.campaignId(), ReportPaths.getCasePage(payload.caseId())));
     HttpRequest request =
-        HttpRequest.newBuilder(URI.create(url))
-            .timeout(TIMEOUT)
-            .header("Content-Type", "application/json")
-            .POST(
-                HttpRequest.BodyPublishers.ofString(
-                    Json.MAPPER.valueToTree(notification.payload()).toString()))
-            .build();
+        WebhookRequest.buildRequest(URI.create(url), payload, link).timeout(TIMEOUT).build();
     return http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
         .handle((response, failure) -> failure == null ? response.statusCode() : 0)
         .thenCompose(

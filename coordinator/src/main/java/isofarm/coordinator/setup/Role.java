@@ -2,14 +2,20 @@ package isofarm.coordinator.setup;
 
 import isofarm.base.EnumNames;
 
-/** What a token permits. The admin token also has the other two roles. */
+/** What a token permits. The admin token also has the other roles. */
 public enum Role {
   /** Submit and cancel campaigns, which start commands on workers, and administer the cluster. */
   ADMIN,
   /** Lease tasks, fetch bundles, and upload findings and results. */
   WORKER,
-  /** Read status, reports, cases, metrics and the dashboard. */
+  /** Mute, annotate, merge and split groups, and everything that {@link #READ} permits. */
+  TRIAGE,
+  /** Read status, reports, cases, bundles, metrics and the dashboard. */
   READ;
+
+  public boolean includesRole(Role other) {
+    return this == other || this == ADMIN || (this == TRIAGE && other == READ);
+  }
 
   @Override
   public String toString() {

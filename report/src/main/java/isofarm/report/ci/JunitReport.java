@@ -93,7 +93,7 @@ public final class JunitReport {
             + row.findBestCase()
                 .map(best -> ": " + best.label() + ", " + Formats.formatSize(best.size()))
                 .orElse("");
-    return new TestCase(group.anomaly() + " " + group.id(), result, message, caseText);
+    return new TestCase("group " + group.id(), result, group.title() + "; " + message, caseText);
   }
 
   private static void writeSuite(XMLStreamWriter xml, CampaignReport report, List<TestCase> tests)

@@ -9,7 +9,7 @@ import java.util.Base64;
 
 /** The style sheet and the script that every page embeds. */
 public final class Assets {
-  private static final String SCRIPT = Resources.readText(Assets.class, "page.js");
+  private static final String SCRIPT = Resources.readText(Assets.class, "page.js") + Resources.readText(Assets.class, "live.js");
 
   public static final String SCRIPT_ELEMENT = "<script>" + SCRIPT + "</script>";
   public static final String STYLE_ELEMENT =
@@ -17,7 +17,7 @@ public final class Assets {
 
   /** Forbids every outside resource, and every script but the embedded one. */
   public static final String CONTENT_SECURITY_POLICY =
-      "default-src 'none'; base-uri 'none'; form-action 'none'; img-src data:;"
+      "default-src 'none'; base-uri 'none'; form-action 'self'; connect-src 'self'; img-src data:;"
           + " style-src 'unsafe-inline'; script-src 'sha256-"
           + hashScript()
           + "'";

@@ -26,22 +26,14 @@ public final class CaseViews {
   }
 
   public CaseView viewCase(Case shownCase, CaseSummary summary, GroupRow row) {
-    List<Fact> facts = new ArrayList<>(CaseFacts.listFacts(shownCase, summary));
-    if (!row.describeRetest().isEmpty()) {
-      facts.add(0, new Fact("Group's retest", row.describeRetest()));
-    }
-    facts.add(0, new Fact("Group", row.group().description()));
-    if (!row.describeRegressionRange().isEmpty()) {
-      facts.add(1, new Fact("Since", row.describeRegressionRange()));
-    }
-    if (!row.group().note().isEmpty()) {
-      facts.add(new Fact("Note", row.group().note()));
-    }
+    List<Fact> facts = new ArrayList<>(row.listFacts());
+    facts.addAll(CaseFacts.listFacts(shownCase, summary));
     return new CaseView(
         summary.id(),
+        row.group(),
         row.group().title(),
         List.of(
-            row.group().muted() ? "muted" : row.group().status().toString(),
+            row.describeStatus(),
             summary.label().toString()),
         "Case "
             + summary.id()
@@ -53,28 +45,29 @@ public final class CaseViews {
             + CaseFacts.describeStrength(shownCase),
         ScheduleView.viewSchedule(shownCase.counterexample()),
         facts,
-        replayCommand.formatForCase(summary.id()),
+        replayCommand.listPageCommands(summary.id(), ReportPaths.getCaseFile(summary.id())),
         listDownloads(shownCase, summary),
         row.cases().stream()
             .filter(other -> !other.id().equals(summary.id()))
-            .map(CaseViews::linkCase)
+            .map(Link::forCase)
             .toList(),
         shownCase.targetLog());
   }
 
-  public CaseView viewFinding(FindingSummary finding, @Nullable Counterexample bestSchedule) {
+  public CaseView viewFinding(FindingSummary finding, GroupRow row, @Nullable Counterexample bestSchedule) {
     String bestFile = ReportPaths.getPendingFile(finding.id());
     return new CaseView(
         finding.id(),
+        row.group(),
         finding.anomaly(),
-        List.of(finding.state().toString()),
+        List.of(row.describeStatus(), finding.state().toString()),
         "Pending finding "
             + finding.id()
             + ": the best schedule so far has "
             + Formats.formatSize(finding.bestSize()),
         bestSchedule == null ? null : ScheduleView.viewSchedule(bestSchedule),
         CaseFacts.listFacts(finding),
-        includesHistories ? replayCommand.formatForFile(bestFile) : "",
+        includesHistories ? replayCommand.listPageCommands(finding.id(), bestFile) : List.of(),
         includesHistories
             ? List.of(new Link("Best schedule", bestFile), linkHistory(finding.id()))
             : List.of(),
@@ -100,11 +93,5 @@ public final class CaseViews {
 
   private static Link linkHistory(String findingId) {
     return new Link("Full history", ReportPaths.getHistoryFile(findingId));
-  }
-
-  private static Link linkCase(CaseSummary summary) {
-    return new Link(
-        summary.id() + ": " + summary.label() + ", " + Formats.formatSize(summary.size()),
-        ReportPaths.getCasePage(summary.id()));
   }
 }

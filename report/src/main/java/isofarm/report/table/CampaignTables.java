@@ -229,9 +229,9 @@ public final class CampaignTables {
     Function<Function<CaseSummary, Cell>, Cell> formatBest =
         formatter -> best.map(formatter).orElse(Cell.ofText(""));
     return List.of(
-        Cell.ofBadge(group.muted() ? "muted" : group.status()),
+        Cell.ofBadge(row.describeStatus()),
         Cell.ofText(group.title()),
-        Cell.ofText(group.id()),
+        Cell.ofLink(group.id(), ReportPaths.getGroupPage(group.id())),
         formatBest.apply(each -> Cell.ofLink(each.id(), ReportPaths.getCasePage(each.id()))),
         formatBest.apply(each -> Cell.ofCount(each.size().transactionCount())),
         formatBest.apply(each -> Cell.ofCount(each.size().operationCount())),
@@ -242,9 +242,9 @@ public final class CampaignTables {
             : formatBest.apply(each -> Cell.ofNumber(formatReplays(each.replays()))),
         Cell.ofCount(group.caseIds().size()),
         Cell.ofCount(group.sightingCount()),
-        Cell.ofText(row.describeRetest()),
-        Cell.ofText(row.describeRegressionRange()),
-        Cell.ofText(group.note()));
+        Cell.ofDetail(row.describeRetest()),
+        Cell.ofDetail(row.describeRegressionRange()),
+        Cell.ofDetail(group.note()));
   }
 
   private static List<Cell> formatFinding(FindingSummary finding) {

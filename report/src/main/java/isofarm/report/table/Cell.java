@@ -13,7 +13,19 @@ public record Cell(String text, Style style, @Nullable String link) {
     TEXT,
     NUMBER,
     /** The name of a state or a label, which HTML colors by name. */
-    BADGE
+    BADGE,
+    /** Text of any length, which HTML shows below its row. */
+    DETAIL
+  }
+
+  /** Returns the text as one printable line. */
+  public String formatLine() {
+    return ControlCharacters.escapeLine(
+        style == Style.DETAIL ? text.replaceAll("[\\r\\n]+", "; ") : text);
+  }
+
+  static Cell ofDetail(String text) {
+    return new Cell(text, Style.DETAIL, null);
   }
 
   public static Cell ofText(String text) {

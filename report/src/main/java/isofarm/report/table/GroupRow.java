@@ -49,10 +49,26 @@ public record GroupRow(GroupSummary group, List<CaseSummary> cases) {
     return group.status().isFailing() && !group.muted();
   }
 
+  public String describeStatus() {
+    return group.muted() ? "muted" : group.status().toString();
+  }
+
+  public List<Fact> listFacts() {
+    return Stream.of(
+            new Fact("Group", group.description()),
+            new Fact("Since", describeRegressionRange()),
+            new Fact("Group's retest", describeRetest()))
+        .filter(fact -> !fact.value().isEmpty())
+        .toList();
+  }
+
   /** Names the first bad and the last good build; empty if no earlier campaign is involved. */
   public String describeRegressionRange() {
     BuildSummary lastGood = group.lastGoodBuild();
-    if (!group.status().isFailing() || (lastGood == null && group.status() == GroupStatus.NEW)) {
+    boolean beginsHere =
+        group.status() == GroupStatus.NEW
+            && group.firstBadBuild().campaignId().equals(group.firstCampaignId());
+    if (!group.status().isFailing() || (lastGood == null && beginsHere)) {
       return "";
     }
     return formatBuild(group.firstBadBuild())

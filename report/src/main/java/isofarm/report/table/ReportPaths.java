@@ -19,12 +19,21 @@ public final class ReportPaths {
         + path.substring(path.lastIndexOf('/') + 1);
   }
 
+  /** Returns where the dashboard serves a report's file, relative to its mount point. */
+  public static String getDashboardPath(String campaignId, String path) {
+    return String.join("/", CAMPAIGNS_DIRECTORY, campaignId, path);
+  }
+
   public static String getCaseFile(String caseId) {
     return "cases/" + caseId + ".json";
   }
 
   public static String getCasePage(String caseId) {
     return "pages/" + caseId + ".html";
+  }
+
+  public static String getGroupPage(String groupId) {
+    return "groups/" + groupId + ".html";
   }
 
   public static String getConfirmedCaseFile(String caseId) {

@@ -7,7 +7,11 @@ import java.util.stream.IntStream;
 public record Table(String title, List<String> headers, List<List<Cell>> rows) {
   /** Returns whether the column holds numbers, which are aligned to the right. */
   public boolean isNumeric(int columnIndex) {
-    return rows.stream().anyMatch(row -> row.get(columnIndex).style() == Cell.Style.NUMBER);
+    return hasStyle(columnIndex, Cell.Style.NUMBER);
+  }
+
+  public boolean hasStyle(int columnIndex, Cell.Style style) {
+    return rows.stream().anyMatch(row -> row.get(columnIndex).style() == style);
   }
 
   /** Returns this table without the columns whose cells are all empty. */

@@ -1,5 +1,6 @@
 package isofarm.report.text;
 
+import isofarm.report.table.Cell;
 import static isofarm.report.table.ControlCharacters.escapeLine;
 
 import isofarm.report.table.Table;
@@ -16,7 +17,7 @@ final class TableText {
     lines.add(table.headers());
     table
         .rows()
-        .forEach(row -> lines.add(row.stream().map(cell -> escapeLine(cell.text())).toList()));
+        .forEach(row -> lines.add(row.stream().map(Cell::formatLine).toList()));
     int[] widths = measureColumns(lines);
     StringBuilder text = new StringBuilder(table.title()).append('\n');
     List<Boolean> rightAlignments =

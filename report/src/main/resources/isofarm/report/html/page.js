@@ -21,9 +21,7 @@ function highlightTarget(article, target) {
 }
 
 // A page can hold several cases, so a vertex's transaction is looked up within its own.
-function scrollToTransaction(event) {
-  event.preventDefault();
-  const vertex = event.currentTarget;
+function scrollToTransaction(vertex) {
   const selector = `.event[data-transaction="${vertex.dataset.transaction}"]`;
   vertex.closest("article").querySelector(selector).scrollIntoView({ block: "nearest" });
 }
@@ -40,13 +38,19 @@ async function copyCommand(button) {
   }
 }
 
-for (const article of document.querySelectorAll("article.case")) {
-  article.addEventListener("mouseover", (event) => highlightTarget(article, event.target));
-  article.addEventListener("focusin", (event) => highlightTarget(article, event.target));
+// The listeners are on the document, because a dashboard page replaces its elements.
+for (const type of ["mouseover", "focusin"]) {
+  document.addEventListener(type, (event) => {
+    const article = event.target.closest("article.case");
+    if (article) highlightTarget(article, event.target);
+  });
 }
-for (const vertex of document.querySelectorAll("svg [data-transaction]")) {
-  vertex.addEventListener("click", scrollToTransaction);
-}
-for (const button of document.querySelectorAll("button.copy")) {
-  button.addEventListener("click", () => copyCommand(button));
-}
+document.addEventListener("click", (event) => {
+  const vertex = event.target.closest("svg [data-transaction]");
+  if (vertex) {
+    event.preventDefault();
+    scrollToTransaction(vertex);
+  } else if (event.target.matches("button.copy")) {
+    copyCommand(event.target);
+  }
+});
