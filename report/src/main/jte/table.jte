@@ -1,4 +1,5 @@
 @import isofarm.report.table.Cell
+@import isofarm.report.table.ControlCharacters
 @import isofarm.report.table.Table
 @import java.util.List
 @param Table table
@@ -15,7 +16,7 @@
   @for(List<Cell> row : table.rows())
     <tr>
     @for(Cell cell : row)
-      !{String text = cell.formatLine();}
+      !{String text = ControlCharacters.escapeLine(cell.text());}
       @if(cell.link() != null)
         <td><a href="${cell.link()}">${text}</a></td>
       @elseif(cell.style() == Cell.Style.BADGE)

@@ -1,5 +1,6 @@
 package isofarm.cli;
 
+import java.util.List;
 import isofarm.api.ApiException;
 import isofarm.base.Durations;
 import isofarm.base.InconclusiveException;
@@ -30,14 +31,21 @@ public final class CommandRunner {
         .registerConverter(IsolationLevel.class, adaptParser(IsolationLevel::parseName))
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
-        .setParameterExceptionHandler((exception, unusedArguments) -> reportUsageError(exception))
+        .setParameterExceptionHandler((exception, unusedArguments) -> mapExitCode(exception.getCommandLine(), reportUsageError(exception)))
         .setExecutionExceptionHandler(
-            (exception, unusedCommand, unusedResult) -> reportFailure(exception));
+            (exception, command, unusedResult) -> mapExitCode(command, reportFailure(exception)));
     try {
       return commandLine.execute(arguments);
     } catch (Error e) {
-      return reportFailure(e);
+      List<CommandLine> commands = commandLine.getParseResult().asCommandLineList();
+      return mapExitCode(commands.get(commands.size() - 1), reportFailure(e));
     }
+  }
+
+  /** A command that declares its own exit code for invalid input has it for every failure. */
+  private static int mapExitCode(CommandLine command, int exitCode) {
+    int declaredCode = command.getCommandSpec().exitCodeOnInvalidInput();
+    return declaredCode == ExitCodes.INVALID_INPUT ? exitCode : declaredCode;
   }
 
   private static <T> CommandLine.ITypeConverter<T> adaptParser(Function<String, T> parser) {

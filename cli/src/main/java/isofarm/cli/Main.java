@@ -1,5 +1,6 @@
 package isofarm.cli;
 
+import isofarm.cli.command.BisectCommand;
 import isofarm.cli.command.AdminCommand;
 import isofarm.cli.command.CancelCommand;
 import isofarm.cli.command.CheckCommand;
@@ -52,6 +53,7 @@ public final class Main {
     commands.put("replay", ReplayCaseCommand.class);
     commands.put("shrink", ShrinkCommand.class);
     commands.put("retest", RetestCommand.class);
+    commands.put("bisect", BisectCommand.class);
     commands.put("export", ExportCommand.class);
     // A long-lived cluster.
     commands.put("worker", WorkerCommand.class);

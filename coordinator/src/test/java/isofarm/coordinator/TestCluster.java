@@ -1,5 +1,12 @@
 package isofarm.coordinator;
 
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.stream.Stream;
+import isofarm.replication.tls.TlsFiles;
 import static org.awaitility.Awaitility.await;
 
 import isofarm.api.CoordinatorClient;
@@ -120,6 +127,22 @@ final class TestCluster implements AutoCloseable {
             campaignId, Samples.createUpload("shape", 1, Samples.createLostUpdate(20)));
     reportResult(reduceFinding(), Samples.createShrunk(Samples.createLostUpdate(0), 20));
     return id;
+  }
+
+  /** Returns the status codes. */
+  List<Integer> requestPagesConcurrently(String url, int requestCount) throws IOException {
+    HttpClient http =
+        HttpClient.newBuilder()
+            .sslContext(TlsFiles.loadClientContext(directory.getAuthorityFile()))
+            .build();
+    String token = ClusterDirectory.readToken(directory.getTokenFile(Role.READ));
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(url)).header("Authorization", "Bearer " + token).build();
+    var replies =
+        Stream.generate(() -> http.sendAsync(request, HttpResponse.BodyHandlers.discarding()))
+            .limit(requestCount)
+            .toList();
+    return replies.stream().map(reply -> reply.join().statusCode()).toList();
   }
 
   @Override

@@ -1,5 +1,10 @@
 package isofarm.report;
 
+import isofarm.report.html.Pages;
+import isofarm.report.html.PageMode;
+import isofarm.api.ApiException;
+import isofarm.api.ErrorCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DashboardTest {
+  private static final Pages PAGES = new Pages(PageMode.EDITABLE);
   private static final Pattern LINK = Pattern.compile("<a [^>]*href=\"([^\"#]+)");
 
   private final FakeSource source = new FakeSource();
@@ -31,8 +37,8 @@ class DashboardTest {
 
     assertThat(
             new Dashboard(large)
-                .renderPath("campaigns/" + FakeSource.CAMPAIGN_ID + "/pages/c7.html"))
-        .isPresent();
+                .renderPath("campaigns/" + FakeSource.CAMPAIGN_ID + "/pages/c7.html", PAGES))
+        .isInstanceOf(Content.class);
     assertThat(large.caseFetchCount).isLessThanOrEqualTo(2);
   }
 
@@ -48,7 +54,7 @@ class DashboardTest {
     while (!queue.isEmpty()) {
       String path = queue.remove();
       if (visitedPaths.add(path)) {
-        Content content = dashboard.renderPath(path).orElseThrow(() -> new AssertionError(path));
+        Content content = (Content) dashboard.renderPath(path, PAGES);
         LINK.matcher(new String(content.bytes(), UTF_8))
             .results()
             .forEach(link -> queue.add(URI.create(path).resolve(link.group(1)).getPath()));
@@ -72,13 +78,12 @@ class DashboardTest {
   @ParameterizedTest
   @ValueSource(strings = {"other", "campaigns/", "campaigns/nightly-1/cases/missing.json"})
   void unknownPathHasNoContent(String path) throws Exception {
-    assertThat(dashboard.renderPath(path)).isEmpty();
+    assertThatThrownBy(() -> dashboard.renderPath(path, PAGES)).isInstanceOfSatisfying(ApiException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.NOT_FOUND));
   }
 
   @Test
   void outagePageShowsWhyReplicaIsUnavailable() {
-    Content page = Dashboard.renderOutage("No leader.", source.getStatus().replicas());
-    assertThat(page.mediaType()).startsWith("text/html");
-    assertThat(new String(page.bytes(), UTF_8)).contains("No leader.", "connection refused");
+    String page = PAGES.renderError("No leader.", Dashboard.MOUNT, source.getStatus().replicas());
+    assertThat(page).contains("No leader.", "connection refused");
   }
 }

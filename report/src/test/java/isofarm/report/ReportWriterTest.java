@@ -36,7 +36,7 @@ class ReportWriterTest {
   @BeforeEach
   void createWriter(@TempDir Path parent) {
     directory = parent.resolve("out");
-    ReplayCommand command = ReplayCommand.forDirectory("isofarm", Path.of("it's out"), List.of());
+    ReplayCommand command = new ReplayCommand("isofarm", Path.of("out"), Path.of("/it's a/nightly.yaml"), false);
     writer = new ReportWriter(source, directory, command, List.of(FailOn.ANY));
   }
 
@@ -135,7 +135,7 @@ class ReportWriterTest {
     assertThat(Stream.of("tests", "failures", "errors", "skipped").map(suite::getAttribute))
         .containsExactly("3", "1", "0", "1");
     assertThat(suite.getElementsByTagName("failure").item(0).getTextContent())
-        .contains("</pre><b/id=markup>\\x1b[2J", "isofarm replay 'it'\\''s out/cases/a.json'");
+        .contains("</pre><b/id=markup>\\x1b[2J", "isofarm replay cases/a.json --campaign '/it'\\''s a/nightly.yaml'");
   }
 
   @Test

@@ -51,10 +51,8 @@ public final class CampaignFollower {
 
   /** Returns the exit code. */
   public int followCampaign(
-      String campaignId, Path outputDirectory, List<String> replayOptions, List<FailOn> failOn)
+      String campaignId, Path outputDirectory, ReplayCommand replayCommand, List<FailOn> failOn)
       throws IOException, InterruptedException {
-    ReplayCommand replayCommand =
-        ReplayCommand.forDirectory(Installation.getProgramName(), outputDirectory, replayOptions);
     ReportWriter writer = new ReportWriter(client, outputDirectory, replayCommand, failOn);
     try {
       CampaignReport report = awaitCampaignEnd(writer, campaignId);

@@ -1,5 +1,6 @@
 package isofarm.cli.campaign;
 
+import isofarm.cli.TemporaryDirectory;
 import isofarm.api.CoordinatorClient;
 import isofarm.api.campaign.Submission;
 import isofarm.api.status.Member;
@@ -38,7 +39,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private final Path directory;
   private final FileChannel directoryLock;
-  private final SecretDirectory configDirectory;
+  private final TemporaryDirectory configDirectory;
   private final List<ChildProcess> replicas = new ArrayList<>();
   private final List<ChildProcess> workers = new ArrayList<>();
   private boolean isClosed;
@@ -50,7 +51,7 @@ public final class LocalCluster implements AutoCloseable {
     directoryLock =
         DirectoryLocks.lockDirectory(
             directory, "another run uses " + directory + "; choose another --out");
-    configDirectory = new SecretDirectory();
+    configDirectory = new TemporaryDirectory("isofarm-config");
     Runtime.getRuntime().addShutdownHook(new Thread(this::close, "cluster-shutdown"));
   }
 

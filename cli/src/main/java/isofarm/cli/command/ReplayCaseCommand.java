@@ -1,11 +1,14 @@
 package isofarm.cli.command;
 
+import isofarm.cli.TemporaryDirectory;
+import isofarm.history.finding.Case;
+import isofarm.history.finding.Finding;
+import static java.util.Objects.requireNonNullElse;
 import isofarm.base.InvalidInputException;
 import isofarm.cli.ExitCodes;
 import isofarm.cli.replay.LocalTarget;
 import isofarm.cli.replay.ReplayOutput;
 import isofarm.cli.replay.SteppingReplayer;
-import isofarm.cli.replay.StoredSchedule;
 import isofarm.cli.replay.Terminal;
 import isofarm.config.CampaignFile;
 import isofarm.config.TargetSpec;
@@ -32,8 +35,7 @@ import picocli.CommandLine.Parameters;
     footer = "%nExit codes: 1 reproduced (or another failure occurred), 0 absent, 3 diverged.")
 @SuppressWarnings("NullAway.Init")
 public final class ReplayCaseCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "CASE", description = "A case file or a finding file.")
-  private Path file;
+  @Mixin private final CaseArgument caseArgument = new CaseArgument();
 
   @Option(
       names = "--campaign",
@@ -82,18 +84,17 @@ public final class ReplayCaseCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     validateOptions();
-    StoredSchedule stored = StoredSchedule.readFile(file);
+    Case stored = caseArgument.loadCase();
     ReplayReport report;
-    try (LocalTarget target = openTarget(stored.finding().origin().target())) {
-      Replayer replayer = isStepping ? new SteppingReplayer(target) : target.getReplayer();
-      ReplaySeries series = new ReplaySeries(stored.finding(), stored.replays(), replayer);
-      if (!isRepeatable()) {
-        report = series.replayOnce();
-      } else {
-        report = runCount == null ? series.replayUntilDecided() : series.replayRuns(runCount);
-      }
+    String build;
+    try (TemporaryDirectory bundleDirectory = new TemporaryDirectory("isofarm-bundle");
+        LocalTarget target = openTarget(selectTarget(stored, bundleDirectory.getPath()))) {
+      report = replayCase(stored, target);
+      // Asking costs a process start, and an attached server is in the middle of a debugging session.
+      build =
+          report.outcome() == Outcome.REPRODUCED || attachedAddress != null ? null : target.readBuild();
     }
-    printReport(stored.finding().counterexample().failure(), report);
+    printReport(stored, report, build);
     if (report.outcome() == Outcome.REPRODUCED || !report.otherFailures().isEmpty()) {
       return ExitCodes.ANOMALY;
     }
@@ -117,15 +118,44 @@ public final class ReplayCaseCommand implements Callable<Integer> {
     }
   }
 
-  private LocalTarget openTarget(TargetSpec storedSpec) throws IOException {
+  private ReplayReport replayCase(Case stored, LocalTarget target) throws InterruptedException {
+    Replayer replayer = isStepping ? new SteppingReplayer(target) : target.getReplayer();
+    ReplaySeries series =
+        new ReplaySeries(
+            new Finding(stored.origin(), stored.counterexample()), stored.replays(), replayer);
+    if (!isRepeatable()) {
+      return series.replayOnce();
+    }
+    return runCount == null ? series.replayUntilDecided() : series.replayRuns(runCount);
+  }
+
+  private TargetSpec selectTarget(Case stored, Path bundleDirectory)
+      throws IOException, InterruptedException {
+    if (campaignFile != null) {
+      return CampaignFile.readCampaign(campaignFile).target();
+    }
+    if (attachedAddress != null) {
+      return stored.origin().target();
+    }
     TargetSpec spec =
-        campaignFile == null ? storedSpec : CampaignFile.readCampaign(campaignFile).target();
+        caseArgument.isId() ? caseArgument.fetchTarget(bundleDirectory) : stored.origin().target();
+    String location = requireNonNullElse(spec.bundle(), spec.directory());
+    if (!Files.exists(Path.of(location))) {
+      throw new InvalidInputException(
+          "the stored target is in "
+              + location
+              + ", which this machine does not have; pass --campaign with your own build, or, if the"
+              + " campaign had a bundle, pass the case's id and --config to fetch it");
+    }
+    // A file can come from anyone, but only an administrator can submit a target to the cluster.
+    Terminal.approveTarget(spec, isApproved || caseArgument.isId());
+    return spec;
+  }
+
+  private LocalTarget openTarget(TargetSpec spec) throws IOException {
     if (attachedAddress != null) {
       return new LocalTarget(
           Targets.attachTarget(spec, parseAddress(attachedAddress), resetsData), 1, 0);
-    }
-    if (campaignFile == null) {
-      Terminal.approveTarget(spec, isApproved);
     }
     if (dataDirectory == null) {
       return LocalTarget.openTemporary(spec, slots.count, 0);
@@ -146,11 +176,11 @@ public final class ReplayCaseCommand implements Callable<Integer> {
         separator <= 0 ? "127.0.0.1" : text.substring(0, separator), Integer.parseInt(port));
   }
 
-  private void printReport(Failure failure, ReplayReport report) {
+  private void printReport(Case stored, ReplayReport report, @Nullable String build) {
     System.out.print(
         isJson
-            ? ReplayOutput.renderJson(failure, report)
-            : ReplayOutput.renderText(failure, report));
+            ? ReplayOutput.renderJson(stored, report, build)
+            : ReplayOutput.renderText(stored, report, build));
     if (!isRepeatable() && report.outcome() == Outcome.DIVERGED) {
       System.err.println("--reset allows the further runs that absence needs.");
     }

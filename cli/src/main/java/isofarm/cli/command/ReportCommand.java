@@ -51,7 +51,7 @@ public final class ReportCommand implements Callable<Integer> {
       System.err.println("Add --out DIR to see and download the cases.");
     } else {
       ReplayCommand replayCommand =
-          ReplayCommand.forDirectory(Installation.getProgramName(), outputDirectory, List.of());
+          new ReplayCommand(Installation.getProgramName(), outputDirectory, null, true);
       report =
           new ReportWriter(client, outputDirectory, replayCommand, failOn.getRules())
               .downloadReport(campaignId);

@@ -1,5 +1,6 @@
 package isofarm.cli.command;
 
+import isofarm.cli.campaign.LocalReport;
 import isofarm.api.CoordinatorClient;
 import isofarm.api.campaign.Submission;
 import isofarm.api.report.CampaignSummary;
@@ -77,7 +78,9 @@ public final class RunCommand implements Callable<Integer> {
         Math.min(
             Runtime.getRuntime().availableProcessors(),
             campaignFile == null ? Demonstration.CORE_LIMIT : Integer.MAX_VALUE);
-    try (LocalCluster cluster = new LocalCluster(outputDirectory.resolve("cluster"))) {
+    LocalReport report = new LocalReport(outputDirectory);
+    try (LocalCluster cluster = new LocalCluster(report.getStateDirectory())) {
+      report.saveOptions(file, failOn.getRules());
       CampaignFollower follower =
           new CampaignFollower(
               cluster.startReplicas(campaign.webhook()), cluster::superviseProcesses);
@@ -89,7 +92,7 @@ public final class RunCommand implements Callable<Integer> {
       Submission submission = follower.awaitReply(client -> prepareSubmission(client, campaign));
       String campaignId = follower.awaitReply(client -> client.submitCampaign(submission));
       return follower.followCampaign(
-          campaignId, outputDirectory, List.of("--campaign", file.toString()), failOn.getRules());
+          campaignId, outputDirectory, report.createReplayCommand(file), failOn.getRules());
     }
   }
 

@@ -116,11 +116,10 @@ public final class ShrinkCommand implements Callable<Integer> {
             ? null
             : result.retained().toCase(caseId, groupId, origin, null, seconds);
     directory.publishCase(published, retained, campaignName);
-    List<String> options = List.of("--campaign", campaignFile.toString());
     System.out.print(
         CaseText.renderCase(
             published,
-            ReplayCommand.forDirectory(Installation.getProgramName(), outputDirectory, options)
+            new ReplayCommand(Installation.getProgramName(), outputDirectory, campaignFile, false)
                 .formatForCase(caseId)));
     System.out.println("  Cause: " + result.cause().title());
     if (result.confirmed() != null) {

@@ -1,5 +1,7 @@
 package isofarm.cli.command;
 
+import isofarm.cli.Installation;
+import isofarm.report.table.ReplayCommand;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -80,7 +82,7 @@ public final class SubmitCommand implements Callable<Integer> {
     if (campaignFile == null) {
       CoordinatorClient client = clusterOptions.openClient(Role.READ);
       return followCampaign(
-          client, client.getReport(requireNonNull(attachedId)).summary().id(), List.of());
+          client, client.getReport(requireNonNull(attachedId)).summary().id());
     }
     if (outputDirectory != null && !isWaiting) {
       throw new InvalidInputException("--out needs --wait, without which no report is written");
@@ -98,7 +100,7 @@ public final class SubmitCommand implements Callable<Integer> {
             + "; after an interruption, continue with `submit --attach "
             + campaignId
             + "`");
-    return followCampaign(client, campaignId, List.of("--campaign", campaignFile.toString()));
+    return followCampaign(client, campaignId);
   }
 
   private String submitCampaign(CoordinatorClient client, Campaign campaign)
@@ -128,13 +130,13 @@ public final class SubmitCommand implements Callable<Integer> {
   }
 
   private int followCampaign(
-      CoordinatorClient client, String campaignId, List<String> replayOptions)
+      CoordinatorClient client, String campaignId)
       throws IOException, InterruptedException {
     Path directory =
         outputDirectory != null
             ? outputDirectory
             : OutputDirectory.DEFAULT_PARENT.resolve(campaignId);
     return new CampaignFollower(client, () -> {})
-        .followCampaign(campaignId, directory, replayOptions, failOn.getRules());
+        .followCampaign(campaignId, directory, new ReplayCommand(Installation.getProgramName(), directory, campaignFile, true), failOn.getRules());
   }
 }

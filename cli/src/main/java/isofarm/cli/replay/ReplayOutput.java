@@ -1,5 +1,7 @@
 package isofarm.cli.replay;
 
+import isofarm.history.finding.Case;
+import org.jspecify.annotations.Nullable;
 import static isofarm.report.table.ControlCharacters.escapeLine;
 import static isofarm.report.table.ControlCharacters.escapeLog;
 
@@ -25,7 +27,9 @@ public final class ReplayOutput {
 
   private ReplayOutput() {}
 
-  public static String renderJson(Failure failure, ReplayReport report) {
+  /** {@code build} is the target's reply to BUILD, or null if it was not asked. */
+  public static String renderJson(Case stored, ReplayReport report, @Nullable String build) {
+    Failure failure = stored.counterexample().failure();
     ObjectNode root = Json.MAPPER.createObjectNode();
     root.putPOJO("outcome", report.outcome());
     root.put("anomaly", failure.anomaly()).put("signature", failure.signature());
@@ -42,13 +46,15 @@ public final class ReplayOutput {
             .min(Integer::compare)
             .orElse(null));
     root.putPOJO("other_anomalies", report.listOtherSignatures());
+    root.put("build", build).put("recorded_build", stored.origin().build());
     root.put("doubt", report.doubt());
     root.put("failure_log", report.failureLog());
     root.putPOJO("replays", report.runs());
     return Json.MAPPER.valueToTree(root).toPrettyString() + "\n";
   }
 
-  public static String renderText(Failure failure, ReplayReport report) {
+  public static String renderText(Case stored, ReplayReport report, @Nullable String build) {
+    Failure failure = stored.counterexample().failure();
     StringBuilder text = new StringBuilder();
     Counterexample reproduction = report.reproduction();
     if (reproduction != null && reproduction.steps().size() <= MAXIMUM_SHOWN_STEPS) {
@@ -74,10 +80,19 @@ public final class ReplayOutput {
     if (report.doubt() != null) {
       text.append("\nNot shown absent: ").append(escapeLine(report.doubt()));
     }
+    if (build != null) {
+      text.append('\n').append(escapeLine(compareBuilds(build, stored.origin().build())));
+    }
     if (report.failureLog() != null) {
       text.append("\nEnd of the target's log:\n").append(escapeLog(report.failureLog()));
     }
     return text.append('\n').toString();
+  }
+
+  private static String compareBuilds(String build, String recordedBuild) {
+    return build.equals(recordedBuild)
+        ? "The build has the recorded name, " + build + ", which a rebuilt target can keep."
+        : "The build differs: this is " + build + ", and the case is from " + recordedBuild + ".";
   }
 
   private static String describeRun(Run run) {

@@ -64,7 +64,7 @@ public final class MarkdownReport {
         .forEach(
             row ->
                 text.append(
-                    formatRow(row.stream().map(Cell::text).map(MarkdownReport::escapeText))));
+                    formatRow(row.stream().map(Cell::joinLines).map(MarkdownReport::escapeText))));
   }
 
   private static String formatRow(Stream<String> cells) {

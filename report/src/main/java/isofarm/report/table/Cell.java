@@ -18,10 +18,9 @@ public record Cell(String text, Style style, @Nullable String link) {
     DETAIL
   }
 
-  /** Returns the text as one printable line. */
-  public String formatLine() {
-    return ControlCharacters.escapeLine(
-        style == Style.DETAIL ? text.replaceAll("[\\r\\n]+", "; ") : text);
+  /** Returns the text for a table that has one line for each row. */
+  public String joinLines() {
+    return style == Style.DETAIL ? text.replaceAll("[\\r\\n]+", "; ") : text;
   }
 
   static Cell ofDetail(String text) {

@@ -17,7 +17,7 @@ final class TableText {
     lines.add(table.headers());
     table
         .rows()
-        .forEach(row -> lines.add(row.stream().map(Cell::formatLine).toList()));
+        .forEach(row -> lines.add(row.stream().map(cell -> escapeLine(cell.joinLines())).toList()));
     int[] widths = measureColumns(lines);
     StringBuilder text = new StringBuilder(table.title()).append('\n');
     List<Boolean> rightAlignments =

@@ -1,5 +1,6 @@
 package isofarm.report.html;
 
+import isofarm.report.Browsers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.openqa.selenium.By.cssSelector;
@@ -39,26 +40,7 @@ class BrowserTest {
 
   @BeforeAll
   static void startBrowser() {
-    ChromeOptions options =
-        new ChromeOptions().setBinary(Programs.requireProgram("chromium").toFile());
-    options.addArguments(
-        "--headless",
-        "--disable-gpu",
-        "--disable-quic",
-        "--no-first-run",
-        "--disable-background-networking",
-        "--disable-component-update",
-        "--disable-sync",
-        "--window-size=1280,1000");
-    if (System.getProperty("user.name").equals("root")) {
-      // Chromium refuses to start as root with its sandbox on.
-      options.addArguments("--no-sandbox");
-    }
-    ChromeDriverService service =
-        new ChromeDriverService.Builder()
-            .usingDriverExecutable(Programs.requireProgram("chromedriver").toFile())
-            .build();
-    browser = new ChromeDriver(service, options);
+    browser = Browsers.startBrowser();
   }
 
   @AfterAll
@@ -127,7 +109,7 @@ class BrowserTest {
 
     browser.findElement(cssSelector("button.copy")).click();
     assertThat(browser.executeScript("return getSelection().toString()"))
-        .isEqualTo("isofarm replay a.json");
+        .isEqualTo("isofarm replay cases/a.json");
   }
 
   @Test
@@ -156,7 +138,7 @@ class BrowserTest {
   void clusterPageListsLostWorkerFirstOf400() throws Exception {
     Path page =
         Files.writeString(
-            directory.resolve("cluster.html"), Pages.renderCluster(source.getStatus()));
+            directory.resolve("cluster.html"), new Pages(PageMode.STATIC).renderCluster(source.getStatus()));
     browser.get(page.toUri().toString());
 
     assertThat(browser.findElements(cssSelector(".workers span"))).hasSize(400);
@@ -165,12 +147,12 @@ class BrowserTest {
   }
 
   private void openReport() throws Exception {
-    new ReportWriter(source, directory, ReplayCommand.FOR_DOWNLOADS, List.of(FailOn.ANY))
+    new ReportWriter(source, directory, new ReplayCommand("isofarm", directory, null, false), List.of(FailOn.ANY))
         .downloadReport(FakeSource.CAMPAIGN_ID);
     browser.get(directory.resolve("index.html").toUri().toString());
   }
 
   private static List<String> getTexts(String selector) {
-    return browser.findElements(cssSelector(selector)).stream().map(WebElement::getText).toList();
+    return Browsers.getTexts(browser, selector);
   }
 }

@@ -40,7 +40,7 @@ class SummaryTextTest {
             "fixed (0 of 20; old build 20 of 20)",
             "group-quiet")
         .endsWith("Anomalies found: 2 new groups. Fixed: 1 group.\n");
-    assertThat(ReportText.renderCases(source, source.createReport(), ReplayCommand.FOR_DOWNLOADS))
+    assertThat(ReportText.renderCases(source, source.createReport(), ReplayCommand.FOR_DASHBOARD))
         .containsSubsequence("Case small", "Case large")
         .doesNotContain("Case old", "Case quiet");
   }

@@ -1,0 +1,85 @@
+package isofarm.cli.command;
+
+import static isofarm.report.table.ControlCharacters.escapeLog;
+
+import isofarm.base.InconclusiveException;
+import isofarm.base.InvalidInputException;
+import isofarm.cli.replay.LocalTarget;
+import isofarm.config.CampaignFile;
+import isofarm.config.TargetSpec;
+import isofarm.history.finding.Case;
+import isofarm.report.table.Formats;
+import isofarm.shrinker.retest.Retest;
+import isofarm.shrinker.retest.RetestResult;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code isofarm bisect}. Git would take the usual exit codes 2 and 3 for a bad commit. */
+@Command(
+    description = "Judge the present build by one case, as the command of `git bisect run`.",
+    footer =
+        "%nExit codes: 0 good, 1 bad, 125 the build does not start or is inconclusive, 128 an error that ends the bisection.",
+    exitCodeOnInvalidInput = BisectCommand.ABORT)
+public final class BisectCommand implements Callable<Integer> {
+  static final int ABORT = 128;
+  private static final int GOOD = 0;
+  private static final int BAD = 1;
+  private static final int SKIP = 125;
+
+  @Mixin private final CaseArgument caseArgument = new CaseArgument();
+
+  @Option(
+      names = "--campaign",
+      paramLabel = "CAMPAIGN",
+      required = true,
+      description = "The campaign that names the present build.")
+  private Path campaignFile = Path.of("");
+
+  @Option(
+      names = "--build",
+      paramLabel = "COMMAND",
+      description = "A shell command that builds the target first. Its failure skips the commit.")
+  private @Nullable String buildCommand;
+
+  @Mixin private final SlotsOption slots = new SlotsOption();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Case stored = caseArgument.loadCase();
+    RetestResult result;
+    try {
+      buildTarget();
+      TargetSpec spec = CampaignFile.readCampaign(campaignFile).target();
+      try (LocalTarget target = LocalTarget.openTemporary(spec, slots.count, 0)) {
+        result = Retest.retestCase(stored, target.getReplayer(), null);
+      }
+    } catch (InvalidInputException | InconclusiveException e) {
+      return reportVerdict("skip", String.valueOf(e.getMessage()), SKIP);
+    }
+    String reason = result.reason() + " (" + Formats.formatReplays(result.stored()) + " replays)";
+    return switch (result.verdict()) {
+      case STILL_FAILING -> reportVerdict("bad", reason, BAD);
+      case ABSENT, FIXED -> reportVerdict("good", "absent in " + result.stored().runs() + " replays", GOOD);
+      case INCONCLUSIVE -> reportVerdict("skip", reason, SKIP);
+    };
+  }
+
+  private void buildTarget() throws IOException, InterruptedException {
+    if (buildCommand != null) {
+      int exitCode = new ProcessBuilder("sh", "-c", buildCommand).inheritIO().start().waitFor();
+      if (exitCode != 0) {
+        throw new InconclusiveException("--build exited with code " + exitCode);
+      }
+    }
+  }
+
+  private static int reportVerdict(String verdict, String reason, int exitCode) {
+    System.out.println(verdict + ": " + escapeLog(reason));
+    return exitCode;
+  }
+}

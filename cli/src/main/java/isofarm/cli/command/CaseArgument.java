@@ -1,0 +1,62 @@
+package isofarm.cli.command;
+
+import isofarm.api.CoordinatorClient;
+import isofarm.api.campaign.CampaignDefinition;
+import isofarm.base.InputFiles;
+import isofarm.config.TargetSpec;
+import isofarm.coordinator.setup.Role;
+import isofarm.history.finding.Case;
+import isofarm.history.format.CaseFormat;
+import isofarm.history.format.FindingFormat;
+import isofarm.target.bundle.BundleUnpacker;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** A case or a finding, given as a file or by its id on a cluster. */
+final class CaseArgument {
+  private static final Pattern ID_FORMAT = Pattern.compile("c\\d+-\\p{XDigit}+");
+
+  @Parameters(
+      paramLabel = "CASE",
+      description = "A case file, a finding file, or the id of either on the cluster of --config.")
+  private String text = "";
+
+  @Mixin private ClusterOptions cluster = new ClusterOptions();
+
+  boolean isId() {
+    return ID_FORMAT.matcher(text).matches() && !Files.exists(Path.of(text));
+  }
+
+  /** Returns a finding as a case without a replay series. */
+  Case loadCase() throws IOException, InterruptedException {
+    if (isId()) {
+      return cluster.openClient(Role.READ).getRetestCase(text, /* retained= */ false);
+    }
+    Path file = Path.of(text);
+    return InputFiles.readFile(file, () -> decodeFile(Files.readAllBytes(file)));
+  }
+
+  /** Returns the target that was submitted with the id's campaign. */
+  TargetSpec fetchTarget(Path bundleDirectory) throws IOException, InterruptedException {
+    CoordinatorClient client = cluster.openClient(Role.READ);
+    CampaignDefinition definition = client.getDefinition(text.substring(0, text.indexOf('-')));
+    if (definition.bundleHash() == null) {
+      return definition.campaign().target();
+    }
+    Path archive = bundleDirectory.resolve("bundle.tar.zst");
+    client.downloadBundle(definition.bundleHash(), archive);
+    Path content = bundleDirectory.resolve("content");
+    BundleUnpacker.unpackArchive(archive, content);
+    return definition.campaign().target().withUnpackedBundle(content);
+  }
+
+  private static Case decodeFile(byte[] content) {
+    return FindingFormat.hasFindingMagic(content)
+        ? Case.forPendingFinding("", "", FindingFormat.decodeFinding(content), "")
+        : CaseFormat.decodeCase(content);
+  }
+}
