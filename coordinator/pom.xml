@@ -36,13 +36,6 @@
       <version>1.18.0</version>
     </dependency>
     <dependency>
-      <groupId>isofarm</groupId>
-      <artifactId>isofarm-report</artifactId>
-      <version>${project.version}</version>
-      <type>test-jar</type>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
       <groupId>org.seleniumhq.selenium</groupId>
       <artifactId>selenium-chrome-driver</artifactId>
       <scope>test</scope>
@@ -68,4 +61,24 @@
       </plugin>
     </plugins>
   </build>
+  <profiles>
+    <!-- A build that compiles no tests has no test jar. -->
+    <profile>
+      <id>test-dependencies</id>
+      <activation>
+        <property>
+          <name>!maven.test.skip</name>
+        </property>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>isofarm</groupId>
+          <artifactId>isofarm-report</artifactId>
+          <version>${project.version}</version>
+          <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
+  </profiles>
 </project>

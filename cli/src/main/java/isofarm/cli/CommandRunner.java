@@ -1,6 +1,5 @@
 package isofarm.cli;
 
-import java.util.List;
 import isofarm.api.ApiException;
 import isofarm.base.Durations;
 import isofarm.base.InconclusiveException;
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
@@ -31,7 +31,9 @@ public final class CommandRunner {
         .registerConverter(IsolationLevel.class, adaptParser(IsolationLevel::parseName))
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
-        .setParameterExceptionHandler((exception, unusedArguments) -> mapExitCode(exception.getCommandLine(), reportUsageError(exception)))
+        .setParameterExceptionHandler(
+            (exception, unusedArguments) ->
+                mapExitCode(exception.getCommandLine(), reportUsageError(exception)))
         .setExecutionExceptionHandler(
             (exception, command, unusedResult) -> mapExitCode(command, reportFailure(exception)));
     try {

@@ -1,7 +1,7 @@
 package isofarm.cli;
 
-import isofarm.cli.command.BisectCommand;
 import isofarm.cli.command.AdminCommand;
+import isofarm.cli.command.BisectCommand;
 import isofarm.cli.command.CancelCommand;
 import isofarm.cli.command.CheckCommand;
 import isofarm.cli.command.CoordinatorCommand;

@@ -176,6 +176,30 @@ class NightlyIT {
   }
 
   @Test
+  void newGroupIsBackdatedAndReplaysWithoutTheSubmittersFiles() throws Exception {
+    for (String arguments : List.of("", "--unknown-option", "--bug lost-update")) {
+      client.cancelCampaign(runCommand(0, "submit", writeCampaign("nightly", arguments, "")));
+    }
+    Path campaign = writeCampaign("nightly", "--bug lost-update", "duration: 0s");
+    String caseId = uploadFinding(runCommand(0, "submit", campaign), "lost update", LOST_UPDATE);
+    startWorker();
+    runCommand(1, "submit", "--attach", "nightly", "--out", "out");
+
+    assertThat(listStatuses()).containsExactly("g1 new");
+    assertThat(findGroup("g1").firstBadBuild().campaignId()).isEqualTo("c3");
+    assertThat(findGroup("g1").lastGoodBuild().campaignId()).isEqualTo("c1");
+
+    assertThat(runCommand(0, "replay", caseId, "--campaign", writeCampaign("nightly", "", "")))
+        .contains("The build differs");
+    Files.delete(directory.resolve("dist/server"));
+    Files.delete(directory.resolve("dist"));
+    assertThat(runIsofarm(directory, "replay", "out/cases/" + caseId + ".json", "--yes").stderr())
+        .contains("this machine does not have", "--config");
+    assertThat(runCommand(1, "replay", caseId, "--config", "isofarm-cluster/read"))
+        .contains("reproduced");
+  }
+
+  @Test
   void pendingFindingCarriesOverAndRegressesWithoutBundle() throws Exception {
     hasBundle = false;
     String firstNight = runCommand(0, "submit", writeCampaign("nightly", "--bug lost-update", ""));

@@ -104,6 +104,27 @@ class RunIT {
   }
 
   @Test
+  void endedRunHasEditableGroupsAndCommandsForItsOwnDirectory() throws Exception {
+    Path campaign =
+        writeStandinCampaign(
+            directory, "--engine snapshot --bug lost-update", "snapshot-isolation");
+    runCampaign(campaign.getFileName(), "2s");
+    JsonNode published = listCases().get(0);
+    String groupId = published.get("group").asText();
+
+    IsofarmProcess.Result edit = runIsofarm(directory, "group", "mute", groupId, "--out", "out");
+
+    assertThat(edit.exitCode()).as(edit.stderr()).isZero();
+    String page =
+        Files.readString(directory.resolve("out/pages/" + published.get("id").asText() + ".html"));
+    assertThat(page).contains("badge muted");
+    String command = page.replaceFirst("(?s).*<code>([^<]* replay [^<]*)</code>.*", "$1");
+    try (var replay = new IsofarmProcess(Path.of("sh"), directory.resolve("out"), "-c", command)) {
+      assertThat(replay.waitForExit().stdout()).contains("reproduced");
+    }
+  }
+
+  @Test
   void fuzzesAgainAndLeavesNoSecretsAfterKill() throws Exception {
     Path campaign =
         writeStandinCampaign(

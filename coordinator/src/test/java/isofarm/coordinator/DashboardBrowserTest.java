@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.openqa.selenium.By.cssSelector;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import isofarm.api.campaign.GroupEdit;
 import isofarm.api.report.GroupSummary;
 import isofarm.api.work.TaskResult;
@@ -14,7 +15,6 @@ import isofarm.coordinator.setup.ClusterDirectory;
 import isofarm.coordinator.setup.Role;
 import isofarm.history.finding.Cause;
 import isofarm.report.Browsers;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;

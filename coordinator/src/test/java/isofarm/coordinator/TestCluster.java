@@ -1,12 +1,5 @@
 package isofarm.coordinator;
 
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.util.List;
-import java.util.stream.Stream;
-import isofarm.replication.tls.TlsFiles;
 import static org.awaitility.Awaitility.await;
 
 import isofarm.api.CoordinatorClient;
@@ -26,13 +19,20 @@ import isofarm.coordinator.setup.ClusterDirectory;
 import isofarm.coordinator.setup.ClusterInitializer;
 import isofarm.coordinator.setup.Role;
 import isofarm.replication.ReplicaTuning;
+import isofarm.replication.tls.TlsFiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** Real replicas and HTTP servers in this process, on loopback ports that the system assigns. */
 final class TestCluster implements AutoCloseable {

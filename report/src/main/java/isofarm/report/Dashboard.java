@@ -52,7 +52,9 @@ public final class Dashboard {
       return Content.forPath(fullPath, pages.renderCluster(source.getStatus()).getBytes(UTF_8));
     }
     String[] parts = fullPath.split("/", 3);
-    if (parts.length < 2 || parts[1].equals(ReportPaths.INDEX) || !parts[0].equals(ReportPaths.CAMPAIGNS_DIRECTORY)) {
+    if (parts.length < 2
+        || parts[1].equals(ReportPaths.INDEX)
+        || !parts[0].equals(ReportPaths.CAMPAIGNS_DIRECTORY)) {
       throw new ApiException(ErrorCode.NOT_FOUND, "the dashboard has no page " + path);
     }
     CampaignReport report = source.getReport(parts[1]);
@@ -66,11 +68,12 @@ public final class Dashboard {
         return Content.forPath(file.path(), file.renderer().renderContent());
       }
     }
-    return locateMovedFile(report.summary().id(), parts[2]);
+    return locateMovedFile(report, parts[2]);
   }
 
   /** A campaign's name moves on every night, and a pending finding becomes a case. */
-  private Redirect locateMovedFile(String campaignId, String path) {
+  private Redirect locateMovedFile(CampaignReport report, String path) throws InterruptedException {
+    String campaignId = report.summary().id();
     Matcher finding = FINDING_FILE.matcher(path);
     if (finding.matches()) {
       String id = finding.group("id");
@@ -78,10 +81,17 @@ public final class Dashboard {
         return redirectTo(finding.group("campaign"), path);
       }
       if (path.equals(ReportPaths.getPendingPage(id))) {
-        return redirectTo(campaignId, ReportPaths.getCasePage(id));
+        return redirectTo(campaignId, locateFinding(report, id));
       }
     }
     throw new ApiException(ErrorCode.NOT_FOUND, "campaign " + campaignId + " has no file " + path);
+  }
+
+  /** A duplicate has no page of its own. */
+  private String locateFinding(CampaignReport report, String id) throws InterruptedException {
+    return report.cases().stream().anyMatch(published -> published.id().equals(id))
+        ? ReportPaths.getCasePage(id)
+        : ReportPaths.getGroupPage(source.getRetestCase(id, /* retained= */ false).group());
   }
 
   private static Redirect redirectTo(String campaignId, String path) {

@@ -1,7 +1,7 @@
 package isofarm.report;
 
-import isofarm.report.html.Pages;
 import isofarm.report.ci.FailOn;
+import isofarm.report.html.Pages;
 import isofarm.report.table.ReplayCommand;
 import java.util.List;
 

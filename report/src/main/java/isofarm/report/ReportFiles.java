@@ -1,7 +1,7 @@
 package isofarm.report;
 
 import static java.util.Objects.requireNonNull;
-import isofarm.report.table.Fact;
+
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.CampaignSummary;
 import isofarm.api.report.CaseSummary;
@@ -22,7 +22,7 @@ import isofarm.report.export.ExportFormat;
 import isofarm.report.html.CampaignView;
 import isofarm.report.html.CaseView;
 import isofarm.report.html.CaseViews;
-import isofarm.report.html.Pages;
+import isofarm.report.table.Fact;
 import isofarm.report.table.GroupRow;
 import isofarm.report.table.ReportPaths;
 import isofarm.report.text.CaseText;
@@ -136,7 +136,11 @@ final class ReportFiles {
   /** Omits the counts of a group, which change at every poll of a running campaign. */
   private Object computePageVersion(GroupRow row) {
     return List.of(
-        row.group().id(), row.describeStatus(), row.group().note(), row.listFacts(), includesHistories);
+        row.group().id(),
+        row.describeStatus(),
+        row.group().note(),
+        row.listFacts(),
+        includesHistories);
   }
 
   private void addPendingFiles(FindingSummary finding, GroupRow row) {
@@ -156,7 +160,9 @@ final class ReportFiles {
             () ->
                 renderPage(
                     views.viewFinding(
-                        finding, row, context.schedules().findShortSchedule(finding).orElse(null)))));
+                        finding,
+                        row,
+                        context.schedules().findShortSchedule(finding).orElse(null)))));
   }
 
   private void addHistory(String findingId) {
@@ -213,7 +219,9 @@ final class ReportFiles {
       CaseSummary best = row.findBestCase().orElseThrow();
       bestCases.add(views.viewCase(context.schedules().getCase(best), best, row));
     }
-    return context.pages().renderCampaign(new CampaignView(report, verdict, bestCases, includesHistories));
+    return context
+        .pages()
+        .renderCampaign(new CampaignView(report, verdict, bestCases, includesHistories));
   }
 
   private Map<String, String> renderCaseTexts() throws IOException, InterruptedException {

@@ -1,7 +1,5 @@
 package isofarm.report;
 
-import isofarm.report.html.Pages;
-import isofarm.report.html.PageMode;
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.ReportSource;
 import isofarm.base.DurableFiles;
@@ -9,6 +7,8 @@ import isofarm.base.InconclusiveException;
 import isofarm.base.InputFiles;
 import isofarm.base.InvalidInputException;
 import isofarm.report.ci.FailOn;
+import isofarm.report.html.PageMode;
+import isofarm.report.html.Pages;
 import isofarm.report.table.ReplayCommand;
 import isofarm.report.table.ReportPaths;
 import java.io.IOException;
@@ -34,7 +34,11 @@ public final class ReportWriter {
     this.source = source;
     this.directory = directory.toAbsolutePath().normalize();
     this.context =
-        new ReportContext(new ScheduleCache(source), replayCommand, List.copyOf(failOn), new Pages(PageMode.STATIC));
+        new ReportContext(
+            new ScheduleCache(source),
+            replayCommand,
+            List.copyOf(failOn),
+            new Pages(PageMode.STATIC));
     checkDirectory(directory);
   }
 

@@ -1,15 +1,15 @@
 package isofarm.report;
 
-import isofarm.report.html.Pages;
-import isofarm.report.html.PageMode;
-import isofarm.api.ApiException;
-import isofarm.api.ErrorCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import isofarm.api.ApiException;
+import isofarm.api.ErrorCode;
 import isofarm.api.report.GroupStatus;
 import isofarm.api.report.TargetFailureSummary;
+import isofarm.report.html.PageMode;
+import isofarm.report.html.Pages;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -46,7 +46,7 @@ class DashboardTest {
   void everyLinkResolves() throws Exception {
     source.publishCase(Cases.createCase("a", Cases.LOST_UPDATE), GroupStatus.NEW, false);
     source.addRetest(Cases.createCase("old", Cases.WRITE_SKEW), GroupStatus.INCONCLUSIVE, null);
-    source.addPending(Cases.createCase("b", Cases.WRITE_SKEW));
+    source.addPendingGroup(Cases.createCase("b", Cases.WRITE_SKEW), GroupStatus.NEW, false);
     source.targetFailures.add(new TargetFailureSummary(0, "exit status 139", 1, 7, "host", "log"));
 
     Set<String> visitedPaths = new HashSet<>();
@@ -78,7 +78,9 @@ class DashboardTest {
   @ParameterizedTest
   @ValueSource(strings = {"other", "campaigns/", "campaigns/nightly-1/cases/missing.json"})
   void unknownPathHasNoContent(String path) throws Exception {
-    assertThatThrownBy(() -> dashboard.renderPath(path, PAGES)).isInstanceOfSatisfying(ApiException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.NOT_FOUND));
+    assertThatThrownBy(() -> dashboard.renderPath(path, PAGES))
+        .isInstanceOfSatisfying(
+            ApiException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.NOT_FOUND));
   }
 
   @Test

@@ -78,7 +78,8 @@ public final class FakeSource implements ReportSource {
         List.of(new RetestSummary(storeCase(oldCase), false, result)));
   }
 
-  public FakeSource addPending(Case best) {
+  /** Adds a group whose only finding is pending. */
+  public FakeSource addPendingGroup(Case best, GroupStatus status, boolean muted) {
     CaseSummary summary = storeCase(best);
     pending.add(
         new FindingSummary(
@@ -97,12 +98,7 @@ public final class FakeSource implements ReportSource {
             new FindingTimes(null, Instant.EPOCH, null),
             null,
             null));
-    return this;
-  }
-
-  /** Adds a group whose only finding is pending. */
-  public FakeSource addPendingGroup(Case best, GroupStatus status, boolean muted) {
-    return addPending(best).addGroup(best, status, muted, List.of(), List.of());
+    return addGroup(best, status, muted, List.of(), List.of());
   }
 
   private FakeSource addGroup(

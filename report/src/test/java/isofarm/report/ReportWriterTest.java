@@ -36,7 +36,8 @@ class ReportWriterTest {
   @BeforeEach
   void createWriter(@TempDir Path parent) {
     directory = parent.resolve("out");
-    ReplayCommand command = new ReplayCommand("isofarm", Path.of("out"), Path.of("/it's a/nightly.yaml"), false);
+    ReplayCommand command =
+        new ReplayCommand("isofarm", Path.of("out"), Path.of("/it's a/nightly.yaml"), false);
     writer = new ReportWriter(source, directory, command, List.of(FailOn.ANY));
   }
 
@@ -108,7 +109,7 @@ class ReportWriterTest {
 
   @Test
   void pendingFindingHasBestScheduleUntilPublished() throws Exception {
-    source.addPending(lostUpdate);
+    source.addPendingGroup(lostUpdate, GroupStatus.NEW, false);
     JsonNode report = updateReport();
     assertThat(report.get("cases")).isEmpty();
     assertThat(report.at("/pending/0/steps")).hasSize(8);
@@ -135,7 +136,9 @@ class ReportWriterTest {
     assertThat(Stream.of("tests", "failures", "errors", "skipped").map(suite::getAttribute))
         .containsExactly("3", "1", "0", "1");
     assertThat(suite.getElementsByTagName("failure").item(0).getTextContent())
-        .contains("</pre><b/id=markup>\\x1b[2J", "isofarm replay cases/a.json --campaign '/it'\\''s a/nightly.yaml'");
+        .contains(
+            "</pre><b/id=markup>\\x1b[2J",
+            "isofarm replay cases/a.json --campaign '/it'\\''s a/nightly.yaml'");
   }
 
   @Test

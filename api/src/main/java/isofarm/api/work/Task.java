@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import isofarm.history.finding.Cause;
 import isofarm.history.run.RunParameters;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Task.Publish.class, name = "publish"),
   @JsonSubTypes.Type(value = Task.Replay.class, name = "replay"),
   @JsonSubTypes.Type(value = Task.Confirm.class, name = "confirm"),
-  @JsonSubTypes.Type(value = Task.Retest.class, name = "retest")
+  @JsonSubTypes.Type(value = Task.Retest.class, name = "retest"),
+  @JsonSubTypes.Type(value = Task.Backdate.class, name = "backdate")
 })
 public sealed interface Task {
   long taskId();
@@ -132,6 +134,24 @@ public sealed interface Task {
     @Override
     public Confirm withTaskId(long newTaskId) {
       return new Confirm(newTaskId, campaignId, findingId);
+    }
+  }
+
+  /**
+   * Replay a new group's case on earlier builds, until it is absent from one.
+   *
+   * @param earlierCampaignIds the campaigns of those builds, newest first
+   */
+  record Backdate(long taskId, String campaignId, String findingId, List<String> earlierCampaignIds)
+      implements FindingTask {
+    @Override
+    public String getJobId() {
+      return "backdate/" + findingId;
+    }
+
+    @Override
+    public Backdate withTaskId(long newTaskId) {
+      return new Backdate(newTaskId, campaignId, findingId, earlierCampaignIds);
     }
   }
 

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = TaskResult.NotReproduced.class, name = "not-reproduced"),
   @JsonSubTypes.Type(value = TaskResult.Replayed.class, name = "replayed"),
   @JsonSubTypes.Type(value = TaskResult.Retested.class, name = "retested"),
+  @JsonSubTypes.Type(value = TaskResult.Backdated.class, name = "backdated"),
   @JsonSubTypes.Type(value = TaskResult.Released.class, name = "released"),
   @JsonSubTypes.Type(value = TaskResult.Failed.class, name = "failed")
 })
@@ -82,6 +83,14 @@ public sealed interface TaskResult {
       ReplayCounts replays,
       @Nullable ReplayCounts controlReplays,
       @Nullable String findingId)
+      implements TaskResult {}
+
+  /**
+   * The result of a backdate task.
+   *
+   * @param lastGoodCampaignId null if the case is absent from none of the builds
+   */
+  record Backdated(@Nullable String lastGoodCampaignId, String firstBadCampaignId)
       implements TaskResult {}
 
   /** The worker returns the task unfinished, for example because it is shutting down. */

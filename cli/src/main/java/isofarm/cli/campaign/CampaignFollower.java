@@ -4,7 +4,6 @@ import isofarm.api.ApiException;
 import isofarm.api.CoordinatorClient;
 import isofarm.api.CoordinatorUnavailableException;
 import isofarm.api.report.CampaignReport;
-import isofarm.cli.Installation;
 import isofarm.report.ReportWriter;
 import isofarm.report.ci.FailOn;
 import isofarm.report.ci.ReportVerdict;

@@ -40,7 +40,9 @@ public record LocalReport(Path directory) {
   public String editGroup(String groupId, GroupEdit edit) throws IOException, InterruptedException {
     if (!LocalCluster.isStateDirectory(getStateDirectory())) {
       throw new InvalidInputException(
-          "--out " + directory + " is not the output directory of `isofarm run`; to edit the groups of a cluster, pass --config");
+          "--out "
+              + directory
+              + " is not the output directory of `isofarm run`; to edit the groups of a cluster, pass --config");
     }
     Options options =
         Files.exists(getOptionsFile())

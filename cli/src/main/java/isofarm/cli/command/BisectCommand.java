@@ -64,7 +64,8 @@ public final class BisectCommand implements Callable<Integer> {
     String reason = result.reason() + " (" + Formats.formatReplays(result.stored()) + " replays)";
     return switch (result.verdict()) {
       case STILL_FAILING -> reportVerdict("bad", reason, BAD);
-      case ABSENT, FIXED -> reportVerdict("good", "absent in " + result.stored().runs() + " replays", GOOD);
+      case ABSENT, FIXED ->
+          reportVerdict("good", "absent in " + result.stored().runs() + " replays", GOOD);
       case INCONCLUSIVE -> reportVerdict("skip", reason, SKIP);
     };
   }

@@ -1,16 +1,16 @@
 package isofarm.cli.command;
 
-import isofarm.cli.campaign.LocalReport;
-import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
 import isofarm.api.campaign.GroupEdit;
 import isofarm.cli.ExitCodes;
+import isofarm.cli.campaign.LocalReport;
 import isofarm.coordinator.setup.Role;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code isofarm group}. Each subcommand prints the id of the resulting group. */

@@ -1,11 +1,10 @@
 package isofarm.cli.command;
 
-import isofarm.cli.TemporaryDirectory;
-import isofarm.history.finding.Case;
-import isofarm.history.finding.Finding;
 import static java.util.Objects.requireNonNullElse;
+
 import isofarm.base.InvalidInputException;
 import isofarm.cli.ExitCodes;
+import isofarm.cli.TemporaryDirectory;
 import isofarm.cli.replay.LocalTarget;
 import isofarm.cli.replay.ReplayOutput;
 import isofarm.cli.replay.SteppingReplayer;
@@ -13,7 +12,8 @@ import isofarm.cli.replay.Terminal;
 import isofarm.config.CampaignFile;
 import isofarm.config.TargetSpec;
 import isofarm.execution.replay.Replayer;
-import isofarm.history.proof.Failure;
+import isofarm.history.finding.Case;
+import isofarm.history.finding.Finding;
 import isofarm.shrinker.retest.ReplayReport;
 import isofarm.shrinker.retest.ReplayReport.Outcome;
 import isofarm.shrinker.retest.ReplaySeries;
@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** {@code isofarm replay}. */
 @Command(
@@ -90,9 +89,12 @@ public final class ReplayCaseCommand implements Callable<Integer> {
     try (TemporaryDirectory bundleDirectory = new TemporaryDirectory("isofarm-bundle");
         LocalTarget target = openTarget(selectTarget(stored, bundleDirectory.getPath()))) {
       report = replayCase(stored, target);
-      // Asking costs a process start, and an attached server is in the middle of a debugging session.
+      // Asking costs a process start, and an attached server is in the middle of a debugging
+      // session.
       build =
-          report.outcome() == Outcome.REPRODUCED || attachedAddress != null ? null : target.readBuild();
+          report.outcome() == Outcome.REPRODUCED || attachedAddress != null
+              ? null
+              : target.readBuild();
     }
     printReport(stored, report, build);
     if (report.outcome() == Outcome.REPRODUCED || !report.otherFailures().isEmpty()) {

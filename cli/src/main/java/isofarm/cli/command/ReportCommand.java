@@ -13,7 +13,6 @@ import isofarm.report.table.ReportPaths;
 import isofarm.report.text.ReportText;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

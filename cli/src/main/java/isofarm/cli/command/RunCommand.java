@@ -1,6 +1,5 @@
 package isofarm.cli.command;
 
-import isofarm.cli.campaign.LocalReport;
 import isofarm.api.CoordinatorClient;
 import isofarm.api.campaign.Submission;
 import isofarm.api.report.CampaignSummary;
@@ -9,6 +8,7 @@ import isofarm.cli.campaign.BundleUpload;
 import isofarm.cli.campaign.CampaignFollower;
 import isofarm.cli.campaign.Demonstration;
 import isofarm.cli.campaign.LocalCluster;
+import isofarm.cli.campaign.LocalReport;
 import isofarm.cli.campaign.WorkerLayout;
 import isofarm.config.Campaign;
 import isofarm.report.ReportWriter;
@@ -17,7 +17,6 @@ import java.nio.file.Path;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
-import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.concurrent.Callable;

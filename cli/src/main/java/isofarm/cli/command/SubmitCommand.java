@@ -1,7 +1,5 @@
 package isofarm.cli.command;
 
-import isofarm.cli.Installation;
-import isofarm.report.table.ReplayCommand;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -10,14 +8,15 @@ import isofarm.api.campaign.Submission;
 import isofarm.api.report.CampaignSummary;
 import isofarm.base.InvalidInputException;
 import isofarm.cli.ExitCodes;
+import isofarm.cli.Installation;
 import isofarm.cli.campaign.BundleUpload;
 import isofarm.cli.campaign.CampaignFollower;
 import isofarm.config.Campaign;
 import isofarm.coordinator.setup.Role;
 import isofarm.report.ReportWriter;
+import isofarm.report.table.ReplayCommand;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -81,8 +80,7 @@ public final class SubmitCommand implements Callable<Integer> {
     }
     if (campaignFile == null) {
       CoordinatorClient client = clusterOptions.openClient(Role.READ);
-      return followCampaign(
-          client, client.getReport(requireNonNull(attachedId)).summary().id());
+      return followCampaign(client, client.getReport(requireNonNull(attachedId)).summary().id());
     }
     if (outputDirectory != null && !isWaiting) {
       throw new InvalidInputException("--out needs --wait, without which no report is written");
@@ -129,14 +127,17 @@ public final class SubmitCommand implements Callable<Integer> {
             key, campaign, campaignOptions.chooseBaseSeed(), bundleHash, isQueued, false));
   }
 
-  private int followCampaign(
-      CoordinatorClient client, String campaignId)
+  private int followCampaign(CoordinatorClient client, String campaignId)
       throws IOException, InterruptedException {
     Path directory =
         outputDirectory != null
             ? outputDirectory
             : OutputDirectory.DEFAULT_PARENT.resolve(campaignId);
     return new CampaignFollower(client, () -> {})
-        .followCampaign(campaignId, directory, new ReplayCommand(Installation.getProgramName(), directory, campaignFile, true), failOn.getRules());
+        .followCampaign(
+            campaignId,
+            directory,
+            new ReplayCommand(Installation.getProgramName(), directory, campaignFile, true),
+            failOn.getRules());
   }
 }

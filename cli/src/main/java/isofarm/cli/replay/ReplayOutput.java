@@ -1,12 +1,11 @@
 package isofarm.cli.replay;
 
-import isofarm.history.finding.Case;
-import org.jspecify.annotations.Nullable;
 import static isofarm.report.table.ControlCharacters.escapeLine;
 import static isofarm.report.table.ControlCharacters.escapeLog;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import isofarm.base.Json;
+import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.proof.Failure;
 import isofarm.history.step.Step;
@@ -19,6 +18,7 @@ import isofarm.shrinker.retest.ReplayReport.Run;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The text and JSON forms of the result of {@code replay}. Steps are numbered from 1 in text. */
 public final class ReplayOutput {

@@ -1,6 +1,5 @@
 package isofarm.coordinator.http;
 
-import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.javalin.http.Context;
@@ -11,6 +10,7 @@ import isofarm.coordinator.setup.ClusterDirectory;
 import isofarm.coordinator.setup.Role;
 import isofarm.replication.BlobHash;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.security.MessageDigest;
 import java.util.EnumMap;
 import java.util.Map;
@@ -73,7 +73,8 @@ public final class Authenticator {
 
   Optional<Role> findSessionRole(String sessionKey) {
     return tokens.keySet().stream()
-        .filter(role -> role.includesRole(Role.READ) && areEqual(sessionKey, computeSessionKey(role)))
+        .filter(
+            role -> role.includesRole(Role.READ) && areEqual(sessionKey, computeSessionKey(role)))
         .findFirst();
   }
 

@@ -68,7 +68,8 @@ final class DashboardRoutes {
     } catch (CoordinatorUnavailableException e) {
       context.status(HttpStatus.SERVICE_UNAVAILABLE);
       context.html(
-          pages.renderError(String.valueOf(e.getMessage()), Dashboard.MOUNT, client.probeReplicas()));
+          pages.renderError(
+              String.valueOf(e.getMessage()), Dashboard.MOUNT, client.probeReplicas()));
     } catch (ApiException e) {
       context.status(e.getCode().getHttpStatus());
       context.html(pages.renderError(String.valueOf(e.getMessage()), Dashboard.MOUNT, List.of()));
@@ -125,7 +126,8 @@ final class DashboardRoutes {
   }
 
   private void logIn(Context context, String token) {
-    Optional<Role> role = authenticator.findRole(token).filter(each -> each.includesRole(Role.READ));
+    Optional<Role> role =
+        authenticator.findRole(token).filter(each -> each.includesRole(Role.READ));
     if (role.isPresent()) {
       setCookie(context, authenticator.computeSessionKey(role.get()), COOKIE_LIFETIME);
     } else {

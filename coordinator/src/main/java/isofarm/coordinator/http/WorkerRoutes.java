@@ -27,6 +27,9 @@ import java.util.Set;
 final class WorkerRoutes {
   private static final Set<Role> ROLES = Set.of(Role.WORKER);
 
+  /** A developer fetches a build to replay a case on it. */
+  private static final Set<Role> BUILD_ROLES = Set.of(Role.WORKER, Role.READ);
+
   /** A body up to this size needs no admission unless its route blocks. */
   private static final long MAX_UNLIMITED_BYTES = 64 << 10;
 
@@ -46,8 +49,8 @@ final class WorkerRoutes {
     addTaskRoutes();
     addFindingRoutes();
 
-    router.addLeaderRoute(GET, "/v1/campaigns/{id}/definition", ROLES, this::getDefinition);
-    router.addLeaderRoute(GET, "/v1/bundles/{hash}/content", Set.of(Role.WORKER, Role.READ), this::downloadBundle);
+    router.addLeaderRoute(GET, "/v1/campaigns/{id}/definition", BUILD_ROLES, this::getDefinition);
+    router.addLeaderRoute(GET, "/v1/bundles/{hash}/content", BUILD_ROLES, this::downloadBundle);
   }
 
   private void addTaskRoutes() {

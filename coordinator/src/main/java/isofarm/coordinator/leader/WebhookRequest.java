@@ -20,7 +20,8 @@ final class WebhookRequest {
   private static final Pattern DISCORD_PATH =
       Pattern.compile("/api(/v\\d+)?/webhooks/\\d+/[\\w-]+/?$");
   private static final Pattern GOOGLE_CHAT_PATH = Pattern.compile("/v1/spaces/[^/]+/messages$");
-  private static final Pattern TEAMS_PATH = Pattern.compile("/workflows/[^/]+/triggers/|/webhookb2/");
+  private static final Pattern TEAMS_PATH =
+      Pattern.compile("/workflows/[^/]+/triggers/|/webhookb2/");
 
   /** Discord refuses more than 2,000 characters, escapes and the link included. */
   private static final int MAX_TEXT_LENGTH = 800;
@@ -69,7 +70,8 @@ final class WebhookRequest {
 
   /** Unlike a TextBlock, a TextRun does not interpret Markdown. */
   private static ObjectNode formatAdaptiveCard(String text, URI link) {
-    ObjectNode card = Json.MAPPER.createObjectNode().put("type", "AdaptiveCard").put("version", "1.2");
+    ObjectNode card =
+        Json.MAPPER.createObjectNode().put("type", "AdaptiveCard").put("version", "1.2");
     ObjectNode block = card.putArray("body").addObject().put("type", "RichTextBlock");
     block.putArray("inlines").addObject().put("type", "TextRun").put("text", text);
     ObjectNode action = card.putArray("actions").addObject().put("type", "Action.OpenUrl");

@@ -1,12 +1,11 @@
 package isofarm.coordinator.leader;
 
-import isofarm.report.Dashboard;
-import isofarm.report.table.ReportPaths;
 import isofarm.api.campaign.Submission;
-import isofarm.base.Json;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.state.Notification;
 import isofarm.coordinator.state.StateView;
+import isofarm.report.Dashboard;
+import isofarm.report.table.ReportPaths;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -54,7 +53,8 @@ final class WebhookSender {
             long retryNanos = now + TimeUnit.SECONDS.toNanos(1L << (number - 1));
             attempts.put(
                 groupId,
-                new Attempt(number, retryNanos, sendNotification(groupId, notification, number, endpoint)));
+                new Attempt(
+                    number, retryNanos, sendNotification(groupId, notification, number, endpoint)));
           }
         });
   }

@@ -132,6 +132,12 @@ final class Backlog {
         entries.add(new Entry(task, Priority.LABEL, job));
       }
     }
+    for (Task task : Backdating.listTasks(state, campaign)) {
+      JobRecord job = campaign.getJob(task.getJobId());
+      if (!hasFailed(job)) {
+        entries.add(new Entry(task, Priority.RETEST, job));
+      }
+    }
     if (campaign.resumed) {
       entries.replaceAll(Entry::promoteForResumption);
     }

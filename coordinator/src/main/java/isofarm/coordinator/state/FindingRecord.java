@@ -56,6 +56,9 @@ final class FindingRecord {
   /** A schedule with {@link #cause}, if 1-minimality gave the case another cause. */
   @Nullable CaseRef retained;
 
+  /** What {@link #publishedCase} showed on earlier builds. */
+  TaskResult.@Nullable Backdated backdating;
+
   /** The group that a split or the migration chose, which overrides that of the cause. */
   @Nullable String assignedGroupId;
 

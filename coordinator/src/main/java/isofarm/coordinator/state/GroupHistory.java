@@ -3,6 +3,7 @@ package isofarm.coordinator.state;
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.report.BuildSummary;
 import isofarm.api.report.GroupStatus;
+import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -122,7 +124,18 @@ final class GroupHistory {
         return new RegressionRange(column.campaign().getBuild(), firstBad.getBuild());
       }
     }
-    return new RegressionRange(null, getFirstCampaign().getBuild());
+    TaskResult.Backdated range =
+        columns.firstEntry().getValue().findings().stream()
+            .map(finding -> finding.backdating)
+            .filter(Objects::nonNull)
+            .min(
+                Comparator.comparingInt(
+                    each -> CampaignRecord.parseIndex(each.firstBadCampaignId())))
+            .orElse(new TaskResult.Backdated(null, getFirstCampaign().getId()));
+    String lastGoodId = range.lastGoodCampaignId();
+    return new RegressionRange(
+        lastGoodId == null ? null : matrix.getBuild(lastGoodId),
+        matrix.getBuild(range.firstBadCampaignId()));
   }
 
   /** A regression needs only an absence before it, with or without a control. */

@@ -105,6 +105,10 @@ final class ResultRules {
     } else if (task instanceof Task.Confirm confirm
         && plain instanceof TaskResult.Replayed replayed) {
       state.getFinding(confirm.findingId()).confirmation = replayed;
+    } else if (task instanceof Task.Backdate backdate
+        && plain instanceof TaskResult.Backdated backdated
+        && Backdating.isResultOf(backdate, backdated)) {
+      state.getFinding(backdate.findingId()).backdating = backdated;
     } else if (task instanceof Task.Retest retest
         && plain instanceof TaskResult.Retested retested) {
       RetestRules.recordRetest(state, retest, retested);

@@ -1,5 +1,6 @@
 package isofarm.coordinator.state;
 
+import isofarm.api.report.BuildSummary;
 import isofarm.api.work.Task;
 import isofarm.api.work.Verdict;
 import isofarm.history.proof.TargetFailure;
@@ -42,6 +43,10 @@ final class VerdictMatrix {
 
   Collection<GroupHistory> listGroups() {
     return groups.values();
+  }
+
+  BuildSummary getBuild(String campaignId) {
+    return state.getCampaign(campaignId).getBuild();
   }
 
   String getGroupId(FindingRecord finding) {

@@ -93,7 +93,8 @@ class WebhookRequestTest {
         });
     mock.start();
     try {
-      URI url = URI.create("http://" + userInfo + "127.0.0.1:" + mock.getAddress().getPort() + path);
+      URI url =
+          URI.create("http://" + userInfo + "127.0.0.1:" + mock.getAddress().getPort() + path);
       var payload =
           new Notification.Payload(
               "new-group", TEXT, "nightly", "c1", "b", "g1", "c1-ab", "crash", Label.CONFIRMED);

@@ -144,6 +144,9 @@ class StateSimulationTest {
     Cause cause = FarmDriver.createCause("key" + random.nextInt(3), "variant" + random.nextInt(3));
     if (task instanceof Task.Fuzz) {
       return FarmDriver.SEED_OUTCOME;
+    } else if (task instanceof Task.Backdate backdate) {
+      return new Outcome.Plain(
+          new TaskResult.Backdated(backdate.earlierCampaignIds().get(0), task.campaignId()));
     } else if (task instanceof Task.Confirm) {
       return new Outcome.Plain(new TaskResult.Replayed(Label.CONFIRMED, replays));
     } else if (task instanceof Task.Retest) {

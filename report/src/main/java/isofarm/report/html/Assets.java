@@ -9,7 +9,8 @@ import java.util.Base64;
 
 /** The style sheet and the script that every page embeds. */
 public final class Assets {
-  private static final String SCRIPT = Resources.readText(Assets.class, "page.js") + Resources.readText(Assets.class, "live.js");
+  private static final String SCRIPT =
+      Resources.readText(Assets.class, "page.js") + Resources.readText(Assets.class, "live.js");
 
   public static final String SCRIPT_ELEMENT = "<script>" + SCRIPT + "</script>";
   public static final String STYLE_ELEMENT =

@@ -32,9 +32,7 @@ public final class CaseViews {
         summary.id(),
         row.group(),
         row.group().title(),
-        List.of(
-            row.describeStatus(),
-            summary.label().toString()),
+        List.of(row.describeStatus(), summary.label().toString()),
         "Case "
             + summary.id()
             + " of group "
@@ -54,7 +52,8 @@ public final class CaseViews {
         shownCase.targetLog());
   }
 
-  public CaseView viewFinding(FindingSummary finding, GroupRow row, @Nullable Counterexample bestSchedule) {
+  public CaseView viewFinding(
+      FindingSummary finding, GroupRow row, @Nullable Counterexample bestSchedule) {
     String bestFile = ReportPaths.getPendingFile(finding.id());
     return new CaseView(
         finding.id(),

@@ -47,7 +47,8 @@ public record ReplayCommand(
     }
     if (hasCluster) {
       commands.add(
-          new Fact("Anywhere, with ISOFARM_CONFIG set", formatCommand(INSTALLED_PROGRAM, id, null)));
+          new Fact(
+              "Anywhere, with ISOFARM_CONFIG set", formatCommand(INSTALLED_PROGRAM, id, null)));
     }
     return commands;
   }
@@ -59,7 +60,9 @@ public record ReplayCommand(
   private static String formatCommand(String program, String subject, @Nullable Path campaignFile) {
     return Stream.concat(
             Stream.of(program, "replay", subject),
-            campaignFile == null ? Stream.empty() : Stream.of("--campaign", campaignFile.toString()))
+            campaignFile == null
+                ? Stream.empty()
+                : Stream.of("--campaign", campaignFile.toString()))
         .map(ReplayCommand::quoteWord)
         .collect(joining(" "));
   }

@@ -1,6 +1,5 @@
 package isofarm.report.text;
 
-import isofarm.report.table.Cell;
 import static isofarm.report.table.ControlCharacters.escapeLine;
 
 import isofarm.report.table.Table;

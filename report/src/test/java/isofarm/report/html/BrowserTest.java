@@ -1,6 +1,5 @@
 package isofarm.report.html;
 
-import isofarm.report.Browsers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.openqa.selenium.By.cssSelector;
@@ -8,9 +7,9 @@ import static org.openqa.selenium.By.cssSelector;
 import isofarm.api.report.GroupStatus;
 import isofarm.api.report.TargetFailureSummary;
 import isofarm.config.Protocol;
+import isofarm.report.Browsers;
 import isofarm.report.Cases;
 import isofarm.report.FakeSource;
-import isofarm.report.Programs;
 import isofarm.report.ReportWriter;
 import isofarm.report.ci.FailOn;
 import isofarm.report.table.ReplayCommand;
@@ -23,10 +22,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
-import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.chromium.ChromiumDriver;
 import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogType;
@@ -76,7 +72,7 @@ class BrowserTest {
     source.publishCase(Cases.createCase("b", Cases.WRITE_SKEW), GroupStatus.NEW, false);
     openReport();
 
-    assertThat(getTexts("table[aria-label=Groups] td:first-child"))
+    assertThat(getTexts("table[aria-label=Groups] tr:not(.detail) td:first-child"))
         .containsExactly("new", "still-failing");
     browser.findElement(By.linkText("b")).click();
     assertThat(getTexts("h3")).containsExactly("write-skew");
@@ -138,7 +134,8 @@ class BrowserTest {
   void clusterPageListsLostWorkerFirstOf400() throws Exception {
     Path page =
         Files.writeString(
-            directory.resolve("cluster.html"), new Pages(PageMode.STATIC).renderCluster(source.getStatus()));
+            directory.resolve("cluster.html"),
+            new Pages(PageMode.STATIC).renderCluster(source.getStatus()));
     browser.get(page.toUri().toString());
 
     assertThat(browser.findElements(cssSelector(".workers span"))).hasSize(400);
@@ -147,7 +144,11 @@ class BrowserTest {
   }
 
   private void openReport() throws Exception {
-    new ReportWriter(source, directory, new ReplayCommand("isofarm", directory, null, false), List.of(FailOn.ANY))
+    new ReportWriter(
+            source,
+            directory,
+            new ReplayCommand("isofarm", directory, null, false),
+            List.of(FailOn.ANY))
         .downloadReport(FakeSource.CAMPAIGN_ID);
     browser.get(directory.resolve("index.html").toUri().toString());
   }

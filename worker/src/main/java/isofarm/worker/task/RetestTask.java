@@ -17,7 +17,6 @@ import isofarm.worker.build.SlotInstances;
 import isofarm.worker.replay.SpreadReplayer;
 import java.io.IOException;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Replays an earlier campaign's schedule on the build of {@code instances}. */
 record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) {
@@ -26,7 +25,9 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
     Case stored =
         runner.link().awaitCall(api -> api.getRetestCase(task.findingId(), task.retained()));
     RetestResult result;
-    try (SpreadReplayer control = openControl(held)) {
+    String controlId = task.controlCampaignId();
+    try (SpreadReplayer control =
+        controlId == null ? null : runner.openOtherBuild(controlId, held)) {
       result = Retest.retestCase(stored, replayer, control);
     }
     Verdict verdict = convertVerdict(result);
@@ -37,18 +38,6 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
             : null;
     return new TaskResult.Retested(
         verdict, result.reason(), result.stored(), result.control(), findingId);
-  }
-
-  /** The control's replays stay on this slot, because replay jobs run on the task's own build. */
-  private @Nullable SpreadReplayer openControl(HeldTask held)
-      throws IOException, InterruptedException {
-    String controlId = task.controlCampaignId();
-    return controlId == null
-        ? null
-        : new SpreadReplayer(
-            runner.builds().getInstances(controlId)::replaySchedule,
-            runner.clock(),
-            held::recordProgress);
   }
 
   /** The coordinator judges the control's replays itself. */

@@ -44,11 +44,20 @@ public record TaskRunner(
         return findings.publishCase(publish);
       } else if (task instanceof Task.Confirm confirm) {
         return findings.confirmFinding(confirm);
+      } else if (task instanceof Task.Backdate backdate) {
+        return new BackdateTask(this, backdate).backdateCase(held);
       }
       return new RetestTask(this, (Task.Retest) task, instances).retestCase(replayer, held);
     } finally {
       held.forbidInterrupts();
     }
+  }
+
+  /** Its replays stay on this slot, because replay jobs run on their task's own build. */
+  SpreadReplayer openOtherBuild(String campaignId, HeldTask held)
+      throws IOException, InterruptedException {
+    return new SpreadReplayer(
+        builds.getInstances(campaignId)::replaySchedule, clock, held::recordProgress);
   }
 
   /** Runs a seed, and keeps its instance for the replays of the slot's next task. */
