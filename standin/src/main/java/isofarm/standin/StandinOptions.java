@@ -64,7 +64,7 @@ final class StandinOptions {
       if (node == 0 || peerPort == 0 || peers.isEmpty()) {
         throw new UsageException("--engine replicated needs --node, --peer-port and --peers");
       }
-      features.removeAll(List.of(Feature.LOCK, Feature.WAITS, Feature.RESET, Feature.YIELD));
+      features.removeAll(List.of(Feature.LOCK, Feature.WAITS, Feature.YIELD));
     } else if (node != 0 || peerPort != 0 || !peers.isEmpty()) {
       throw new UsageException("--node, --peer-port and --peers need --engine replicated");
     }

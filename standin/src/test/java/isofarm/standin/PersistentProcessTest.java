@@ -61,6 +61,8 @@ class PersistentProcessTest {
     }
     List<StandinProcess> nodes = List.of(startNode(1), startNode(2), startNode(3));
     RespClient client = nodes.get(2).openConnection();
+    commitStatement(client, "PUT", "z", "removed");
+    assertThat(client.executeRequest("RESET")).isEqualTo("+OK");
     commitStatement(client, "PUT", "x", LARGE_VALUE);
     nodes.get(0).close();
     commitStatement(client, "PUT", "y", "2");

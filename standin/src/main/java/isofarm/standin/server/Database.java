@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** An engine with its sessions. Its replies are a function of the order of requests. */
 public final class Database {
@@ -105,7 +106,8 @@ public final class Database {
     return new Reply.Array(pairs);
   }
 
-  Reply removeAllKeys() {
+  /** Returns the error reply if a transaction is open, and null otherwise. */
+  @Nullable Reply removeAllKeys() {
     for (Session session : sessions.values()) {
       Transaction transaction = session.getTransaction();
       if (transaction != null && !transaction.isFinished()) {
@@ -114,7 +116,7 @@ public final class Database {
       }
     }
     engine.removeAllKeys();
-    return Reply.Line.OK;
+    return null;
   }
 
   Reply runTask(String taskName) {

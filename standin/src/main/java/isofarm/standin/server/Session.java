@@ -50,6 +50,8 @@ public final class Session implements RequestHandler {
       continueStatement();
     } else if (command == Command.BEGIN) {
       replySink.sendReply(beginTransaction(request.get(1), declaresReadOnly(command, request)));
+    } else if (command == Command.RESET) {
+      removeAllKeys();
     } else if (command.statementKind != null) {
       startStatement(command.statementKind, request);
     } else {
@@ -75,12 +77,12 @@ public final class Session implements RequestHandler {
 
   private Reply executeControlCommand(Command command, String argument) {
     return switch (command) {
-      case PING -> new Reply.Line("+PONG");
+      case PING ->
+          database.engine.isReady() ? new Reply.Line("+PONG") : Reply.Line.ofError("starting");
       case BUILD -> new Reply.Bulk(database.buildIdentifier);
       case FEATURES -> database.listFeatures();
       case SESSION -> Reply.Line.ofInteger(sessionId);
       case WAITS -> database.listWaits();
-      case RESET -> database.removeAllKeys();
       case TASKS -> Reply.Array.ofStrings(database.engine.getTaskNames());
       case MAINTAIN ->
           transaction == null
@@ -109,6 +111,17 @@ public final class Session implements RequestHandler {
       transaction.declareReadOnly();
     }
     return Reply.Line.OK;
+  }
+
+  private void removeAllKeys() {
+    Reply refusal = database.removeAllKeys();
+    Transaction reset = refusal == null ? database.engine.beginRemoteReset(sessionId) : null;
+    if (reset == null) {
+      replySink.sendReply(refusal == null ? Reply.Line.OK : refusal);
+    } else {
+      transaction = reset;
+      startStatement(Statement.Kind.COMMIT, List.of());
+    }
   }
 
   private Reply enableYields(String argument) {
