@@ -31,6 +31,8 @@
     <module>report</module>
     <module>coordinator</module>
     <module>worker</module>
+    <module>examples/etcd-shim</module>
+    <module>examples/mongodb-shim</module>
     <module>examples/rocksdb-shim</module>
     <module>cli</module>
     <module>benchmarks</module>

@@ -25,7 +25,8 @@ public final class EtcdStore implements Store {
   private EtcdStore(EtcdClient client, String readMode) throws Exception {
     this.client = client;
     this.readMode = readMode;
-    version = retryCall(() -> client.postRequest("maintenance/status", Map.of())).get("version").asText();
+    version =
+        retryCall(() -> client.postRequest("maintenance/status", Map.of())).get("version").asText();
   }
 
   /** Listens only once the member serves clients, which it does after it has joined a quorum. */
@@ -61,11 +62,14 @@ public final class EtcdStore implements Store {
   /** The comparison keeps an attempt that timed out from deleting keys that are written later. */
   @Override
   public void removeAllKeys() throws Exception {
-    Map<String, ?> deletion = Map.of("request_delete_range", Map.of("key", KEY_PREFIX, "range_end", KEY_PREFIX_END));
+    Map<String, ?> deletion =
+        Map.of("request_delete_range", Map.of("key", KEY_PREFIX, "range_end", KEY_PREFIX_END));
     retryCall(
         () -> {
-          Map<String, ?> comparison = EtcdTransaction.requireUnchanged(KEY_PREFIX, KEY_PREFIX_END, readRevision());
-          Map<String, ?> request = Map.of("compare", List.of(comparison), "success", List.of(deletion));
+          Map<String, ?> comparison =
+              EtcdTransaction.requireUnchanged(KEY_PREFIX, KEY_PREFIX_END, readRevision());
+          Map<String, ?> request =
+              Map.of("compare", List.of(comparison), "success", List.of(deletion));
           if (!client.postRequest("kv/txn", request).path("succeeded").asBoolean()) {
             throw new IOException("a late commit changed a key");
           }
@@ -89,7 +93,10 @@ public final class EtcdStore implements Store {
   }
 
   private long readRevision() throws IOException {
-    return client.postRequest("kv/range", Map.of("key", KEY_PREFIX)).at("/header/revision").asLong();
+    return client
+        .postRequest("kv/range", Map.of("key", KEY_PREFIX))
+        .at("/header/revision")
+        .asLong();
   }
 
   private static <T> T retryCall(Callable<T> call) throws Exception {

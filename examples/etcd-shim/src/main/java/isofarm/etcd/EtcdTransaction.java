@@ -28,7 +28,8 @@ final class EtcdTransaction implements Transaction {
   private final List<Map<String, ?>> comparisons = new ArrayList<>();
 
   /** A null value deletes its key. */
-  private final SortedMap<byte[], byte @Nullable []> writes = new TreeMap<>(Arrays::compareUnsigned);
+  private final SortedMap<byte[], byte @Nullable []> writes =
+      new TreeMap<>(Arrays::compareUnsigned);
 
   /** 0, which means the latest, before the first read. */
   private long revision;
@@ -40,16 +41,29 @@ final class EtcdTransaction implements Transaction {
 
   /** Returns the condition that no stored key in the range was put after {@code revision}. */
   static Map<String, ?> requireUnchanged(byte[] start, byte[] end, long revision) {
-    return Map.of("key", start, "range_end", end, "target", "MOD", "result", "LESS", "mod_revision", revision + 1);
+    return Map.of(
+        "key",
+        start,
+        "range_end",
+        end,
+        "target",
+        "MOD",
+        "result",
+        "LESS",
+        "mod_revision",
+        revision + 1);
   }
 
   @Override
   public byte @Nullable [] getValue(byte[] key) throws IOException {
-    return writes.containsKey(key) ? writes.get(key) : readRange(key, concatenateBytes(key, new byte[1])).get(key);
+    return writes.containsKey(key)
+        ? writes.get(key)
+        : readRange(key, concatenateBytes(key, new byte[1])).get(key);
   }
 
   @Override
-  public void scanRange(byte[] start, byte[] end, BiConsumer<byte[], byte[]> rows) throws IOException {
+  public void scanRange(byte[] start, byte[] end, BiConsumer<byte[], byte[]> rows)
+      throws IOException {
     SortedMap<byte[], byte[]> visibleRows = readRange(start, end);
     visibleRows.putAll(writes.subMap(start, end));
     visibleRows.values().removeIf(Objects::isNull);
@@ -59,8 +73,18 @@ final class EtcdTransaction implements Transaction {
   private SortedMap<byte[], byte[]> readRange(byte[] start, byte[] end) throws IOException {
     JsonNode response;
     try {
-      response = client.postRequest("kv/range", Map.of(
-          "key", addPrefix(start), "range_end", addPrefix(end), "revision", revision, "serializable", readsLocally));
+      response =
+          client.postRequest(
+              "kv/range",
+              Map.of(
+                  "key",
+                  addPrefix(start),
+                  "range_end",
+                  addPrefix(end),
+                  "revision",
+                  revision,
+                  "serializable",
+                  readsLocally));
     } catch (IOException e) {
       throw new AbortedException("read failed");
     }
@@ -72,7 +96,8 @@ final class EtcdTransaction implements Transaction {
     for (JsonNode row : response.path("kvs")) {
       byte[] storedKey = row.get("key").binaryValue();
       // The comparison of the range does not cover a key that is deleted meanwhile.
-      comparisons.add(Map.of("key", storedKey, "target", "MOD", "result", "GREATER", "mod_revision", 0));
+      comparisons.add(
+          Map.of("key", storedKey, "target", "MOD", "result", "GREATER", "mod_revision", 0));
       rows.put(
           Arrays.copyOfRange(storedKey, KEY_PREFIX.length, storedKey.length),
           row.has("value") ? row.get("value").binaryValue() : new byte[0]);
@@ -93,8 +118,9 @@ final class EtcdTransaction implements Transaction {
   }
 
   @Override
-  public void deleteKey(byte[] key) {
+  public boolean deleteKey(byte[] key) {
     writes.put(key, null);
+    return true;
   }
 
   @Override
@@ -109,7 +135,8 @@ final class EtcdTransaction implements Transaction {
                 value == null
                     ? Map.of("request_delete_range", Map.of("key", addPrefix(key)))
                     : Map.of("request_put", Map.of("key", addPrefix(key), "value", value))));
-    JsonNode response = client.postRequest("kv/txn", Map.of("compare", comparisons, "success", updates));
+    JsonNode response =
+        client.postRequest("kv/txn", Map.of("compare", comparisons, "success", updates));
     if (!response.path("succeeded").asBoolean()) {
       throw new AbortedException("comparison failed");
     }

@@ -26,7 +26,8 @@ import org.bson.Document;
  * the node's link faults apply to it. Arguments: {@code majority|1 PORT OWN_ADDRESS ALL_ADDRESSES}.
  */
 public final class MongoStore implements Store {
-  private static final Map<String, WriteConcern> WRITE_CONCERNS = Map.of("majority", WriteConcern.MAJORITY, "1", WriteConcern.W1);
+  private static final Map<String, WriteConcern> WRITE_CONCERNS =
+      Map.of("majority", WriteConcern.MAJORITY, "1", WriteConcern.W1);
   private static final String CLIENT_OPTIONS =
       "/?retryWrites=false&retryReads=false&heartbeatFrequencyMS=500"
           + "&serverSelectionTimeoutMS=2000&connectTimeoutMS=2000&socketTimeoutMS=2000";
@@ -38,9 +39,12 @@ public final class MongoStore implements Store {
   private final MongoCollection<Document> collection;
   private String build = "";
 
-  private MongoStore(String memberAddresses, WriteConcern writeConcern) throws InterruptedException {
+  private MongoStore(String memberAddresses, WriteConcern writeConcern)
+      throws InterruptedException {
     this.writeConcern = writeConcern;
-    client = MongoClients.create("mongodb://" + memberAddresses + CLIENT_OPTIONS + "&replicaSet=isofarm");
+    client =
+        MongoClients.create(
+            "mongodb://" + memberAddresses + CLIENT_OPTIONS + "&replicaSet=isofarm");
     MongoDatabase database = client.getDatabase("isofarm");
     collection = database.getCollection("rows");
     retryCall(
@@ -67,15 +71,22 @@ public final class MongoStore implements Store {
 
   private static void initiateReplicaSet(List<String> addresses) throws InterruptedException {
     List<Document> members =
-        addresses.stream().map(address -> new Document("_id", addresses.indexOf(address)).append("host", address)).toList();
-    Document settings = new Document("heartbeatIntervalMillis", 200).append("electionTimeoutMillis", 1000);
-    Document configuration = new Document("_id", "isofarm").append("members", members).append("settings", settings);
+        addresses.stream()
+            .map(address -> new Document("_id", addresses.indexOf(address)).append("host", address))
+            .toList();
+    Document settings =
+        new Document("heartbeatIntervalMillis", 200).append("electionTimeoutMillis", 1000);
+    Document configuration =
+        new Document("_id", "isofarm").append("members", members).append("settings", settings);
     try (MongoClient firstMember =
-        MongoClients.create("mongodb://" + addresses.get(0) + CLIENT_OPTIONS + "&directConnection=true")) {
+        MongoClients.create(
+            "mongodb://" + addresses.get(0) + CLIENT_OPTIONS + "&directConnection=true")) {
       retryCall(
           () -> {
             try {
-              firstMember.getDatabase("admin").runCommand(new Document("replSetInitiate", configuration));
+              firstMember
+                  .getDatabase("admin")
+                  .runCommand(new Document("replSetInitiate", configuration));
             } catch (MongoCommandException e) {
               if (e.getErrorCode() != ALREADY_INITIALIZED) {
                 throw e;
@@ -112,9 +123,13 @@ public final class MongoStore implements Store {
   }
 
   private MongoTransaction startTransaction(WriteConcern commitConcern) {
-    ClientSession session = client.startSession(ClientSessionOptions.builder().causallyConsistent(false).build());
+    ClientSession session =
+        client.startSession(ClientSessionOptions.builder().causallyConsistent(false).build());
     session.startTransaction(
-        com.mongodb.TransactionOptions.builder().readConcern(ReadConcern.SNAPSHOT).writeConcern(commitConcern).build());
+        com.mongodb.TransactionOptions.builder()
+            .readConcern(ReadConcern.SNAPSHOT)
+            .writeConcern(commitConcern)
+            .build());
     return new MongoTransaction(session, collection);
   }
 

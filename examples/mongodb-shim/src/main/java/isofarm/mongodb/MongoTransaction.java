@@ -33,7 +33,8 @@ record MongoTransaction(ClientSession session, MongoCollection<Document> collect
 
   @Override
   public void scanRange(byte[] start, byte[] end, BiConsumer<byte[], byte[]> rows) {
-    Bson range = Filters.and(Filters.gte("_id", decodeBytes(start)), Filters.lt("_id", decodeBytes(end)));
+    Bson range =
+        Filters.and(Filters.gte("_id", decodeBytes(start)), Filters.lt("_id", decodeBytes(end)));
     collection
         .find(session, range)
         .sort(Sorts.ascending("_id"))
@@ -48,14 +49,19 @@ record MongoTransaction(ClientSession session, MongoCollection<Document> collect
   @Override
   public void appendValue(byte[] key, byte[] suffix) {
     List<Document> parts =
-        List.of(new Document("$ifNull", List.of("$value", "")), new Document("$literal", decodeBytes(suffix)));
+        List.of(
+            new Document("$ifNull", List.of("$value", "")),
+            new Document("$literal", decodeBytes(suffix)));
     collection.updateOne(
-        session, matchKey(key), List.of(Updates.set("value", new Document("$concat", parts))), UPSERT);
+        session,
+        matchKey(key),
+        List.of(Updates.set("value", new Document("$concat", parts))),
+        UPSERT);
   }
 
   @Override
-  public void deleteKey(byte[] key) {
-    collection.deleteOne(session, matchKey(key));
+  public boolean deleteKey(byte[] key) {
+    return collection.deleteOne(session, matchKey(key)).getDeletedCount() > 0;
   }
 
   @Override
