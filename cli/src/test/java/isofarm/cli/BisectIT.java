@@ -60,9 +60,7 @@ class BisectIT {
   }
 
   private Path writeFlakyCase() throws Exception {
-    Path stored =
-        IsofarmProcess.ROOT.resolve(
-            "testdata/format-1/log-only/expected/cases/c1-829da4c4b3c1.json");
+    Path stored = IsofarmProcess.ROOT.resolve("history/src/test/resources/format-1/case.json");
     ObjectNode flaky = (ObjectNode) Json.MAPPER.readTree(stored.toFile());
     flaky.put("label", "flaky").withObject("/replays").put("runs", 20).put("hits", 9);
     return Files.writeString(directory.resolve("case.json"), flaky.toString());
