@@ -23,15 +23,14 @@ final class RunningServer implements AutoCloseable {
     SqlServerLauncher servers = new SqlServerLauncher(spec, database.commands(), launcher);
     endpoint =
         servers.startServer(
-            (process, timeout) -> {
+            deployment -> deployment.connectNode(1, (process, timeout) -> {
               Endpoint candidate = servers.getEndpoint(process);
               try {
                 database.dialect().openConnection(candidate, timeout).close();
                 return candidate;
               } catch (SQLException e) {
                 throw new IOException(e);
-              }
-            });
+              }}));
   }
 
   Connection openConnection() throws SQLException {

@@ -9,4 +9,7 @@ public interface DirectoryInitializer {
   DirectoryInitializer EMPTY = dataDirectory -> {};
 
   void initializeDirectory(Path dataDirectory) throws IOException, InterruptedException;
+
+ /** Releases what a killed process held outside its memory, as a reboot would. */
+ default void cleanAfterKill(Path dataDirectory) throws IOException, InterruptedException {}
 }

@@ -15,14 +15,14 @@ final class LogTail {
   private static final long END_OF_STREAM_TIMEOUT_MILLIS = 500;
 
   private final byte[] ring = new byte[CAPACITY];
-  private final CountDownLatch endOfStream = new CountDownLatch(1);
+  private volatile CountDownLatch endOfStream = new CountDownLatch(0);
   private long byteCount;
 
-  void followStream(InputStream stream) {
-    new DaemonThreadFactory("target-log").newThread(() -> drainStream(stream)).start();
+  void followStream(InputStream stream) { CountDownLatch end = new CountDownLatch(1); endOfStream = end;
+    new DaemonThreadFactory("target-log").newThread(() -> drainStream(stream, end)).start();
   }
 
-  private void drainStream(InputStream stream) {
+  private void drainStream(InputStream stream, CountDownLatch end) {
     byte[] chunk = new byte[8 << 10];
     // When the direct child exits, the JDK closes the pipe under this monitor. Holding it keeps the
     // pipe open for descendants, which would otherwise get SIGPIPE.
@@ -32,15 +32,16 @@ final class LogTail {
           appendBytes(chunk, length);
         }
       } catch (IOException e) {
-        byte[] note = ("\n[cannot read the log: " + e.getMessage() + "]\n").getBytes(UTF_8);
-        appendBytes(note, note.length);
+        appendNote("[cannot read the log: " + e.getMessage() + "]");
       } finally {
-        endOfStream.countDown();
+        end.countDown();
       }
     }
   }
 
-  private synchronized void appendBytes(byte[] bytes, int length) {
+  void appendNote(String note) { byte[] bytes = ("\n" + note + "\n").getBytes(UTF_8); appendBytes(bytes, bytes.length); }
+
+private synchronized void appendBytes(byte[] bytes, int length) {
     int offset = (int) (byteCount % CAPACITY);
     int headLength = Math.min(length, CAPACITY - offset);
     System.arraycopy(bytes, 0, ring, offset, headLength);

@@ -1,5 +1,6 @@
 package isofarm.target.process;
 
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,12 +11,18 @@ import java.util.regex.Pattern;
 
 /** The values of the placeholders in one command. Other text in braces stays as it is. */
 final class Placeholders implements AutoCloseable {
-  private static final Pattern PLACEHOLDER = Pattern.compile("\\{(\\w+(?::[\\w.-]+)?)}");
+  /** <code>${node}</code> is a common shell variable. */
+ private static final Pattern PLACEHOLDER = Pattern.compile("\\{(\\w+(?::[\\w.-]+){0,2})}(?<!\\$\\{node})");
 
   private final Map<String, String> values = new HashMap<>();
   private final List<PortReservation> reservations = new ArrayList<>();
 
-  void defineValue(String name, String value) {
+  /** Returns the names between the braces of {@code texts}, without duplicates. */
+ static List<String> listNames(Stream<String> texts) {
+   return texts.flatMap(text -> PLACEHOLDER.matcher(text).results()).map(match -> match.group(1)).distinct().toList();
+ }
+
+ void defineValue(String name, String value) {
     values.put(name, value);
   }
 

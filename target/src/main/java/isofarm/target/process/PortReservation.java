@@ -1,5 +1,7 @@
 package isofarm.target.process;
 
+import java.net.BindException;
+import java.nio.channels.ServerSocketChannel;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -13,6 +15,9 @@ record PortReservation(int port, MachineLock lock) implements AutoCloseable {
 
   private static final int MAX_ATTEMPTS = 1000;
 
+  /** A socket that listens on a reserved port. */
+  record Listener(ServerSocketChannel channel, PortReservation reservation) {}
+
   static PortReservation reservePort() throws IOException {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       try (SocketChannel socket = SocketChannel.open(StandardProtocolFamily.INET)) {
@@ -24,6 +29,21 @@ record PortReservation(int port, MachineLock lock) implements AutoCloseable {
       }
     }
     throw new IOException("no free port in " + MAX_ATTEMPTS + " attempts");
+  }
+
+  /** Listens only once the port is reserved: before, it could be that of a node that is restarting. */
+  static Listener openListener(int backlog) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      PortReservation reservation = reservePort();
+      ServerSocketChannel channel = ServerSocketChannel.open(StandardProtocolFamily.INET);
+      try {
+        return new Listener(channel.bind(new InetSocketAddress(LOOPBACK, reservation.port), backlog), reservation);
+      } catch (BindException e) {
+        channel.close();
+        reservation.close();
+        if (attempt == MAX_ATTEMPTS) { throw e; }
+      }
+    }
   }
 
   @Override

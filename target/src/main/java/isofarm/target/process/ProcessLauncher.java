@@ -1,5 +1,6 @@
 package isofarm.target.process;
 
+import java.util.ArrayList;
 import isofarm.base.InconclusiveException;
 import isofarm.config.TargetSpec;
 import isofarm.target.bundle.BundleUnpacker;
@@ -85,59 +86,61 @@ public final class ProcessLauncher implements AutoCloseable {
   public TargetProcess startProcess(
       List<String> command, Map<String, String> values, DirectoryInitializer initializer)
       throws InterruptedException {
-    checkOpen();
-    int processNumber = processCount.incrementAndGet();
-    TargetProcess process =
-        new TargetProcess(
-            this,
-            directory.resolve(Integer.toString(processNumber)),
-            marker.createCommandMarker(processNumber));
+    TargetProcess process = createProcess(initializer);
     try {
-      process.startCommand(command, values, initializer);
+      process.startCommand(command, values);
       checkOpen();
       return process;
     } catch (IOException e) {
       process.close();
-      checkOpen();
-      throw new InconclusiveException(
-          "cannot start " + String.join(" ", command) + ": " + e.getMessage(), e);
+      throw createStartFailure(command, e);
     } catch (InterruptedException | RuntimeException e) {
       process.close();
       throw e;
     }
   }
 
+  private TargetProcess createProcess(DirectoryInitializer initializer) throws InterruptedException {
+    checkOpen();
+    int processNumber = processCount.incrementAndGet();
+    return new TargetProcess(this, directory.resolve(Integer.toString(processNumber)), marker.createCommandMarker(processNumber), initializer);
+  }
+
+  private InconclusiveException createStartFailure(List<String> command, IOException cause) throws InterruptedException {
+    checkOpen();
+    return new InconclusiveException("cannot start " + String.join(" ", command) + ": " + cause.getMessage(), cause);
+  }
+
   /**
-   * Starts {@code command} and returns the result of {@code connector} once the server is ready. If
-   * another program takes the port first, starts again on a new port.
+   * Starts {@code command} for each node, and returns the result of {@code connector} once all listen. If another program takes a port first, starts again on new ports.
    *
-   * @throws InconclusiveException if the server exits or is not ready within {@code start_timeout}
+   * @throws InconclusiveException if a node exits or is not ready within {@code start_timeout}
    */
-  public <T> T startServer(
-      List<String> command, DirectoryInitializer initializer, ServerConnector<T> connector)
-      throws InterruptedException {
+  public <T> T startDeployment(List<String> command, DirectoryInitializer initializer, DeploymentConnector<T> connector) throws InterruptedException {
     int foreignListenerCount = 0;
     for (int attempt = 1; ; attempt++) {
-      TargetProcess process = startProcess(command, Map.of(), initializer);
-      ServerStartup startup = new ServerStartup(process, spec.startTimeout());
+      List<TargetProcess> processes = new ArrayList<>();
+      while (processes.size() < spec.nodes()) { processes.add(createProcess(initializer)); }
+      Deployment deployment = new Deployment(spec, processes);
       try {
-        startup.awaitListener();
-        if (delegatesListening || process.ownsListener()) {
-          return startup.awaitConnection(connector);
+        deployment.startCommands(command);
+        checkOpen();
+        if (deployment.awaitListeners() || delegatesListening) {
+          return connector.connectToDeployment(deployment);
         }
         // Losing two different ports in a row is no coincidence: the listener acts for the command.
-        if (++foreignListenerCount == 2) {
-          delegatesListening = true;
-        }
-        process.close();
+        if (++foreignListenerCount == 2) { delegatesListening = true; }
+        deployment.close();
+      } catch (IOException e) {
+        deployment.close();
+        throw createStartFailure(command, e);
       } catch (InconclusiveException e) {
-        process.close();
+        boolean hasLostPort = deployment.hasLostPort();
+        deployment.close();
         checkOpen();
-        if (attempt >= MAX_START_ATTEMPTS || !startup.hasLostPort()) {
-          throw e;
-        }
+        if (attempt >= MAX_START_ATTEMPTS || !hasLostPort) { throw e; }
       } catch (InterruptedException | RuntimeException e) {
-        process.close();
+        deployment.close();
         throw e;
       }
     }

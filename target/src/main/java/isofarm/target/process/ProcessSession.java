@@ -76,7 +76,10 @@ final class ProcessSession {
   }
 
   synchronized void releaseIdentifier() {
-    isReleased = true;
+ if (isReleased) {
+   // The file may name the session of a restart by now.
+   return; }
+ isReleased = true;
     try {
       Files.deleteIfExists(pidFile);
     } catch (IOException e) {

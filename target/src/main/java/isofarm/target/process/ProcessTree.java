@@ -1,5 +1,6 @@
 package isofarm.target.process;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -13,7 +14,7 @@ import java.util.concurrent.locks.LockSupport;
  * descendants.
  */
 record ProcessTree(ProcessSession session, ProcessMarker marker) {
-  private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final Duration KILL_TIMEOUT = Duration.ofSeconds(2);
 
   /** Returns the live processes, oldest first. */
@@ -36,18 +37,59 @@ record ProcessTree(ProcessSession session, ProcessMarker marker) {
   /** Sends SIGTERM to every process, then SIGKILL to those that outlast {@code timeout}. */
   void stopProcesses(Duration timeout) {
     List<ProcessStatus> members = listProcesses();
-    if (members.isEmpty()) {
-      return;
+    if (!members.isEmpty()) {
+      members.forEach(member -> member.sendSignal(ProcessHandle::destroy));
+      awaitExit(members, System.nanoTime() + timeout.toNanos());
+      killProcesses(members, KILL_TIMEOUT);
     }
-    members.forEach(member -> member.sendSignal(ProcessHandle::destroy));
-    awaitExit(members, System.nanoTime() + timeout.toNanos());
-    long deadlineNanos = System.nanoTime() + KILL_TIMEOUT.toNanos();
-    members.addAll(listProcesses());
-    while (!members.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+  }
+
+  /**
+   * Sends SIGKILL to every process, and returns whether all exited within {@code timeout}.
+   *
+   * @param knownMembers get the signal first, without the delay of a listing
+   */
+  boolean killProcesses(List<ProcessStatus> knownMembers, Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    List<ProcessStatus> members = new ArrayList<>(knownMembers);
+    do {
       members.forEach(member -> member.sendSignal(ProcessHandle::destroyForcibly));
-      awaitExit(members, deadlineNanos);
+      List<ProcessStatus> others = listProcesses();
+      others.removeAll(members);
+      if (others.isEmpty()) {
+        awaitExit(members, deadlineNanos);
+        others = listProcesses();
+      }
+      members.addAll(others);
+    } while (!members.isEmpty() && System.nanoTime() - deadlineNanos < 0);
+    return members.isEmpty();
+  }
+
+  /**
+   * Sends SIGSTOP to every process, and returns whether it took effect within {@code timeout}. A thread in an uninterruptible system call counts as stopped, since it stops on its return.
+   */
+  boolean pauseProcesses(Duration timeout) throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    List<ProcessStatus> members = listProcesses();
+    while (System.nanoTime() - deadlineNanos < 0) {
+      sendSignal("STOP", members);
+      // Only a listing that follows the last stop includes every child.
+      boolean areStopped = members.stream().noneMatch(member -> member.hasThreadInState("RS"));
+      List<ProcessStatus> signalled = members;
       members = listProcesses();
+      if (areStopped && signalled.containsAll(members)) { return true; }
     }
+    return false;
+  }
+
+  void resumeProcesses() throws IOException, InterruptedException { sendSignal("CONT", listProcesses()); }
+
+  /** The JDK can send only SIGTERM and SIGKILL. */
+  private static void sendSignal(String name, List<ProcessStatus> members) throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(List.of("sh", "-c", "kill -s \"$0\" \"$@\"", name));
+    members.forEach(member -> command.add(Long.toString(member.pid())));
+    // The command fails if one process has exited meanwhile, and still signals the others.
+    new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.DISCARD).start().waitFor();
   }
 
   /** Removes processes from {@code members} as they exit. An interrupt does not end the wait. */

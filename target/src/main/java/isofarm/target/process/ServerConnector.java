@@ -3,7 +3,7 @@ package isofarm.target.process;
 import java.io.IOException;
 import java.time.Duration;
 
-/** Connects to a server that has begun to listen. The result takes over the process. */
+/** Connects to a server that has begun to listen. */
 @FunctionalInterface
 public interface ServerConnector<T> {
   /**

@@ -1,82 +1,65 @@
 package isofarm.target.process;
 
-import isofarm.base.Durations;
-import isofarm.base.InconclusiveException;
-import java.io.IOException;
-import java.net.Socket;
 import java.time.Duration;
-import java.util.Locale;
+import isofarm.base.Durations;
+import java.io.IOException;
+import isofarm.base.InconclusiveException;
+import org.jspecify.annotations.Nullable;
+import java.net.Socket;
 import java.util.concurrent.TimeUnit;
-
-/** Waits for one process to become a ready server. */
+/** Follows one start of a process until it is a ready server. */
 final class ServerStartup {
   private static final long MIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long MAX_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
 
   private final TargetProcess process;
-  private final Duration timeout;
   private final long startNanos = System.nanoTime();
-  private boolean hasExited;
+  private boolean isListening;
+  private String latestError = "";
 
-  ServerStartup(TargetProcess process, Duration timeout) {
-    this.process = process;
-    this.timeout = timeout;
-  }
+  ServerStartup(TargetProcess process) { this.process = process; }
 
-  /**
-   * Returns once the port accepts connections. Sends nothing, since the listener may be foreign.
-   */
-  void awaitListener() throws InterruptedException {
-    while (true) {
+  long getStartNanos() { return startNanos; }
+
+  /** Returns whether the port accepts connections by {@code deadlineNanos}. Sends nothing, since the listener may be foreign. */
+  boolean awaitListener(long deadlineNanos) throws InterruptedException {
+    while (!isListening) {
       try (Socket socket = new Socket(java.net.Proxy.NO_PROXY)) {
         socket.connect(process.getAddress(), CONNECT_TIMEOUT_MILLIS);
-        return;
+        isListening = true;
       } catch (IOException e) {
-        delayRetry(
-            "nothing listens on 127.0.0.1:"
-                + process.getAddress().getPort()
-                + (process.usesPort() ? "" : ", and the command does not use {port}"));
+        latestError = "nothing listens on 127.0.0.1:" + process.getAddress().getPort() + (process.usesPort() ? "" : ", and the command does not use {port}");
+        if (!delayRetry(deadlineNanos)) { return false; }
       }
     }
+    return true;
   }
 
-  <T> T awaitConnection(ServerConnector<T> connector) throws InterruptedException {
-    while (true) {
+  /** Returns the result of {@code connector}, or null if the process exits or {@code deadlineNanos} passes. */
+  <T> @Nullable T awaitConnection(ServerConnector<T> connector, long deadlineNanos) throws InterruptedException {
+    do {
       try {
-        return connector.connectToServer(
-            process, timeout.minusNanos(System.nanoTime() - startNanos));
+        return connector.connectToServer(process, Duration.ofNanos(Math.max(MAX_POLL_NANOS, deadlineNanos - System.nanoTime())));
       } catch (IOException e) {
-        delayRetry(String.valueOf(e.getMessage()));
+        latestError = String.valueOf(e.getMessage());
       }
-    }
+    } while (delayRetry(deadlineNanos));
+    return null;
   }
 
-  /** Returns whether the process exited because one of its ports was taken. */
-  boolean hasLostPort() {
-    String log = process.readLog().toLowerCase(Locale.ROOT);
-    return hasExited && (log.contains("already in use") || log.contains("addrinuse"));
-  }
-
-  private void delayRetry(String reason) throws InterruptedException {
-    if (!process.isRunning()) {
-      hasExited = true;
-      throw createFailure("it " + process.describeExit() + " before it was ready");
-    }
+  private boolean delayRetry(long deadlineNanos) throws InterruptedException {
+    if (!process.isRunning() || System.nanoTime() - deadlineNanos >= 0) { return false; }
     long elapsedNanos = System.nanoTime() - startNanos;
-    if (elapsedNanos > timeout.toNanos()) {
-      throw createFailure(
-          "it was not ready within "
-              + Durations.formatDuration(timeout)
-              + " (start_timeout): "
-              + reason);
-    }
-    TimeUnit.NANOSECONDS.sleep(
-        Math.min(Math.max(elapsedNanos / 16, MIN_POLL_NANOS), MAX_POLL_NANOS));
+    TimeUnit.NANOSECONDS.sleep(Math.min(Math.max(elapsedNanos / 16, MIN_POLL_NANOS), MAX_POLL_NANOS));
+    return true;
   }
 
-  private InconclusiveException createFailure(String reason) {
-    return new InconclusiveException(
-        "the target did not start: " + reason + process.describeCommandAndLog());
+  /** Explains why the first start did not succeed within {@code timeout}. */
+  InconclusiveException createFailure(Duration timeout) {
+    String reason = process.isRunning()
+        ? "was not ready within " + Durations.formatDuration(timeout) + " (start_timeout): " + latestError
+        : process.describeExit() + " before it was ready";
+    return new InconclusiveException("the target did not start: it " + reason + process.describeCommandAndLog());
   }
 }

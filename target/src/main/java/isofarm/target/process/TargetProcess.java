@@ -1,5 +1,7 @@
 package isofarm.target.process;
 
+import java.util.Locale;
+import isofarm.target.NodeState;
 import static java.util.Objects.requireNonNull;
 
 import isofarm.history.proof.TargetFailure;
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One started command with its descendants, directory, ports and log. */
+/** One command with its descendants, directory, ports and log, which all stay the same across restarts. */
 public final class TargetProcess implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(TargetProcess.class);
 
@@ -37,6 +39,7 @@ public final class TargetProcess implements AutoCloseable {
 
   private static final int SIGNAL_EXIT_BASE = 128;
   private static final int MESSAGE_LOG_LINES = 15;
+ private static final String RESTART_NOTE = "[restarted by isofarm]";
 
   /** A dying process closes its sockets shortly before its exit code is available. */
   private static final Duration EXIT_DELAY = Duration.ofSeconds(1);
@@ -45,29 +48,32 @@ public final class TargetProcess implements AutoCloseable {
   private final Path directory;
   private final ProcessMarker marker;
   private final Placeholders placeholders = new Placeholders();
-  private final PidWindow pidWindow = PidWindow.openWindow();
+  private final DirectoryInitializer initializer;
+ private final ProcessBuilder builder = new ProcessBuilder(SETSID, "--");
   private final LogTail log = new LogTail();
   private final AtomicBoolean isClosed = new AtomicBoolean();
   private List<String> command = List.of();
   private int port;
   private boolean usesPort;
   private @Nullable Process process;
-  private @Nullable ProcessTree tree;
+  private volatile @Nullable ProcessTree tree;
+ private volatile NodeState state = NodeState.RUNNING;
 
-  TargetProcess(ProcessLauncher launcher, Path directory, ProcessMarker marker) {
-    this.launcher = launcher;
+ /** The result of the latest listing, which takes too long to repeat for each use. */
+ private volatile List<ProcessStatus> knownProcesses = List.of();
+
+  TargetProcess(ProcessLauncher launcher, Path directory, ProcessMarker marker, DirectoryInitializer initializer) { this.initializer = initializer; this.launcher = launcher;
     this.directory = directory;
     this.marker = marker;
   }
 
   void startCommand(
-      List<String> template, Map<String, String> values, DirectoryInitializer initializer)
+      List<String> template, Map<String, String> values)
       throws IOException, InterruptedException {
     Files.createDirectory(directory);
     initializer.initializeDirectory(Files.createDirectory(getDataDirectory()));
     values.forEach(placeholders::defineValue);
     placeholders.defineValue("data_dir", getDataDirectory().toString());
-    ProcessBuilder builder = new ProcessBuilder(SETSID, "--");
     for (String argument : template) {
       builder.command().add(placeholders.substituteValues(argument));
     }
@@ -83,8 +89,10 @@ public final class TargetProcess implements AutoCloseable {
     }
     marker.markCommand(builder);
     usesPort = placeholders.isDefined("port");
-    port = Integer.parseInt(placeholders.substituteValues("{port}"));
-    process =
+    port = reserveAddress("port").getPort();
+ spawnProcess(); }
+
+ private void spawnProcess() throws IOException { PidWindow pidWindow = PidWindow.openWindow(); process =
         builder
             .directory(launcher.getWorkingDirectory().toFile())
             .redirectErrorStream(true)
@@ -93,7 +101,64 @@ public final class TargetProcess implements AutoCloseable {
         ProcessSession.trackSession(process, pidWindow, directory.resolve("pid"));
     tree = new ProcessTree(session, marker);
     log.followStream(process.getInputStream());
-    session.writePidFile();
+    session.writePidFile(); state = NodeState.RUNNING; }
+
+  /** Returns the address of the port placeholder {@code name}, which is reserved at the first call. */
+  InetSocketAddress reserveAddress(String name) throws IOException {
+    return new InetSocketAddress(PortReservation.LOOPBACK, Integer.parseInt(placeholders.substituteValues("{" + name + "}")));
+  }
+
+  NodeState getState() { return state; }
+
+  /** Sends SIGKILL to every process and waits for their exits. */
+  void killProcesses() throws IOException, InterruptedException {
+    if (!getTree().killProcesses(knownProcesses, launcher.getSpec().startTimeout())) {
+      throw new IOException("SIGKILL had no effect within start_timeout");
+    }
+    state = NodeState.KILLED;
+    knownProcesses = List.of();
+    getProcess().waitFor();
+    getTree().session().releaseIdentifier();
+    initializer.cleanAfterKill(getDataDirectory());
+  }
+
+  /** Starts the command again after {@link #killProcesses}, and returns without waiting for it. */
+  void restartCommand() throws IOException, InterruptedException {
+    launcher.checkOpen();
+    log.awaitEndOfStream();
+    log.appendNote(RESTART_NOTE);
+    spawnProcess();
+    launcher.checkOpen();
+  }
+
+  /** Returns once no thread of the command runs. */
+  void pauseProcesses() throws IOException, InterruptedException {
+    state = NodeState.PAUSED;
+    if (!getTree().pauseProcesses(launcher.getSpec().startTimeout())) {
+      throw new IOException("SIGSTOP had no effect within start_timeout");
+    }
+  }
+
+  void resumeProcesses() throws IOException, InterruptedException {
+    getTree().resumeProcesses();
+    state = NodeState.RUNNING;
+  }
+
+  List<ProcessStatus> listProcesses() {
+    ProcessTree currentTree = tree;
+    List<ProcessStatus> processes = currentTree == null ? List.of() : currentTree.listProcesses();
+    knownProcesses = processes;
+    return processes;
+  }
+
+  List<ProcessStatus> getKnownProcesses() { return knownProcesses; }
+
+  /** Returns whether the latest start ended because one of its ports was taken. */
+  boolean hasLostPort() {
+    if (process == null || isRunning()) { return false; }
+    String text = readLog();
+    String latest = text.substring(text.lastIndexOf(RESTART_NOTE) + 1).toLowerCase(Locale.ROOT);
+    return latest.contains("already in use") || latest.contains("addrinuse");
   }
 
   /** Returns the loopback address for which {@code {port}} stands. */
@@ -161,10 +226,10 @@ public final class TargetProcess implements AutoCloseable {
 
   /** Returns whether the socket that listens on the port belongs to this process tree. */
   boolean ownsListener() {
-    Set<String> sockets = ListeningSockets.findSockets(port);
-    return ListeningSockets.isOpenIn(getProcess().pid(), sockets)
+    Set<String> sockets = SocketTable.findListeners(port);
+    return SocketTable.isOpenIn(getProcess().pid(), sockets)
         || getTree().listProcesses().stream()
-            .anyMatch(member -> ListeningSockets.isOpenIn(member.pid(), sockets));
+            .anyMatch(member -> SocketTable.isOpenIn(member.pid(), sockets));
   }
 
   private Process getProcess() {
@@ -184,7 +249,8 @@ public final class TargetProcess implements AutoCloseable {
       return;
     }
     if (tree != null) {
-      tree.stopProcesses(launcher.getSpec().stopTimeout());
+      // A paused process cannot act on SIGTERM.
+ tree.stopProcesses(state == NodeState.PAUSED ? Duration.ZERO : launcher.getSpec().stopTimeout());
     }
     try {
       placeholders.close();

@@ -26,13 +26,10 @@ public final class RespInstanceFactory implements InstanceFactory {
 
   @Override
   public Instance startInstance() throws InterruptedException {
-    return launcher.startServer(
+    return launcher.startDeployment(
         spec.jdbc() == null ? spec.command() : JdbcCommand.buildCommand(spec),
         DirectoryInitializer.EMPTY,
-        (process, timeout) ->
-            new Instance(
-                connectDriver(process.getAddress(), process, timeout, spec.statementTimeout()),
-                process));
+        deployment -> Instance.connectInstance(deployment, (process, timeout) -> connectDriver(process.getAddress(), process, timeout, spec.statementTimeout())));
   }
 
   /** Connects to a server that the user started; with {@code resetsData}, removes its keys. */

@@ -1,5 +1,6 @@
 package isofarm.target.sql;
 
+import isofarm.target.process.ServerConnector;
 import isofarm.base.InvalidInputException;
 import isofarm.config.TargetSpec;
 import isofarm.target.Instance;
@@ -37,32 +38,26 @@ public final class SqlInstanceFactory implements InstanceFactory {
 
   @Override
   public Instance startInstance() throws InterruptedException {
-    return startServer(
-        process ->
-            new Instance(
+    return servers.startServer(deployment -> Instance.connectInstance(deployment, adaptConnector(process -> 
                 SqlDriver.openDriver(
-                    database, servers.getEndpoint(process), process, statementTimeout),
-                process));
+                    database, servers.getEndpoint(process), process, statementTimeout))));
   }
 
   /**
    * Starts a MySQL or MariaDB server, asks whether the variable {@code name} is ON, and stops it.
    */
   public boolean querySetting(String name) throws InterruptedException {
-    return startServer(
-        process -> {
+    return servers.startServer(deployment -> deployment.connectNode(1, adaptConnector(process -> {
           boolean isEnabled;
           try (Connection connection =
               database.dialect().openConnection(servers.getEndpoint(process), statementTimeout)) {
             isEnabled = InnodbDialect.isSettingEnabled(connection, name);
           }
           process.close();
-          return isEnabled;
-        });
+          return isEnabled;})));
   }
 
-  private <T> T startServer(SqlConnector<T> connector) throws InterruptedException {
-    return servers.startServer(
+  private <T> ServerConnector<T> adaptConnector(SqlConnector<T> connector) { return 
         (process, timeout) -> {
           try {
             T result = connector.connectToServer(process);
@@ -80,6 +75,6 @@ public final class SqlInstanceFactory implements InstanceFactory {
                         SqlErrors.describeError(e), database.protocol(), database.minimumVersion()),
                 e);
           }
-        });
+        };
   }
 }

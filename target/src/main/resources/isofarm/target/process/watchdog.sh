@@ -26,7 +26,8 @@ list_processes() {
 }
 
 processes=$(list_processes)
-[ -z "$processes" ] || kill -TERM $processes
+# A paused node acts on SIGTERM only once it continues.
+[ -z "$processes" ] || { kill -TERM $processes; kill -CONT $processes; }
 while [ -n "$processes" ] && [ "$remaining_polls" -gt 0 ]; do
   sleep 0.02
   remaining_polls=$((remaining_polls - 1))

@@ -1,5 +1,6 @@
 package isofarm.target.sql.server;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,13 @@ public interface ServerCommands {
     return keepsData ? "TERM" : "KILL";
   }
 
-  /** Returns the content of the file through which {@link #USER} gets {@code password}. */
+  /** Returns the settings with which an acknowledged commit survives SIGKILL. The page cache survives it too, so they need no fsync. */
+ Map<String, String> getDurableSettings();
+
+ /** Releases what a killed server held outside its memory, as a reboot would. */
+ default void cleanAfterKill(Path dataDirectory) throws IOException, InterruptedException {}
+
+ /** Returns the content of the file through which {@link #USER} gets {@code password}. */
   String formatAccountFile(String password);
 
   /** Returns the commands that fill the empty directory {@code template}, in order. */

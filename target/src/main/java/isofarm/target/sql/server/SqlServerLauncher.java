@@ -1,5 +1,8 @@
 package isofarm.target.sql.server;
 
+import isofarm.target.process.DeploymentConnector;
+import isofarm.config.FaultType;
+import java.util.LinkedHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.attribute.PosixFilePermissions.asFileAttribute;
 import static java.nio.file.attribute.PosixFilePermissions.fromString;
@@ -28,6 +31,7 @@ public final class SqlServerLauncher {
   private final TargetSpec spec;
   private final ServerCommands commands;
   private final ProcessLauncher launcher;
+ private final Map<String, String> settings = new LinkedHashMap<>();
 
   /** Any local user can reach a loopback port, and a superuser's SQL can write files. */
   private final String password = UUID.randomUUID().toString();
@@ -41,6 +45,8 @@ public final class SqlServerLauncher {
     this.spec = spec;
     this.commands = commands;
     this.launcher = launcher;
+ if (spec.faults().contains(FaultType.KILL)) { settings.putAll(commands.getDurableSettings()); }
+ settings.putAll(spec.settings());
   }
 
   /** Returns the address and the superuser of a server that this launcher started. */
@@ -50,15 +56,19 @@ public final class SqlServerLauncher {
         commands.getDatabaseName(),
         ServerCommands.USER,
         password,
-        spec.settings());
+        settings);
   }
 
-  /** Starts a fresh server, and returns the result of {@code connector} once it is ready. */
-  public <T> T startServer(ServerConnector<T> connector) throws InterruptedException {
+  /** Starts a fresh server, and returns the result of {@code connector} once it listens. */
+  public <T> T startServer(DeploymentConnector<T> connector) throws InterruptedException {
     Template source = getTemplate();
-    return launcher.startServer(
+    return launcher.startDeployment(
         source.serverCommand(),
-        dataDirectory -> copyDirectory(source.directory(), dataDirectory),
+        new DirectoryInitializer() {
+ @Override public void initializeDirectory(Path dataDirectory) throws IOException, InterruptedException { copyDirectory(source.directory(), dataDirectory); }
+
+ @Override public void cleanAfterKill(Path dataDirectory) throws IOException, InterruptedException { commands.cleanAfterKill(dataDirectory); }
+ },
         connector);
   }
 
@@ -89,9 +99,9 @@ public final class SqlServerLauncher {
 
     ProgramFinder programs = new ProgramFinder(spec, launcher.getWorkingDirectory());
     List<String> serverCommand =
-        commands.buildServerCommand(programs, accountFile, spec.settings());
+        commands.buildServerCommand(programs, accountFile, settings);
     List<List<String>> initCommands =
-        commands.listInitCommands(programs, directory, accountFile, spec.settings());
+        commands.listInitCommands(programs, directory, accountFile, settings);
     ServerAccount account =
         ServerAccount.chooseAccount(
             parent,

@@ -1,5 +1,6 @@
 package isofarm.target.process;
 
+import java.util.function.UnaryOperator;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
@@ -12,28 +13,36 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Finds the owner of a listening TCP socket through /proc. */
-final class ListeningSockets {
+/** Finds the owner of a TCP socket through /proc. */
+final class SocketTable {
   private static final Pattern SPACES = Pattern.compile(" +");
   private static final String LISTEN_STATE = "0A";
 
-  private ListeningSockets() {}
+  private SocketTable() {}
 
   /** Returns the link targets, such as {@code socket:[123]}, of the listeners on {@code port}. */
-  static Set<String> findSockets(int port) {
-    Set<String> sockets = readTable(Path.of("/proc/net/tcp"), port);
-    return sockets.isEmpty() ? readTable(Path.of("/proc/net/tcp6"), port) : sockets;
+  static Set<String> findListeners(int port) {
+    // The kernel lists listeners first, so the far longer list of connections is not read.
+    return findSockets(rows -> rows.takeWhile(columns -> columns[3].equals(LISTEN_STATE)).filter(columns -> parsePort(columns[1]) == port));
   }
 
-  private static Set<String> readTable(Path table, int port) {
-    String portSuffix = String.format(":%04X", port);
+  /** Returns the link target of the open socket that connects {@code localPort} to {@code remotePort}, if any. */
+  static Set<String> findConnection(int localPort, int remotePort) {
+    return findSockets(rows -> rows.filter(columns -> parsePort(columns[1]) == localPort && parsePort(columns[2]) == remotePort && !columns[9].equals("0")).limit(1));
+  }
+
+  private static int parsePort(String address) {
+    return Integer.parseInt(address.substring(address.indexOf(':') + 1), 16);
+  }
+
+  private static Set<String> findSockets(UnaryOperator<Stream<String[]>> selection) {
+    Set<String> sockets = readTable(Path.of("/proc/net/tcp"), selection);
+    return sockets.isEmpty() ? readTable(Path.of("/proc/net/tcp6"), selection) : sockets;
+  }
+
+  private static Set<String> readTable(Path table, UnaryOperator<Stream<String[]>> selection) {
     try (Stream<String> lines = Files.lines(table, ISO_8859_1)) {
-      // The kernel lists listeners first, so the far longer list of connections is not read.
-      return lines
-          .skip(1)
-          .map(line -> SPACES.split(line.strip()))
-          .takeWhile(columns -> columns[3].equals(LISTEN_STATE))
-          .filter(columns -> columns[1].endsWith(portSuffix))
+      return selection.apply(lines.skip(1).map(line -> SPACES.split(line.strip())))
           .map(columns -> "socket:[" + columns[9] + "]")
           .collect(Collectors.toSet());
     } catch (IOException e) {

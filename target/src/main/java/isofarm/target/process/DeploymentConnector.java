@@ -1,0 +1,7 @@
+package isofarm.target.process;
+
+/** Connects to nodes that have all begun to listen. The result takes over the deployment. */
+@FunctionalInterface
+public interface DeploymentConnector<T> {
+  T connectToDeployment(Deployment deployment) throws InterruptedException;
+}

@@ -1,0 +1,257 @@
+package isofarm.target.routing;
+
+import java.util.ArrayList;
+import isofarm.target.process.Deployment;
+import isofarm.target.Driver;
+import java.time.Duration;
+import isofarm.base.Durations;
+import java.util.HashMap;
+import isofarm.base.InconclusiveException;
+import java.util.stream.IntStream;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.Map;
+import isofarm.target.NodeState;
+import org.jspecify.annotations.Nullable;
+import isofarm.history.step.Reply;
+import isofarm.target.ReplyConsumer;
+import isofarm.history.step.Request;
+import isofarm.target.process.ServerConnector;
+import isofarm.target.SessionState;
+import java.util.Set;
+import isofarm.history.proof.TargetFailure;
+import isofarm.target.TargetFailureException;
+import isofarm.target.TargetInfo;
+import java.util.concurrent.TimeUnit;
+import isofarm.target.WaitGraph;
+import static java.util.Objects.requireNonNull;
+/**
+ * Routes each session to the driver of its node. A session whose node is killed, or was not ready when the session connected, answers {@link Reply#CLOSED}.
+ */
+public final class RoutingDriver implements Driver {
+  /** Drivers share no selector, so replies from several nodes are awaited by polling. */
+  private static final long MIN_POLL_NANOS = TimeUnit.MICROSECONDS.toNanos(20);
+  private static final long MAX_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  private record Route(NodeClient client, SessionState state) {}
+
+  private final Deployment deployment;
+  private final ServerConnector<Driver> connector;
+  private final List<NodeClient> clients;
+  private final Driver firstDriver;
+  private final Duration firstStartTime;
+  private final RecoveryProbe probe = new RecoveryProbe();
+
+  /** The sessions of {@link #probe} have negative numbers. */
+  private final Map<Integer, Route> routes = new HashMap<>();
+  private final Map<Integer, Reply> undeliveredReplies = new LinkedHashMap<>();
+  private final Set<NodeClient> busyClients = new LinkedHashSet<>();
+  private boolean isReusable = true;
+
+  private RoutingDriver(Deployment deployment, ServerConnector<Driver> connector, List<NodeClient> clients) {
+    this.deployment = deployment;
+    this.connector = connector;
+    this.clients = clients;
+    firstDriver = requireNonNull(clients.get(0).findReadyDriver());
+    firstStartTime = deployment.getUptime(1);
+  }
+
+  /** Returns once every node is ready and, if there are several, commits transactions. */
+  public static RoutingDriver connectNodes(Deployment deployment, ServerConnector<Driver> connector) throws InterruptedException {
+    List<NodeClient> clients = new ArrayList<>();
+    try {
+      for (int node = 1; node <= deployment.getNodeCount(); node++) {
+        clients.add(new NodeClient(node));
+        clients.get(node - 1).setDriver(deployment.connectNode(node, connector));
+      }
+      RoutingDriver driver = new RoutingDriver(deployment, connector, clients);
+      Duration timeout = deployment.getSpec().startTimeout();
+      for (int node = 1; clients.size() > 1 && node <= clients.size(); node++) {
+        if (!driver.awaitService(node, timeout)) {
+          throw new InconclusiveException("the target did not start: node %d committed no transaction within %s (start_timeout): %s".formatted(node, Durations.formatDuration(timeout), driver.probe.getLatestError()));
+        }
+      }
+      deployment.listProcessIds();
+      return driver;
+    } catch (InterruptedException | RuntimeException e) {
+      clients.forEach(NodeClient::closeDriver);
+      throw e;
+    }
+  }
+
+  public Deployment getDeployment() { return deployment; }
+
+  /** Applies {@link Deployment#changeNodeState} to the process and to its sessions. */
+  public void changeNodeState(int node, NodeState state) throws InterruptedException {
+    NodeClient client = clients.get(node - 1);
+    boolean isRestart = deployment.getNodeState(node) == NodeState.KILLED;
+    if (state == NodeState.KILLED) {
+      // A reply that has arrived is an acknowledgement, and a crash before the kill is a failure.
+      client.pollReplies(0, this::storeReply);
+      deployment.checkProcesses();
+    }
+    deployment.changeNodeState(node, state);
+    if (isRestart) { clients.set(node - 1, new NodeClient(node)); } else { client.changeState(state); }
+  }
+
+  /** Makes {@link #resetData} fail: after a fault, commits may be in doubt, and roles differ from those of a fresh instance. */
+  public void preventReuse() { isReusable = false; }
+
+  /** Returns whether {@code node} runs and answers requests within {@code timeout}. */
+  public boolean awaitReadiness(int node, Duration timeout) throws InterruptedException {
+    NodeClient client = clients.get(node - 1);
+    if (client.isStarting()) {
+      client.setDriver(deployment.reconnectNode(node, connector, timeout));
+      deployment.listProcessIds();
+    }
+    return client.findReadyDriver() != null;
+  }
+
+  /** Waits for a restarted {@code node}, which fails the target after {@code start_timeout}. Requires that no fault is active. */
+  public void requireReadiness(int node) throws InterruptedException {
+    Duration timeout = deployment.getSpec().startTimeout();
+    if (!awaitReadiness(node, timeout)) {
+      throw new TargetFailureException(new TargetFailure.Hang("the target was not ready within %s (start_timeout) after a restart".formatted(Durations.formatDuration(timeout))));
+    }
+  }
+
+  /** Returns whether a transaction on {@code node}, which must be ready, commits within {@code timeout}. */
+  public boolean awaitService(int node, Duration timeout) throws InterruptedException {
+    return probe.awaitCommit(this, node, System.nanoTime() + timeout.toNanos());
+  }
+
+  /** Connects {@code session} to {@code node}, unless it is connected already. */
+  public void connectSession(int session, int node) throws InterruptedException {
+    if (routes.containsKey(session)) { return; }
+    NodeClient client = clients.get(node - 1);
+    if (client.isStarting() && deployment.hasActiveFault()) {
+      // Without a quorum the node may never become ready.
+      awaitReadiness(node, firstStartTime.multipliedBy(2).minus(deployment.getUptime(node)));
+    } else if (client.isStarting()) {
+      requireReadiness(node);
+    }
+    routes.put(session, new Route(client, new SessionState()));
+    client.openSession(session);
+  }
+
+  @Override
+  public void openSession(int session) throws InterruptedException { connectSession(session, 1); }
+
+  @Override
+  public void sendRequest(int session, Request request) throws InterruptedException {
+    openSession(session);
+    Route route = requireNonNull(routes.get(session));
+    route.state().acceptRequest(request);
+    busyClients.add(route.client());
+    route.client().sendRequest(session, request);
+  }
+
+  @Override
+  public boolean pollReplies(long timeoutNanos, ReplyConsumer consumer) throws InterruptedException {
+    receiveReplies(undeliveredReplies.isEmpty() ? timeoutNanos : 0);
+    boolean hasReply = !undeliveredReplies.isEmpty();
+    undeliveredReplies.forEach(consumer::acceptReply);
+    undeliveredReplies.clear();
+    return hasReply;
+  }
+
+  /** Returns the reply to {@code request}, or null after {@code timeoutNanos}. Other replies are kept. */
+  @Nullable Reply callStatement(int session, Request request, long timeoutNanos) throws InterruptedException {
+    sendRequest(session, request);
+    long deadlineNanos = System.nanoTime() + timeoutNanos;
+    do {
+      receiveReplies(Math.max(0, deadlineNanos - System.nanoTime()));
+    } while (!undeliveredReplies.containsKey(session) && System.nanoTime() - deadlineNanos < 0);
+    return undeliveredReplies.remove(session);
+  }
+
+  private void receiveReplies(long timeoutNanos) throws InterruptedException {
+    busyClients.removeIf(client -> !client.hasOutstandingRequest());
+    List<NodeClient> polled = busyClients.stream().filter(NodeClient::expectsReply).toList();
+    if (polled.size() == 1) {
+      polled.get(0).pollReplies(timeoutNanos, this::storeReply);
+      return;
+    }
+    long startNanos = System.nanoTime();
+    while (true) {
+      boolean hasReply = false;
+      for (NodeClient client : polled) { hasReply |= client.pollReplies(0, this::storeReply); }
+      long elapsedNanos = System.nanoTime() - startNanos;
+      if (Thread.interrupted()) { throw new InterruptedException(); }
+      else if (hasReply || elapsedNanos >= timeoutNanos) { return; }
+      LockSupport.parkNanos(Math.min(Math.max(elapsedNanos / 8, MIN_POLL_NANOS), MAX_POLL_NANOS));
+    }
+  }
+
+  private void storeReply(int session, Reply reply) {
+    requireNonNull(routes.get(session)).state().acceptReply(reply);
+    undeliveredReplies.put(session, RecoveryProbe.removeProbeRows(reply));
+  }
+
+  @Override
+  public WaitGraph probeWaits() throws InterruptedException {
+    IntStream pairs = IntStream.empty();
+    for (NodeClient client : clients) { pairs = IntStream.concat(pairs, client.probeWaits()); }
+    return new WaitGraph(pairs.toArray());
+  }
+
+  @Override
+  public boolean resolveDeadlock(int victim) throws InterruptedException {
+    return requireNonNull(routes.get(victim)).client().resolveDeadlock(victim);
+  }
+
+  @Override
+  public void closeSession(int session) throws InterruptedException {
+    Route route = routes.remove(session);
+    undeliveredReplies.remove(session);
+    if (route != null) { route.client().closeSession(session); }
+  }
+
+  @Override
+  public void checkHealth() throws InterruptedException {
+    deployment.checkProcesses();
+    for (NodeClient client : clients) {
+      Driver driver = client.findReadyDriver();
+      try {
+        if (driver != null) { driver.checkHealth(); }
+      } catch (TargetFailureException e) {
+        // A member of a cluster may report that it is not ready during any election.
+        if (clients.size() == 1 || !(e.getFailure() instanceof TargetFailure.ErrorReply)) { throw e; }
+      }
+    }
+  }
+
+  @Override
+  public boolean resetData() throws InterruptedException {
+    if (!isReusable || clients.stream().anyMatch(NodeClient::hasOutstandingRequest)) { return false; }
+    // No node may get RESET while another has an open transaction.
+    for (Map.Entry<Integer, Route> entry : routes.entrySet()) {
+      SessionState state = entry.getValue().state();
+      if (state.isPaused() || (state.isInTransaction() && callStatement(entry.getKey(), Request.ROLLBACK, getStatementTimeout().toNanos()) == null)) { return false; }
+    }
+    routes.clear();
+    undeliveredReplies.clear();
+    for (NodeClient client : clients) {
+      client.forgetSessions();
+      if (!requireNonNull(client.findReadyDriver()).resetData()) { return false; }
+    }
+    return true;
+  }
+
+  @Override
+  public TargetInfo getInfo() { return firstDriver.getInfo(); }
+
+  @Override
+  public Duration getStatementTimeout() { return firstDriver.getStatementTimeout(); }
+
+  @Override
+  public Duration getPollResolution() { return firstDriver.getPollResolution(); }
+
+  @Override
+  public @Nullable String formatSql(Request request) { return firstDriver.formatSql(request); }
+
+  @Override
+  public void close() { clients.forEach(NodeClient::closeDriver); }
+}
