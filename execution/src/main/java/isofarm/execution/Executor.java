@@ -12,6 +12,7 @@ import isofarm.target.Driver;
 import isofarm.target.Feature;
 import isofarm.target.Instance;
 import isofarm.target.TargetFailureException;
+import isofarm.target.routing.RoutingDriver;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -34,6 +35,10 @@ public final class Executor {
   private final StatementSource source;
   private final Sessions sessions;
   private final QuiescenceDetector detector;
+
+  /** Null if the target has one node and no faults. */
+  private final @Nullable FaultInjector faults;
+
   private final ReplyInterner interner = new ReplyInterner();
 
   private final StepLog steps = new StepLog();
@@ -56,10 +61,18 @@ public final class Executor {
     driver = instance.getDriver();
     this.source = source;
     sessions = new Sessions(driver);
-    detector =
+    QuiescenceDetector lockDetector =
         driver.getInfo().features().contains(Feature.WAITS)
             ? new ProbingDetector(driver, sessions, source)
             : new TimeoutDetector(driver, sessions, source, timeout);
+    if (driver instanceof RoutingDriver routing) {
+      faults = new FaultInjector(routing, sessions);
+      detector = new FaultDetector(routing, sessions, source, lockDetector);
+      source.acceptFaultState(faults);
+    } else {
+      faults = null;
+      detector = lockDetector;
+    }
   }
 
   /** Connects {@code sessionNumbers} in order, without recording a step. A failure ends the run. */
@@ -164,6 +177,9 @@ public final class Executor {
     if (release != null && !release.isRequest()) {
       executeAction(release.session(), release.action());
     } else if (release != null) {
+      if (faults != null) {
+        faults.acceptRelease(sessions.getSession(release.session()));
+      }
       sessions.sendRelease(release, steps.getSize());
       steps.reserveStep();
       interner.rememberRequest(release.request());
@@ -182,8 +198,11 @@ public final class Executor {
         settleTarget(null);
       }
     } else if (sessions.getOutstanding().isEmpty()) {
+      if (faults != null) {
+        faults.finishRestarts();
+      }
       // The target may have crashed after its last reply.
-      driver.checkHealth();
+      checkHealth();
       isFinished = true;
     } else {
       awaitBlockedStatements();
@@ -199,20 +218,33 @@ public final class Executor {
       Thread.sleep(sleep.millis());
     } else if (action instanceof Action.Disconnect) {
       sessions.closeSession(sessions.getSession(session));
+    } else if (faults != null) {
+      faults.executeAction(session, action);
     } else if (action instanceof Action.Connect connect && connect.node() == 1) {
       driver.openSession(session);
     } else {
-      throw new InvalidInputException("the target does not support the step " + action);
+      throw FaultInjector.createUnsupportedError(action);
     }
     // The round trip lets the target notice a closed connection, and shows a crash that a timer
     // caused.
-    driver.checkHealth();
+    checkHealth();
     detector.awaitWakeUps(stepIndex);
     recordReplies();
   }
 
+  private void checkHealth() throws InterruptedException {
+    if (faults != null) {
+      faults.checkHealth();
+    } else {
+      driver.checkHealth();
+    }
+  }
+
   /** With nothing to release, only the target can end a wait, as it does on a lock timeout. */
   private void awaitBlockedStatements() throws InterruptedException {
+    if (detector.awaitFaultedStatements()) {
+      return;
+    }
     if (sessions.getOutstanding().size() > 1) {
       source.acceptSlowDeadlock();
     }
@@ -220,7 +252,7 @@ public final class Executor {
       consecutiveStallCount = 0;
       return;
     }
-    driver.checkHealth();
+    checkHealth();
     List<Session> waiters = sessions.getOutstanding();
     Session latest = waiters.get(waiters.size() - 1);
     if (!sessions.hasPossibleHolder(latest) || ++consecutiveStallCount > MAX_CONSECUTIVE_STALLS) {
@@ -251,7 +283,7 @@ public final class Executor {
     }
     answered.clear();
     if (hasLostConnection) {
-      driver.checkHealth();
+      checkHealth();
     }
   }
 
@@ -265,7 +297,9 @@ public final class Executor {
     if (session.request.verb() == Verb.COMMIT && !session.state.isClosed()) {
       consecutiveStallCount = 0;
     }
-    errorReplies.recordReply(session, reply, steps.getSize());
+    if (faults == null || !faults.explainsError(session, reply)) {
+      errorReplies.recordReply(session, reply, steps.getSize());
+    }
     source.acceptReply(session.number, reply);
   }
 

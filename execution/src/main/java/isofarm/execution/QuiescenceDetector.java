@@ -16,4 +16,12 @@ interface QuiescenceDetector {
   default void awaitWakeUps(int stepIndex) throws InterruptedException {
     awaitQuiescence(null);
   }
+
+  /**
+   * Waits for a reply, or times out the statements that overlap a fault. Returns false if there are
+   * none.
+   */
+  default boolean awaitFaultedStatements() throws InterruptedException {
+    return false;
+  }
 }

@@ -24,6 +24,9 @@ final class Session {
   /** Whether the latest transaction was declared read-only. */
   boolean isReadOnly;
 
+  /** Whether the target was disrupted at any time during the current transaction. */
+  boolean overlapsFault;
+
   boolean isRaced;
   long releaseNanos;
 

@@ -41,6 +41,10 @@ final class Sessions implements ReplyConsumer {
     return answered;
   }
 
+  List<Session> listActive() {
+    return sessions.stream().filter(Session::isActive).toList();
+  }
+
   /** Returns whether a session other than {@code waiter} could be holding what it waits for. */
   boolean hasPossibleHolder(Session waiter) {
     for (Session session : sessions) {
@@ -83,6 +87,15 @@ final class Sessions implements ReplyConsumer {
       acceptReply(session.number, Reply.CLOSED);
     } else {
       session.state.acceptReply(Reply.CLOSED);
+    }
+  }
+
+  /** Closes the connection as the target could: the source learns of it from the next reply. */
+  void dropConnection(Session session) throws InterruptedException {
+    if (session.isOutstanding) {
+      closeSession(session);
+    } else {
+      driver.closeSession(session.number);
     }
   }
 

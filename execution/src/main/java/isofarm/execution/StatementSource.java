@@ -37,6 +37,14 @@ public interface StatementSource {
   }
 
   /**
+   * Returns false if a recording says that the outstanding statement of {@code session} never
+   * replies.
+   */
+  default boolean expectsReply(int session) {
+    return true;
+  }
+
+  /**
    * Returns whether the source may have a statement later although {@link #chooseRelease} returned
    * null, as when it waits for an external client. The executor then asks again.
    */

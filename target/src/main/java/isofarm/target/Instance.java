@@ -1,44 +1,74 @@
 package isofarm.target;
 
 import isofarm.target.process.Deployment;
+import isofarm.target.process.ServerConnector;
+import isofarm.target.routing.RoutingDriver;
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import isofarm.target.routing.RoutingDriver;
-import isofarm.target.process.ServerConnector;
+
 /** One running database: its sessions and its nodes. One thread uses an instance at a time. */
 public final class Instance implements AutoCloseable {
   private final Driver driver;
   private final @Nullable Deployment deployment;
 
   /** Creates an instance of a database whose processes isofarm does not control. */
-  public Instance(Driver driver) { this(driver, null); }
-
-  private Instance(Driver driver, @Nullable Deployment deployment) { this.driver = driver; this.deployment = deployment; }
-
-  /** Takes over {@code deployment} once it is ready. A single node without faults needs no routing. */
-  public static Instance connectInstance(Deployment deployment, ServerConnector<Driver> connector) throws InterruptedException {
-    boolean needsRouting = deployment.getNodeCount() > 1 || !deployment.getSpec().faults().isEmpty();
-    return new Instance(needsRouting ? RoutingDriver.connectNodes(deployment, connector) : deployment.connectNode(1, connector), deployment);
+  public Instance(Driver driver) {
+    this(driver, null);
   }
 
-  public Driver getDriver() { return driver; }
+  private Instance(Driver driver, @Nullable Deployment deployment) {
+    this.driver = driver;
+    this.deployment = deployment;
+  }
 
-  public TargetInfo getInfo() { return driver.getInfo(); }
+  /**
+   * Takes over {@code deployment} once it is ready. A single node without faults needs no routing.
+   */
+  public static Instance connectInstance(Deployment deployment, ServerConnector<Driver> connector)
+      throws InterruptedException {
+    boolean needsRouting =
+        deployment.getNodeCount() > 1 || !deployment.getSpec().faults().isEmpty();
+    return new Instance(
+        needsRouting
+            ? RoutingDriver.connectNodes(deployment, connector)
+            : deployment.connectNode(1, connector),
+        deployment);
+  }
+
+  public Driver getDriver() {
+    return driver;
+  }
+
+  public TargetInfo getInfo() {
+    return driver.getInfo();
+  }
 
   /** See {@link Driver#resetData}. */
-  public boolean resetData() throws InterruptedException { return driver.resetData(); }
+  public boolean resetData() throws InterruptedException {
+    return driver.resetData();
+  }
 
   /** Returns the end of the database's standard output and standard error. */
-  public String readLog() { return deployment == null ? "" : deployment.readLog(); }
+  public String readLog() {
+    return deployment == null ? "" : deployment.readLog();
+  }
 
   /** Returns the directory with the files of node 1, or null for an attached server. */
-  public @Nullable Path getDataDirectory() { return deployment == null ? null : deployment.getDataDirectory(1); }
+  public @Nullable Path getDataDirectory() {
+    return deployment == null ? null : deployment.getDataDirectory(1);
+  }
 
   /** Returns the live processes of all nodes; none for an attached server. */
-  public List<Long> listProcessIds() { return deployment == null ? List.of() : deployment.listProcessIds(); }
+  public List<Long> listProcessIds() {
+    return deployment == null ? List.of() : deployment.listProcessIds();
+  }
 
   /** Stops the database's processes and removes their directories. */
   @Override
-  public void close() { try (deployment) { driver.close(); } }
+  public void close() {
+    try (deployment) {
+      driver.close();
+    }
+  }
 }

@@ -23,14 +23,18 @@ final class RunningServer implements AutoCloseable {
     SqlServerLauncher servers = new SqlServerLauncher(spec, database.commands(), launcher);
     endpoint =
         servers.startServer(
-            deployment -> deployment.connectNode(1, (process, timeout) -> {
-              Endpoint candidate = servers.getEndpoint(process);
-              try {
-                database.dialect().openConnection(candidate, timeout).close();
-                return candidate;
-              } catch (SQLException e) {
-                throw new IOException(e);
-              }}));
+            deployment ->
+                deployment.connectNode(
+                    1,
+                    (process, timeout) -> {
+                      Endpoint candidate = servers.getEndpoint(process);
+                      try {
+                        database.dialect().openConnection(candidate, timeout).close();
+                        return candidate;
+                      } catch (SQLException e) {
+                        throw new IOException(e);
+                      }
+                    }));
   }
 
   Connection openConnection() throws SQLException {

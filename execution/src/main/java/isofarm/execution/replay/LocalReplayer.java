@@ -2,6 +2,7 @@ package isofarm.execution.replay;
 
 import isofarm.execution.AdaptiveTimeout;
 import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Action;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.target.DaemonThreadFactory;
@@ -77,8 +78,12 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
     if (mode == ReplayMode.FRESH && schedule.size() >= MIN_STEPS_ON_ONE_CORE) {
       pool.shareCoreWithFreshInstances();
     }
+    // RESET need not be durable, so a restart could bring back the keys of an earlier replay.
+    boolean needsFreshInstance =
+        mode == ReplayMode.FRESH
+            || schedule.stream().anyMatch(step -> step.action() instanceof Action.Kill);
     Instance instance =
-        mode == ReplayMode.FRESH ? pool.acquireFreshInstance() : pool.acquireResetInstance();
+        needsFreshInstance ? pool.acquireFreshInstance() : pool.acquireResetInstance();
     boolean isReusable = false;
     try {
       Replay replay =

@@ -59,7 +59,9 @@ public final class ScheduleReplay {
       } else if (step.isRequest() && !explicitSessions.contains(step.session())) {
         sessions.add(step.session());
       }
-      if (step.action() instanceof Action.Disconnect || step.reply().equals(Reply.CLOSED)) {
+      if (step.action() instanceof Action.Disconnect
+          || step.action() instanceof Action.Kill
+          || step.reply().equals(Reply.CLOSED)) {
         endIndex = (int) Math.min(endIndex, index + 1L + step.delay());
       }
     }

@@ -99,7 +99,7 @@ final class ScheduleSource implements StatementSource {
   }
 
   private @Nullable Release releaseNextStep(SessionScript script) {
-    Request repair = script.findPrecedingRepair();
+    Action repair = script.findPrecedingRepair();
     if (repair != null) {
       return createRelease(script, repair, ADDED_STEP);
     }
@@ -136,6 +136,11 @@ final class ScheduleSource implements StatementSource {
             && scheduleIndex != ADDED_STEP
             && schedule.get(scheduleIndex).raced();
     Release release = new Release(script.getSession(), action, isRacing);
+    if (action instanceof Action.Connect connect) {
+      script.acceptConnect(connect.node());
+    } else if (action instanceof Action.Kill kill) {
+      scripts.values().forEach(each -> each.acceptKill(kill.node()));
+    }
     if (action instanceof Request request) {
       script.acceptRelease(request);
       if (script.isCancelledByNextStep()) {
@@ -167,6 +172,12 @@ final class ScheduleSource implements StatementSource {
       scripts.put(highestSession, script);
     }
     changedScripts.add(script);
+  }
+
+  @Override
+  public boolean expectsReply(int session) {
+    int index = requireNonNull(scripts.get(session)).getCurrentIndex();
+    return index == SessionScript.NO_STEP || !schedule.get(index).reply().equals(Reply.CLOSED);
   }
 
   @Override

@@ -30,6 +30,9 @@ final class SessionScript {
   private SessionState state = new SessionState();
   private boolean isOutstanding;
   private boolean needsYieldsOn;
+  private int node = 1;
+  private boolean isConnected;
+  private boolean isNodeKilled;
 
   /** The schedule's latest step that was released or dropped. */
   private int currentIndex = NO_STEP;
@@ -113,10 +116,16 @@ final class SessionScript {
         : null;
   }
 
-  /** Returns the request that must precede the next step, or null. */
-  @Nullable Request findPrecedingRepair() {
+  /** Returns the action that must precede the next step, or null. */
+  @Nullable Action findPrecedingRepair() {
     Verb nextVerb = findVerb(getNextIndex());
-    if (nextVerb == null || nextVerb == Verb.RESUME) {
+    if (nextVerb != null && !isConnected && node != 1) {
+      return new Action.Connect(node);
+    } else if (nextVerb == Verb.BEGIN
+        && isNodeKilled
+        && !schedule.get(getNextIndex()).reply().equals(Reply.CLOSED)) {
+      return new Action.Disconnect();
+    } else if (nextVerb == null || nextVerb == Verb.RESUME) {
       return null;
     } else if (state.isPaused()) {
       return Request.RESUME;
@@ -149,7 +158,17 @@ final class SessionScript {
     return verb != null && (verb.isOperation() || verb == Verb.COMMIT || verb == Verb.ROLLBACK);
   }
 
+  void acceptConnect(int newNode) {
+    node = isConnected ? node : newNode;
+    isConnected = true;
+  }
+
+  void acceptKill(int killedNode) {
+    isNodeKilled |= isConnected && node == killedNode;
+  }
+
   void acceptRelease(Request request) {
+    isConnected = true;
     isOutstanding = true;
     needsYieldsOn &= request.verb() != Verb.YIELDS;
     state.acceptRequest(request);
@@ -211,6 +230,8 @@ final class SessionScript {
   /** Continues on a new connection after the old one was lost. */
   void reconnectAs(int newSession) {
     session = newSession;
+    isConnected = false;
+    isNodeKilled = false;
     needsYieldsOn |= state.hasYieldsOn();
     state = new SessionState();
   }

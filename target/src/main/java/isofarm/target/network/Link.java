@@ -1,6 +1,7 @@
 package isofarm.target.network;
 
 import java.util.concurrent.atomic.AtomicLong;
+
 /** The state of the traffic from one node to another. Only the proxy thread changes it. */
 final class Link {
   private static final long NO_STALL = Long.MAX_VALUE;
@@ -11,11 +12,17 @@ final class Link {
   private volatile long firstHeldMessage = NO_STALL;
 
   /** Counts a message and returns its number. */
-  long recordMessage() { return messageCount.getAndIncrement(); }
+  long recordMessage() {
+    return messageCount.getAndIncrement();
+  }
 
-  long getMessageCount() { return messageCount.get(); }
+  long getMessageCount() {
+    return messageCount.get();
+  }
 
-  boolean holdsMessage(long messageNumber) { return messageNumber >= firstHeldMessage; }
+  boolean holdsMessage(long messageNumber) {
+    return messageNumber >= firstHeldMessage;
+  }
 
   /** A second stall releases nothing that the first holds. */
   void beginStall(int afterMessageCount) {
@@ -23,7 +30,11 @@ final class Link {
     firstHeldMessage = Math.min(previous, getMessageCount() + afterMessageCount);
   }
 
-  void endStall() { firstHeldMessage = NO_STALL; }
+  void endStall() {
+    firstHeldMessage = NO_STALL;
+  }
 
-  boolean hasStall() { return firstHeldMessage != NO_STALL; }
+  boolean hasStall() {
+    return firstHeldMessage != NO_STALL;
+  }
 }

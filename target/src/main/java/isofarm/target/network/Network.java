@@ -1,27 +1,31 @@
 package isofarm.target.network;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import isofarm.target.DaemonThreadFactory;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.io.IOException;
 import isofarm.base.InconclusiveException;
+import isofarm.target.DaemonThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Queue;
+import java.net.StandardProtocolFamily;
+import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
-import java.net.StandardProtocolFamily;
-import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
- * The directed links between the nodes of one instance. The link from A to B carries every byte that A sends to B, whichever opened the connection. One thread forwards all traffic; a method that changes a link returns once the change has taken effect.
+ * The directed links between the nodes of one instance. The link from A to B carries every byte
+ * that A sends to B, whichever opened the connection. One thread forwards all traffic; a method
+ * that changes a link returns once the change has taken effect.
  */
 public final class Network implements AutoCloseable {
   /** The source of a proxy that all nodes share, and of a connection that belongs to no node. */
@@ -30,7 +34,10 @@ public final class Network implements AutoCloseable {
   /** Finds the node that opened a connection. */
   @FunctionalInterface
   public interface SourceResolver {
-    /** Returns the node that connected from {@code clientPort} to {@code proxyPort}, or {@link #UNKNOWN_NODE}. */
+    /**
+     * Returns the node that connected from {@code clientPort} to {@code proxyPort}, or {@link
+     * #UNKNOWN_NODE}.
+     */
     int findSourceNode(int clientPort, int proxyPort);
   }
 
@@ -44,21 +51,31 @@ public final class Network implements AutoCloseable {
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
 
   /** A look-up takes milliseconds, during which the other connections must not stall. */
-  private final ExecutorService resolverThread = Executors.newSingleThreadExecutor(new DaemonThreadFactory("link-resolver"));
+  private final ExecutorService resolverThread =
+      Executors.newSingleThreadExecutor(new DaemonThreadFactory("link-resolver"));
 
   private volatile boolean isClosed;
 
   public Network(int nodeCount, SourceResolver resolver) throws IOException {
     this.resolver = resolver;
     links = new Link[nodeCount + 1][nodeCount + 1];
-    for (Link[] row : links) { Arrays.setAll(row, unused -> new Link()); }
+    for (Link[] row : links) {
+      Arrays.setAll(row, unused -> new Link());
+    }
     selector = Selector.open();
     new DaemonThreadFactory("link-proxy").newThread(this::forwardTraffic).start();
   }
 
-  /** Forwards the connections that node {@code from} opens to {@code listener}, which this network takes over, to {@code destination} on node {@code to}. */
-  public void addProxy(ServerSocketChannel listener, int from, int to, InetSocketAddress destination) throws IOException {
-    listener.configureBlocking(false).register(selector, SelectionKey.OP_ACCEPT, new Route(from, to, destination));
+  /**
+   * Forwards the connections that node {@code from} opens to {@code listener}, which this network
+   * takes over, to {@code destination} on node {@code to}.
+   */
+  public void addProxy(
+      ServerSocketChannel listener, int from, int to, InetSocketAddress destination)
+      throws IOException {
+    listener
+        .configureBlocking(false)
+        .register(selector, SelectionKey.OP_ACCEPT, new Route(from, to, destination));
     selector.wakeup();
   }
 
@@ -69,17 +86,26 @@ public final class Network implements AutoCloseable {
 
   /** Ends a stall and delivers what it held. */
   public void healLink(int from, int to) {
-    runTask(() -> { links[from][to].endStall(); listConnections().forEach(ProxiedConnection::deliverMessages); });
+    runTask(
+        () -> {
+          links[from][to].endStall();
+          listConnections().forEach(ProxiedConnection::deliverMessages);
+        });
   }
 
   /** Ends a stall, discards what it held, and resets the link's connections. */
   public void resetLink(int from, int to) {
-    runTask(() -> {
-      links[from][to].endStall();
-      for (ProxiedConnection connection : listConnections()) {
-        if (connection.usesLink(from, to)) { connection.abortConnection(); } else { connection.deliverMessages(); }
-      }
-    });
+    runTask(
+        () -> {
+          links[from][to].endStall();
+          for (ProxiedConnection connection : listConnections()) {
+            if (connection.usesLink(from, to)) {
+              connection.abortConnection();
+            } else {
+              connection.deliverMessages();
+            }
+          }
+        });
   }
 
   /** Ends the connections of {@code node}, which was killed. */
@@ -93,15 +119,23 @@ public final class Network implements AutoCloseable {
     return Arrays.stream(links).flatMap(Arrays::stream).mapToLong(Link::getMessageCount).sum();
   }
 
-  public long getMessageCount(int from, int to) { return links[from][to].getMessageCount(); }
+  public long getMessageCount(int from, int to) {
+    return links[from][to].getMessageCount();
+  }
 
   /** Returns whether the link would hold its next message. */
-  public boolean isStalled(int from, int to) { return links[from][to].holdsMessage(getMessageCount(from, to)); }
+  public boolean isStalled(int from, int to) {
+    return links[from][to].holdsMessage(getMessageCount(from, to));
+  }
 
   /** Returns whether the link has a stall, which may still be waiting for its message count. */
-  public boolean hasStall(int from, int to) { return links[from][to].hasStall(); }
+  public boolean hasStall(int from, int to) {
+    return links[from][to].hasStall();
+  }
 
-  public boolean hasAnyStall() { return Arrays.stream(links).flatMap(Arrays::stream).anyMatch(Link::hasStall); }
+  public boolean hasAnyStall() {
+    return Arrays.stream(links).flatMap(Arrays::stream).anyMatch(Link::hasStall);
+  }
 
   private void runTask(Runnable task) {
     CompletableFuture<?> completion = CompletableFuture.runAsync(task, tasks::add);
@@ -126,7 +160,9 @@ public final class Network implements AutoCloseable {
         }
       } finally {
         listConnections().forEach(ProxiedConnection::abortConnection);
-        for (SelectionKey key : selector.keys()) { key.channel().close(); }
+        for (SelectionKey key : selector.keys()) {
+          key.channel().close();
+        }
       }
     } catch (IOException | RuntimeException | Error e) {
       termination.completeExceptionally(e);
@@ -160,13 +196,16 @@ public final class Network implements AutoCloseable {
     try {
       runTask(() -> connectClient(client, from, route));
     } finally {
-      if (termination.isDone()) { ProxiedConnection.closeChannel(client, true); }
+      if (termination.isDone()) {
+        ProxiedConnection.closeChannel(client, true);
+      }
     }
   }
 
   private void connectClient(SocketChannel client, int from, Route route) {
     // A sender that closed its socket before the look-up could be behind any of the stalls.
-    if (from == UNKNOWN_NODE && IntStream.range(1, links.length).anyMatch(node -> isStalled(node, route.to()))) {
+    if (from == UNKNOWN_NODE
+        && IntStream.range(1, links.length).anyMatch(node -> isStalled(node, route.to()))) {
       ProxiedConnection.closeChannel(client, true);
       return;
     }
@@ -178,12 +217,20 @@ public final class Network implements AutoCloseable {
       new ProxiedConnection(selector, links, from, client, route.to(), server).deliverMessages();
     } catch (IOException e) {
       ProxiedConnection.closeChannel(client, true);
-      if (server != null) { ProxiedConnection.closeChannel(server, true); }
+      if (server != null) {
+        ProxiedConnection.closeChannel(server, true);
+      }
     }
   }
 
   private List<ProxiedConnection> listConnections() {
-    return selector.keys().stream().filter(SelectionKey::isValid).map(SelectionKey::attachment).filter(ProxiedConnection.class::isInstance).map(ProxiedConnection.class::cast).distinct().toList();
+    return selector.keys().stream()
+        .filter(SelectionKey::isValid)
+        .map(SelectionKey::attachment)
+        .filter(ProxiedConnection.class::isInstance)
+        .map(ProxiedConnection.class::cast)
+        .distinct()
+        .toList();
   }
 
   @Override

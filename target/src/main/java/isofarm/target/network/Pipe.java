@@ -1,10 +1,11 @@
 package isofarm.target.network;
 
-import java.util.ArrayDeque;
-import java.nio.ByteBuffer;
 import java.io.IOException;
-import java.util.Queue;
+import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
 /** One direction of a proxied connection. A message is the result of one read. */
 final class Pipe {
   /** Above this amount the sender feels back pressure, as it does from a full TCP window. */
@@ -22,16 +23,24 @@ final class Pipe {
   private boolean isFinished;
 
   Pipe(SocketChannel source, SocketChannel sink, Link link) {
-    this.source = source; this.sink = sink; this.link = link;
+    this.source = source;
+    this.sink = sink;
+    this.link = link;
   }
 
-  /** Queues what has arrived, through the scratch buffer {@code readBuffer}. Returns false if the source was reset. */
+  /**
+   * Queues what has arrived, through the scratch buffer {@code readBuffer}. Returns false if the
+   * source was reset.
+   */
   boolean readMessage(ByteBuffer readBuffer) {
     try {
       int byteCount = source.read(readBuffer.clear());
       hasSourceEnded = byteCount < 0;
       if (byteCount > 0) {
-        queue.add(new Message(link.recordMessage(), ByteBuffer.allocate(byteCount).put(readBuffer.flip()).flip()));
+        queue.add(
+            new Message(
+                link.recordMessage(),
+                ByteBuffer.allocate(byteCount).put(readBuffer.flip()).flip()));
         queuedByteCount += byteCount;
         hasCarriedMessage = true;
       }
@@ -48,7 +57,9 @@ final class Pipe {
       while (hasDeliverableMessage()) {
         ByteBuffer bytes = queue.element().bytes();
         queuedByteCount -= sink.write(bytes);
-        if (bytes.hasRemaining()) { return; }
+        if (bytes.hasRemaining()) {
+          return;
+        }
         queue.remove();
       }
       if (hasSourceEnded && !isFinished && !link.holdsMessage(link.getMessageCount())) {
@@ -61,13 +72,24 @@ final class Pipe {
   }
 
   /** Ends this direction, whose receiver is gone. */
-  void discardMessages() { queue.clear(); isFinished = true; }
+  void discardMessages() {
+    queue.clear();
+    isFinished = true;
+  }
 
-  boolean hasDeliverableMessage() { return !queue.isEmpty() && !link.holdsMessage(queue.element().number()); }
+  boolean hasDeliverableMessage() {
+    return !queue.isEmpty() && !link.holdsMessage(queue.element().number());
+  }
 
-  boolean acceptsInput() { return !hasSourceEnded && !isFinished && queuedByteCount < MAX_QUEUED_BYTES; }
+  boolean acceptsInput() {
+    return !hasSourceEnded && !isFinished && queuedByteCount < MAX_QUEUED_BYTES;
+  }
 
-  boolean hasCarriedMessage() { return hasCarriedMessage; }
+  boolean hasCarriedMessage() {
+    return hasCarriedMessage;
+  }
 
-  boolean isFinished() { return isFinished; }
+  boolean isFinished() {
+    return isFinished;
+  }
 }

@@ -1,22 +1,23 @@
 package isofarm.target.process;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import isofarm.target.DaemonThreadFactory;
-import java.time.Duration;
 import isofarm.base.EnumNames;
-import java.util.HashMap;
-import java.io.IOException;
 import isofarm.base.InconclusiveException;
+import isofarm.config.TargetSpec;
+import isofarm.target.DaemonThreadFactory;
+import isofarm.target.NodeState;
+import isofarm.target.network.Network;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import isofarm.target.network.Network;
-import isofarm.target.NodeState;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import isofarm.config.TargetSpec;
-import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
+
 /** The nodes of one instance, numbered from 1, and the state that each is expected to be in. */
 public final class Deployment implements AutoCloseable {
   private static final int MAX_RESTART_ATTEMPTS = 5;
@@ -29,16 +30,25 @@ public final class Deployment implements AutoCloseable {
   private final List<ServerStartup> startups = new ArrayList<>();
   private @Nullable ProxyPlaceholders proxies;
 
-  Deployment(TargetSpec spec, List<TargetProcess> processes) { this.spec = spec; this.processes = processes; }
+  Deployment(TargetSpec spec, List<TargetProcess> processes) {
+    this.spec = spec;
+    this.processes = processes;
+  }
 
-  /** Starts {@code command} once for each node, without waiting: a node may need the others to become ready. */
+  /**
+   * Starts {@code command} once for each node, without waiting: a node may need the others to
+   * become ready.
+   */
   void startCommands(List<String> command) throws IOException, InterruptedException {
-    List<String> names = Placeholders.listNames(Stream.concat(command.stream(), spec.env().values().stream()));
+    List<String> names =
+        Placeholders.listNames(Stream.concat(command.stream(), spec.env().values().stream()));
     for (int node = 1; node <= getNodeCount(); node++) {
       Map<String, String> values = new HashMap<>(Map.of("node", Integer.toString(node)));
       for (String name : names) {
         if (ProxyPlaceholders.isProxyName(name)) {
-          if (proxies == null) { proxies = new ProxyPlaceholders(processes); }
+          if (proxies == null) {
+            proxies = new ProxyPlaceholders(processes);
+          }
           values.put(name, proxies.resolveName(name, node));
         }
       }
@@ -47,10 +57,15 @@ public final class Deployment implements AutoCloseable {
     }
   }
 
-  /** Waits until every node's port accepts connections, and returns whether the nodes own the listeners. */
+  /**
+   * Waits until every node's port accepts connections, and returns whether the nodes own the
+   * listeners.
+   */
   boolean awaitListeners() throws InterruptedException {
     for (ServerStartup startup : startups) {
-      while (!startup.awaitListener(computeCheckNanos(startup))) { checkStart(startup); }
+      while (!startup.awaitListener(computeCheckNanos(startup))) {
+        checkStart(startup);
+      }
     }
     return processes.stream().allMatch(TargetProcess::ownsListener);
   }
@@ -64,31 +79,45 @@ public final class Deployment implements AutoCloseable {
     ServerStartup startup = startups.get(node - 1);
     while (true) {
       T connection = startup.awaitConnection(connector, computeCheckNanos(startup));
-      if (connection != null) { return connection; }
+      if (connection != null) {
+        return connection;
+      }
       checkStart(startup);
     }
   }
 
   private long computeCheckNanos(ServerStartup startup) {
-    long remainingNanos = startup.getStartNanos() + spec.startTimeout().toNanos() - System.nanoTime();
-    return System.nanoTime() + (getNodeCount() == 1 ? remainingNanos : Math.min(remainingNanos, EXIT_CHECK_INTERVAL.toNanos()));
+    long remainingNanos =
+        startup.getStartNanos() + spec.startTimeout().toNanos() - System.nanoTime();
+    return System.nanoTime()
+        + (getNodeCount() == 1
+            ? remainingNanos
+            : Math.min(remainingNanos, EXIT_CHECK_INTERVAL.toNanos()));
   }
 
   private void checkStart(ServerStartup awaited) {
     for (int index = 0; index < processes.size(); index++) {
-      if (!processes.get(index).isRunning()) { throw startups.get(index).createFailure(spec.startTimeout()); }
+      if (!processes.get(index).isRunning()) {
+        throw startups.get(index).createFailure(spec.startTimeout());
+      }
     }
-    if (System.nanoTime() - awaited.getStartNanos() >= spec.startTimeout().toNanos()) { throw awaited.createFailure(spec.startTimeout()); }
+    if (System.nanoTime() - awaited.getStartNanos() >= spec.startTimeout().toNanos()) {
+      throw awaited.createFailure(spec.startTimeout());
+    }
   }
 
-  boolean hasLostPort() { return processes.stream().anyMatch(TargetProcess::hasLostPort); }
+  boolean hasLostPort() {
+    return processes.stream().anyMatch(TargetProcess::hasLostPort);
+  }
 
   /**
-   * Returns the result of {@code connector} once {@code node} is ready after a restart, or null after {@code timeout}.
+   * Returns the result of {@code connector} once {@code node} is ready after a restart, or null
+   * after {@code timeout}.
    *
    * @throws TargetFailureException if the node exits
    */
-  public <T> @Nullable T reconnectNode(int node, ServerConnector<T> connector, Duration timeout) throws InterruptedException {
+  public <T> @Nullable T reconnectNode(int node, ServerConnector<T> connector, Duration timeout)
+      throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     TargetProcess process = getProcess(node);
     for (int attempt = 1; ; attempt++) {
@@ -102,7 +131,9 @@ public final class Deployment implements AutoCloseable {
         }
       }
       if (connection != null || attempt == MAX_RESTART_ATTEMPTS || !process.hasLostPort()) {
-        if (connection == null) { checkProcesses(); }
+        if (connection == null) {
+          checkProcesses();
+        }
         return connection;
       }
       changeNodeState(node, NodeState.KILLED);
@@ -111,43 +142,70 @@ public final class Deployment implements AutoCloseable {
   }
 
   private InconclusiveException createLostPortFailure(int node) {
-    return new InconclusiveException("node %d cannot restart, because one of its ports is in use; the target must listen with SO_REUSEADDR, in a process that its command starts%s".formatted(node, getProcess(node).describeCommandAndLog()));
+    return new InconclusiveException(
+        "node %d cannot restart, because one of its ports is in use; the target must listen with SO_REUSEADDR, in a process that its command starts%s"
+            .formatted(node, getProcess(node).describeCommandAndLog()));
   }
 
-  public TargetSpec getSpec() { return spec; }
+  public TargetSpec getSpec() {
+    return spec;
+  }
 
-  public int getNodeCount() { return processes.size(); }
+  public int getNodeCount() {
+    return processes.size();
+  }
 
-  private TargetProcess getProcess(int node) { return processes.get(node - 1); }
+  private TargetProcess getProcess(int node) {
+    return processes.get(node - 1);
+  }
 
-  public NodeState getNodeState(int node) { return getProcess(node).getState(); }
+  public NodeState getNodeState(int node) {
+    return getProcess(node).getState();
+  }
 
   /** Returns the time since the latest start of {@code node}. */
-  public Duration getUptime(int node) { return Duration.ofNanos(System.nanoTime() - startups.get(node - 1).getStartNanos()); }
+  public Duration getUptime(int node) {
+    return Duration.ofNanos(System.nanoTime() - startups.get(node - 1).getStartNanos());
+  }
 
   /** Returns null if the command has no proxy placeholder. */
-  public @Nullable Network getNetwork() { return proxies == null ? null : proxies.getNetwork(); }
+  public @Nullable Network getNetwork() {
+    return proxies == null ? null : proxies.getNetwork();
+  }
 
-  /** Kills, pauses, resumes or restarts {@code node}. Waits until a signal has taken effect, but not for a restart. */
+  /**
+   * Kills, pauses, resumes or restarts {@code node}. Waits until a signal has taken effect, but not
+   * for a restart.
+   */
   public void changeNodeState(int node, NodeState state) throws InterruptedException {
     TargetProcess process = getProcess(node);
     try {
-      if (state == NodeState.KILLED) { process.killProcesses();
-      } else if (state == NodeState.PAUSED) { process.pauseProcesses();
-      } else if (process.getState() == NodeState.PAUSED) { process.resumeProcesses();
+      if (state == NodeState.KILLED) {
+        process.killProcesses();
+        if (proxies != null) {
+          proxies.getNetwork().acceptKill(node);
+        }
+      } else if (state == NodeState.PAUSED) {
+        process.pauseProcesses();
+      } else if (process.getState() == NodeState.PAUSED) {
+        process.resumeProcesses();
       } else {
         process.restartCommand();
         startups.set(node - 1, new ServerStartup(process));
       }
     } catch (IOException e) {
-      throw new InconclusiveException("cannot change the state of node %d to %s: %s".formatted(node, EnumNames.formatName(state), e.getMessage()), e);
+      throw new InconclusiveException(
+          "cannot change the state of node %d to %s: %s"
+              .formatted(node, EnumNames.formatName(state), e.getMessage()),
+          e);
     }
   }
 
   /** Returns whether a node is killed or paused, or a link has a stall. */
   public boolean hasActiveFault() {
     Network network = getNetwork();
-    return processes.stream().anyMatch(process -> process.getState() != NodeState.RUNNING) || (network != null && network.hasAnyStall());
+    return processes.stream().anyMatch(process -> process.getState() != NodeState.RUNNING)
+        || (network != null && network.hasAnyStall());
   }
 
   /** Throws {@link TargetFailureException} if a node has exited although it was not killed. */
@@ -160,43 +218,68 @@ public final class Deployment implements AutoCloseable {
     }
   }
 
-  /** Returns whether no thread of a node can run and no message is in flight, so that only a timer or a client can cause progress. */
+  /**
+   * Returns whether no thread of a node can run and no message is in flight, so that only a timer
+   * or a client can cause progress.
+   */
   public boolean isIdle() {
     Network network = getNetwork();
     long messageCount = network == null ? 0 : network.flushMessages();
-    return processes.stream().filter(process -> process.getState() == NodeState.RUNNING).flatMap(process -> process.getKnownProcesses().stream()).noneMatch(member -> member.hasThreadInState("RD"))
+    return processes.stream()
+            .filter(process -> process.getState() == NodeState.RUNNING)
+            .flatMap(process -> process.getKnownProcesses().stream())
+            .noneMatch(member -> member.hasThreadInState("RD"))
         && (network == null || network.flushMessages() == messageCount);
   }
 
-  /** Lists the live processes of all nodes. {@link #isIdle} and a kill start from the latest listing. */
+  /**
+   * Lists the live processes of all nodes. {@link #isIdle} and a kill start from the latest
+   * listing.
+   */
   public List<Long> listProcessIds() {
-    return processes.stream().flatMap(process -> process.listProcesses().stream()).map(ProcessStatus::pid).toList();
+    return processes.stream()
+        .flatMap(process -> process.listProcesses().stream())
+        .map(ProcessStatus::pid)
+        .toList();
   }
 
   /** Returns the end of each node's standard output and standard error. */
   public String readLog() {
-    if (getNodeCount() == 1) { return getProcess(1).readLog(); }
+    if (getNodeCount() == 1) {
+      return getProcess(1).readLog();
+    }
     StringBuilder text = new StringBuilder();
     for (int node = 1; node <= getNodeCount(); node++) {
       String log = getProcess(node).readLog();
-      text.append("[node ").append(node).append("]\n").append(log, Math.max(0, log.length() - LogTail.CAPACITY / getNodeCount()), log.length()).append('\n');
+      text.append("[node ")
+          .append(node)
+          .append("]\n")
+          .append(log, Math.max(0, log.length() - LogTail.CAPACITY / getNodeCount()), log.length())
+          .append('\n');
     }
     return text.toString();
   }
 
-  public Path getDataDirectory(int node) { return getProcess(node).getDataDirectory(); }
+  public Path getDataDirectory(int node) {
+    return getProcess(node).getDataDirectory();
+  }
 
   /** Stops all nodes at once, so that their {@code stop_timeout}s overlap. */
   @Override
   public void close() {
     List<CompletableFuture<?>> stops = new ArrayList<>();
     for (TargetProcess process : processes.subList(1, processes.size())) {
-      stops.add(CompletableFuture.runAsync(process::close, task -> new DaemonThreadFactory("node-stop").newThread(task).start()));
+      stops.add(
+          CompletableFuture.runAsync(
+              process::close,
+              task -> new DaemonThreadFactory("node-stop").newThread(task).start()));
     }
     getProcess(1).close();
     stops.forEach(CompletableFuture::join);
     try {
-      if (proxies != null) { proxies.close(); }
+      if (proxies != null) {
+        proxies.close();
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

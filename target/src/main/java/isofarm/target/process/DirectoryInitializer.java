@@ -10,6 +10,6 @@ public interface DirectoryInitializer {
 
   void initializeDirectory(Path dataDirectory) throws IOException, InterruptedException;
 
- /** Releases what a killed process held outside its memory, as a reboot would. */
- default void cleanAfterKill(Path dataDirectory) throws IOException, InterruptedException {}
+  /** Releases what a killed process held outside its memory, as a reboot would. */
+  default void cleanAfterKill(Path dataDirectory) throws IOException, InterruptedException {}
 }

@@ -18,7 +18,9 @@ final class LogTail {
   private volatile CountDownLatch endOfStream = new CountDownLatch(0);
   private long byteCount;
 
-  void followStream(InputStream stream) { CountDownLatch end = new CountDownLatch(1); endOfStream = end;
+  void followStream(InputStream stream) {
+    CountDownLatch end = new CountDownLatch(1);
+    endOfStream = end;
     new DaemonThreadFactory("target-log").newThread(() -> drainStream(stream, end)).start();
   }
 
@@ -39,9 +41,12 @@ final class LogTail {
     }
   }
 
-  void appendNote(String note) { byte[] bytes = ("\n" + note + "\n").getBytes(UTF_8); appendBytes(bytes, bytes.length); }
+  void appendNote(String note) {
+    byte[] bytes = ("\n" + note + "\n").getBytes(UTF_8);
+    appendBytes(bytes, bytes.length);
+  }
 
-private synchronized void appendBytes(byte[] bytes, int length) {
+  private synchronized void appendBytes(byte[] bytes, int length) {
     int offset = (int) (byteCount % CAPACITY);
     int headLength = Math.min(length, CAPACITY - offset);
     System.arraycopy(bytes, 0, ring, offset, headLength);

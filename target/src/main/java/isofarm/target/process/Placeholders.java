@@ -1,6 +1,5 @@
 package isofarm.target.process;
 
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -8,21 +7,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The values of the placeholders in one command. Other text in braces stays as it is. */
 final class Placeholders implements AutoCloseable {
   /** <code>${node}</code> is a common shell variable. */
- private static final Pattern PLACEHOLDER = Pattern.compile("\\{(\\w+(?::[\\w.-]+){0,2})}(?<!\\$\\{node})");
+  private static final Pattern PLACEHOLDER =
+      Pattern.compile("\\{(\\w+(?::[\\w.-]+){0,2})}(?<!\\$\\{node})");
 
   private final Map<String, String> values = new HashMap<>();
   private final List<PortReservation> reservations = new ArrayList<>();
 
   /** Returns the names between the braces of {@code texts}, without duplicates. */
- static List<String> listNames(Stream<String> texts) {
-   return texts.flatMap(text -> PLACEHOLDER.matcher(text).results()).map(match -> match.group(1)).distinct().toList();
- }
+  static List<String> listNames(Stream<String> texts) {
+    return texts
+        .flatMap(text -> PLACEHOLDER.matcher(text).results())
+        .map(match -> match.group(1))
+        .distinct()
+        .toList();
+  }
 
- void defineValue(String name, String value) {
+  void defineValue(String name, String value) {
     values.put(name, value);
   }
 

@@ -1,11 +1,11 @@
 package isofarm.target.process;
 
-import java.net.BindException;
-import java.nio.channels.ServerSocketChannel;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.StandardProtocolFamily;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 
 /** A free TCP port that no other isofarm process on this machine hands out until it is closed. */
@@ -31,17 +31,22 @@ record PortReservation(int port, MachineLock lock) implements AutoCloseable {
     throw new IOException("no free port in " + MAX_ATTEMPTS + " attempts");
   }
 
-  /** Listens only once the port is reserved: before, it could be that of a node that is restarting. */
+  /**
+   * Listens only once the port is reserved: before, it could be that of a node that is restarting.
+   */
   static Listener openListener(int backlog) throws IOException {
     for (int attempt = 1; ; attempt++) {
       PortReservation reservation = reservePort();
       ServerSocketChannel channel = ServerSocketChannel.open(StandardProtocolFamily.INET);
       try {
-        return new Listener(channel.bind(new InetSocketAddress(LOOPBACK, reservation.port), backlog), reservation);
+        return new Listener(
+            channel.bind(new InetSocketAddress(LOOPBACK, reservation.port), backlog), reservation);
       } catch (BindException e) {
         channel.close();
         reservation.close();
-        if (attempt == MAX_ATTEMPTS) { throw e; }
+        if (attempt == MAX_ATTEMPTS) {
+          throw e;
+        }
       }
     }
   }

@@ -1,6 +1,5 @@
 package isofarm.target.process;
 
-import java.util.ArrayList;
 import isofarm.base.InconclusiveException;
 import isofarm.config.TargetSpec;
 import isofarm.target.bundle.BundleUnpacker;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -100,27 +100,39 @@ public final class ProcessLauncher implements AutoCloseable {
     }
   }
 
-  private TargetProcess createProcess(DirectoryInitializer initializer) throws InterruptedException {
+  private TargetProcess createProcess(DirectoryInitializer initializer)
+      throws InterruptedException {
     checkOpen();
     int processNumber = processCount.incrementAndGet();
-    return new TargetProcess(this, directory.resolve(Integer.toString(processNumber)), marker.createCommandMarker(processNumber), initializer);
+    return new TargetProcess(
+        this,
+        directory.resolve(Integer.toString(processNumber)),
+        marker.createCommandMarker(processNumber),
+        initializer);
   }
 
-  private InconclusiveException createStartFailure(List<String> command, IOException cause) throws InterruptedException {
+  private InconclusiveException createStartFailure(List<String> command, IOException cause)
+      throws InterruptedException {
     checkOpen();
-    return new InconclusiveException("cannot start " + String.join(" ", command) + ": " + cause.getMessage(), cause);
+    return new InconclusiveException(
+        "cannot start " + String.join(" ", command) + ": " + cause.getMessage(), cause);
   }
 
   /**
-   * Starts {@code command} for each node, and returns the result of {@code connector} once all listen. If another program takes a port first, starts again on new ports.
+   * Starts {@code command} for each node, and returns the result of {@code connector} once all
+   * listen. If another program takes a port first, starts again on new ports.
    *
    * @throws InconclusiveException if a node exits or is not ready within {@code start_timeout}
    */
-  public <T> T startDeployment(List<String> command, DirectoryInitializer initializer, DeploymentConnector<T> connector) throws InterruptedException {
+  public <T> T startDeployment(
+      List<String> command, DirectoryInitializer initializer, DeploymentConnector<T> connector)
+      throws InterruptedException {
     int foreignListenerCount = 0;
     for (int attempt = 1; ; attempt++) {
       List<TargetProcess> processes = new ArrayList<>();
-      while (processes.size() < spec.nodes()) { processes.add(createProcess(initializer)); }
+      while (processes.size() < spec.nodes()) {
+        processes.add(createProcess(initializer));
+      }
       Deployment deployment = new Deployment(spec, processes);
       try {
         deployment.startCommands(command);
@@ -129,7 +141,9 @@ public final class ProcessLauncher implements AutoCloseable {
           return connector.connectToDeployment(deployment);
         }
         // Losing two different ports in a row is no coincidence: the listener acts for the command.
-        if (++foreignListenerCount == 2) { delegatesListening = true; }
+        if (++foreignListenerCount == 2) {
+          delegatesListening = true;
+        }
         deployment.close();
       } catch (IOException e) {
         deployment.close();
@@ -138,7 +152,9 @@ public final class ProcessLauncher implements AutoCloseable {
         boolean hasLostPort = deployment.hasLostPort();
         deployment.close();
         checkOpen();
-        if (attempt >= MAX_START_ATTEMPTS || !hasLostPort) { throw e; }
+        if (attempt >= MAX_START_ATTEMPTS || !hasLostPort) {
+          throw e;
+        }
       } catch (InterruptedException | RuntimeException e) {
         deployment.close();
         throw e;

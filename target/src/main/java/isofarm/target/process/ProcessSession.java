@@ -76,10 +76,11 @@ final class ProcessSession {
   }
 
   synchronized void releaseIdentifier() {
- if (isReleased) {
-   // The file may name the session of a restart by now.
-   return; }
- isReleased = true;
+    if (isReleased) {
+      // The file may name the session of a restart by now.
+      return;
+    }
+    isReleased = true;
     try {
       Files.deleteIfExists(pidFile);
     } catch (IOException e) {

@@ -1,8 +1,8 @@
 package isofarm.target.process;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.File;
 import java.io.FileInputStream;
@@ -58,16 +58,21 @@ record ProcessStatus(long pid, long parentPid, long sessionId, long startTicks) 
             pid, Long.parseLong(fields[1]), Long.parseLong(fields[3]), Long.parseLong(fields[19]));
   }
 
-  /** Returns whether a thread is in one of {@code states}, which are letters of proc_pid_stat(5). */
- boolean hasThreadInState(String states) {
-   for (String thread : requireNonNullElse(new File("/proc/" + pid + "/task").list(), new String[0])) {
-     String line = readProcessFile(pid, "task/" + thread + "/stat");
-     if (!line.isEmpty() && states.indexOf(line.charAt(line.lastIndexOf(')') + 2)) >= 0) { return true; }
-   }
-   return false;
- }
+  /**
+   * Returns whether a thread is in one of {@code states}, which are letters of proc_pid_stat(5).
+   */
+  boolean hasThreadInState(String states) {
+    for (String thread :
+        requireNonNullElse(new File("/proc/" + pid + "/task").list(), new String[0])) {
+      String line = readProcessFile(pid, "task/" + thread + "/stat");
+      if (!line.isEmpty() && states.indexOf(line.charAt(line.lastIndexOf(')') + 2)) >= 0) {
+        return true;
+      }
+    }
+    return false;
+  }
 
- boolean isAlive() {
+  boolean isAlive() {
     ProcessStatus current = readStatus(pid);
     return current != null && current.startTicks == startTicks;
   }

@@ -66,7 +66,8 @@ record ProcessTree(ProcessSession session, ProcessMarker marker) {
   }
 
   /**
-   * Sends SIGSTOP to every process, and returns whether it took effect within {@code timeout}. A thread in an uninterruptible system call counts as stopped, since it stops on its return.
+   * Sends SIGSTOP to every process, and returns whether it took effect within {@code timeout}. A
+   * thread in an uninterruptible system call counts as stopped, since it stops on its return.
    */
   boolean pauseProcesses(Duration timeout) throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
@@ -77,15 +78,20 @@ record ProcessTree(ProcessSession session, ProcessMarker marker) {
       boolean areStopped = members.stream().noneMatch(member -> member.hasThreadInState("RS"));
       List<ProcessStatus> signalled = members;
       members = listProcesses();
-      if (areStopped && signalled.containsAll(members)) { return true; }
+      if (areStopped && signalled.containsAll(members)) {
+        return true;
+      }
     }
     return false;
   }
 
-  void resumeProcesses() throws IOException, InterruptedException { sendSignal("CONT", listProcesses()); }
+  void resumeProcesses() throws IOException, InterruptedException {
+    sendSignal("CONT", listProcesses());
+  }
 
   /** The JDK can send only SIGTERM and SIGKILL. */
-  private static void sendSignal(String name, List<ProcessStatus> members) throws IOException, InterruptedException {
+  private static void sendSignal(String name, List<ProcessStatus> members)
+      throws IOException, InterruptedException {
     List<String> command = new ArrayList<>(List.of("sh", "-c", "kill -s \"$0\" \"$@\"", name));
     members.forEach(member -> command.add(Long.toString(member.pid())));
     // The command fails if one process has exited meanwhile, and still signals the others.

@@ -1,12 +1,13 @@
 package isofarm.target.process;
 
-import java.time.Duration;
 import isofarm.base.Durations;
-import java.io.IOException;
 import isofarm.base.InconclusiveException;
-import org.jspecify.annotations.Nullable;
+import java.io.IOException;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /** Follows one start of a process until it is a ready server. */
 final class ServerStartup {
   private static final long MIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
@@ -18,29 +19,46 @@ final class ServerStartup {
   private boolean isListening;
   private String latestError = "";
 
-  ServerStartup(TargetProcess process) { this.process = process; }
+  ServerStartup(TargetProcess process) {
+    this.process = process;
+  }
 
-  long getStartNanos() { return startNanos; }
+  long getStartNanos() {
+    return startNanos;
+  }
 
-  /** Returns whether the port accepts connections by {@code deadlineNanos}. Sends nothing, since the listener may be foreign. */
+  /**
+   * Returns whether the port accepts connections by {@code deadlineNanos}. Sends nothing, since the
+   * listener may be foreign.
+   */
   boolean awaitListener(long deadlineNanos) throws InterruptedException {
     while (!isListening) {
       try (Socket socket = new Socket(java.net.Proxy.NO_PROXY)) {
         socket.connect(process.getAddress(), CONNECT_TIMEOUT_MILLIS);
         isListening = true;
       } catch (IOException e) {
-        latestError = "nothing listens on 127.0.0.1:" + process.getAddress().getPort() + (process.usesPort() ? "" : ", and the command does not use {port}");
-        if (!delayRetry(deadlineNanos)) { return false; }
+        latestError =
+            "nothing listens on 127.0.0.1:"
+                + process.getAddress().getPort()
+                + (process.usesPort() ? "" : ", and the command does not use {port}");
+        if (!delayRetry(deadlineNanos)) {
+          return false;
+        }
       }
     }
     return true;
   }
 
-  /** Returns the result of {@code connector}, or null if the process exits or {@code deadlineNanos} passes. */
-  <T> @Nullable T awaitConnection(ServerConnector<T> connector, long deadlineNanos) throws InterruptedException {
+  /**
+   * Returns the result of {@code connector}, or null if the process exits or {@code deadlineNanos}
+   * passes.
+   */
+  <T> @Nullable T awaitConnection(ServerConnector<T> connector, long deadlineNanos)
+      throws InterruptedException {
     do {
       try {
-        return connector.connectToServer(process, Duration.ofNanos(Math.max(MAX_POLL_NANOS, deadlineNanos - System.nanoTime())));
+        return connector.connectToServer(
+            process, Duration.ofNanos(Math.max(MAX_POLL_NANOS, deadlineNanos - System.nanoTime())));
       } catch (IOException e) {
         latestError = String.valueOf(e.getMessage());
       }
@@ -49,17 +67,25 @@ final class ServerStartup {
   }
 
   private boolean delayRetry(long deadlineNanos) throws InterruptedException {
-    if (!process.isRunning() || System.nanoTime() - deadlineNanos >= 0) { return false; }
+    if (!process.isRunning() || System.nanoTime() - deadlineNanos >= 0) {
+      return false;
+    }
     long elapsedNanos = System.nanoTime() - startNanos;
-    TimeUnit.NANOSECONDS.sleep(Math.min(Math.max(elapsedNanos / 16, MIN_POLL_NANOS), MAX_POLL_NANOS));
+    TimeUnit.NANOSECONDS.sleep(
+        Math.min(Math.max(elapsedNanos / 16, MIN_POLL_NANOS), MAX_POLL_NANOS));
     return true;
   }
 
   /** Explains why the first start did not succeed within {@code timeout}. */
   InconclusiveException createFailure(Duration timeout) {
-    String reason = process.isRunning()
-        ? "was not ready within " + Durations.formatDuration(timeout) + " (start_timeout): " + latestError
-        : process.describeExit() + " before it was ready";
-    return new InconclusiveException("the target did not start: it " + reason + process.describeCommandAndLog());
+    String reason =
+        process.isRunning()
+            ? "was not ready within "
+                + Durations.formatDuration(timeout)
+                + " (start_timeout): "
+                + latestError
+            : process.describeExit() + " before it was ready";
+    return new InconclusiveException(
+        "the target did not start: it " + reason + process.describeCommandAndLog());
   }
 }

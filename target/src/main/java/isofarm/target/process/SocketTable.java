@@ -1,6 +1,5 @@
 package isofarm.target.process;
 
-import java.util.function.UnaryOperator;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -23,12 +23,25 @@ final class SocketTable {
   /** Returns the link targets, such as {@code socket:[123]}, of the listeners on {@code port}. */
   static Set<String> findListeners(int port) {
     // The kernel lists listeners first, so the far longer list of connections is not read.
-    return findSockets(rows -> rows.takeWhile(columns -> columns[3].equals(LISTEN_STATE)).filter(columns -> parsePort(columns[1]) == port));
+    return findSockets(
+        rows ->
+            rows.takeWhile(columns -> columns[3].equals(LISTEN_STATE))
+                .filter(columns -> parsePort(columns[1]) == port));
   }
 
-  /** Returns the link target of the open socket that connects {@code localPort} to {@code remotePort}, if any. */
+  /**
+   * Returns the link target of the open socket that connects {@code localPort} to {@code
+   * remotePort}, if any.
+   */
   static Set<String> findConnection(int localPort, int remotePort) {
-    return findSockets(rows -> rows.filter(columns -> parsePort(columns[1]) == localPort && parsePort(columns[2]) == remotePort && !columns[9].equals("0")).limit(1));
+    return findSockets(
+        rows ->
+            rows.filter(
+                    columns ->
+                        parsePort(columns[1]) == localPort
+                            && parsePort(columns[2]) == remotePort
+                            && !columns[9].equals("0"))
+                .limit(1));
   }
 
   private static int parsePort(String address) {
@@ -42,7 +55,8 @@ final class SocketTable {
 
   private static Set<String> readTable(Path table, UnaryOperator<Stream<String[]>> selection) {
     try (Stream<String> lines = Files.lines(table, ISO_8859_1)) {
-      return selection.apply(lines.skip(1).map(line -> SPACES.split(line.strip())))
+      return selection
+          .apply(lines.skip(1).map(line -> SPACES.split(line.strip())))
           .map(columns -> "socket:[" + columns[9] + "]")
           .collect(Collectors.toSet());
     } catch (IOException e) {

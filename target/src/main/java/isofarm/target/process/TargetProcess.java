@@ -1,10 +1,9 @@
 package isofarm.target.process;
 
-import java.util.Locale;
-import isofarm.target.NodeState;
 import static java.util.Objects.requireNonNull;
 
 import isofarm.history.proof.TargetFailure;
+import isofarm.target.NodeState;
 import isofarm.target.TargetFailureException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -24,7 +24,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One command with its descendants, directory, ports and log, which all stay the same across restarts. */
+/**
+ * One command with its descendants, directory, ports and log, which all stay the same across
+ * restarts.
+ */
 public final class TargetProcess implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(TargetProcess.class);
 
@@ -39,7 +42,7 @@ public final class TargetProcess implements AutoCloseable {
 
   private static final int SIGNAL_EXIT_BASE = 128;
   private static final int MESSAGE_LOG_LINES = 15;
- private static final String RESTART_NOTE = "[restarted by isofarm]";
+  private static final String RESTART_NOTE = "[restarted by isofarm]";
 
   /** A dying process closes its sockets shortly before its exit code is available. */
   private static final Duration EXIT_DELAY = Duration.ofSeconds(1);
@@ -49,7 +52,7 @@ public final class TargetProcess implements AutoCloseable {
   private final ProcessMarker marker;
   private final Placeholders placeholders = new Placeholders();
   private final DirectoryInitializer initializer;
- private final ProcessBuilder builder = new ProcessBuilder(SETSID, "--");
+  private final ProcessBuilder builder = new ProcessBuilder(SETSID, "--");
   private final LogTail log = new LogTail();
   private final AtomicBoolean isClosed = new AtomicBoolean();
   private List<String> command = List.of();
@@ -57,18 +60,23 @@ public final class TargetProcess implements AutoCloseable {
   private boolean usesPort;
   private @Nullable Process process;
   private volatile @Nullable ProcessTree tree;
- private volatile NodeState state = NodeState.RUNNING;
+  private volatile NodeState state = NodeState.RUNNING;
 
- /** The result of the latest listing, which takes too long to repeat for each use. */
- private volatile List<ProcessStatus> knownProcesses = List.of();
+  /** The result of the latest listing, which takes too long to repeat for each use. */
+  private volatile List<ProcessStatus> knownProcesses = List.of();
 
-  TargetProcess(ProcessLauncher launcher, Path directory, ProcessMarker marker, DirectoryInitializer initializer) { this.initializer = initializer; this.launcher = launcher;
+  TargetProcess(
+      ProcessLauncher launcher,
+      Path directory,
+      ProcessMarker marker,
+      DirectoryInitializer initializer) {
+    this.initializer = initializer;
+    this.launcher = launcher;
     this.directory = directory;
     this.marker = marker;
   }
 
-  void startCommand(
-      List<String> template, Map<String, String> values)
+  void startCommand(List<String> template, Map<String, String> values)
       throws IOException, InterruptedException {
     Files.createDirectory(directory);
     initializer.initializeDirectory(Files.createDirectory(getDataDirectory()));
@@ -90,9 +98,12 @@ public final class TargetProcess implements AutoCloseable {
     marker.markCommand(builder);
     usesPort = placeholders.isDefined("port");
     port = reserveAddress("port").getPort();
- spawnProcess(); }
+    spawnProcess();
+  }
 
- private void spawnProcess() throws IOException { PidWindow pidWindow = PidWindow.openWindow(); process =
+  private void spawnProcess() throws IOException {
+    PidWindow pidWindow = PidWindow.openWindow();
+    process =
         builder
             .directory(launcher.getWorkingDirectory().toFile())
             .redirectErrorStream(true)
@@ -101,14 +112,22 @@ public final class TargetProcess implements AutoCloseable {
         ProcessSession.trackSession(process, pidWindow, directory.resolve("pid"));
     tree = new ProcessTree(session, marker);
     log.followStream(process.getInputStream());
-    session.writePidFile(); state = NodeState.RUNNING; }
-
-  /** Returns the address of the port placeholder {@code name}, which is reserved at the first call. */
-  InetSocketAddress reserveAddress(String name) throws IOException {
-    return new InetSocketAddress(PortReservation.LOOPBACK, Integer.parseInt(placeholders.substituteValues("{" + name + "}")));
+    session.writePidFile();
+    state = NodeState.RUNNING;
   }
 
-  NodeState getState() { return state; }
+  /**
+   * Returns the address of the port placeholder {@code name}, which is reserved at the first call.
+   */
+  InetSocketAddress reserveAddress(String name) throws IOException {
+    return new InetSocketAddress(
+        PortReservation.LOOPBACK,
+        Integer.parseInt(placeholders.substituteValues("{" + name + "}")));
+  }
+
+  NodeState getState() {
+    return state;
+  }
 
   /** Sends SIGKILL to every process and waits for their exits. */
   void killProcesses() throws IOException, InterruptedException {
@@ -151,11 +170,15 @@ public final class TargetProcess implements AutoCloseable {
     return processes;
   }
 
-  List<ProcessStatus> getKnownProcesses() { return knownProcesses; }
+  List<ProcessStatus> getKnownProcesses() {
+    return knownProcesses;
+  }
 
   /** Returns whether the latest start ended because one of its ports was taken. */
   boolean hasLostPort() {
-    if (process == null || isRunning()) { return false; }
+    if (process == null || isRunning()) {
+      return false;
+    }
     String text = readLog();
     String latest = text.substring(text.lastIndexOf(RESTART_NOTE) + 1).toLowerCase(Locale.ROOT);
     return latest.contains("already in use") || latest.contains("addrinuse");
@@ -250,7 +273,8 @@ public final class TargetProcess implements AutoCloseable {
     }
     if (tree != null) {
       // A paused process cannot act on SIGTERM.
- tree.stopProcesses(state == NodeState.PAUSED ? Duration.ZERO : launcher.getSpec().stopTimeout());
+      tree.stopProcesses(
+          state == NodeState.PAUSED ? Duration.ZERO : launcher.getSpec().stopTimeout());
     }
     try {
       placeholders.close();

@@ -29,7 +29,12 @@ public final class RespInstanceFactory implements InstanceFactory {
     return launcher.startDeployment(
         spec.jdbc() == null ? spec.command() : JdbcCommand.buildCommand(spec),
         DirectoryInitializer.EMPTY,
-        deployment -> Instance.connectInstance(deployment, (process, timeout) -> connectDriver(process.getAddress(), process, timeout, spec.statementTimeout())));
+        deployment ->
+            Instance.connectInstance(
+                deployment,
+                (process, timeout) ->
+                    connectDriver(
+                        process.getAddress(), process, timeout, spec.statementTimeout())));
   }
 
   /** Connects to a server that the user started; with {@code resetsData}, removes its keys. */

@@ -1,31 +1,38 @@
 package isofarm.target.routing;
 
+import static java.util.Objects.requireNonNull;
+
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.target.Driver;
+import isofarm.target.NodeState;
+import isofarm.target.ReplyConsumer;
+import isofarm.target.WaitGraph;
 import java.util.ArrayList;
 import java.util.Arrays;
-import isofarm.target.Driver;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.stream.IntStream;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import isofarm.target.NodeState;
-import org.jspecify.annotations.Nullable;
-import isofarm.history.step.Reply;
-import isofarm.target.ReplyConsumer;
-import isofarm.history.step.Request;
 import java.util.Set;
-import isofarm.target.WaitGraph;
-import static java.util.Objects.requireNonNull;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
- * The connections to one process of a node, from its start until it is killed. A driver's calls may wait for the server, so those to a paused node are deferred until it resumes.
+ * The connections to one process of a node, from its start until it is killed. A driver's calls may
+ * wait for the server, so those to a paused node are deferred until it resumes.
  */
 final class NodeClient {
   @FunctionalInterface
-  private interface DriverCall { void callDriver(Driver driver) throws InterruptedException; }
+  private interface DriverCall {
+    void callDriver(Driver driver) throws InterruptedException;
+  }
 
   /** Each driver numbers its own sessions densely. Index 0 is {@link WaitGraph#UNKNOWN_SESSION}. */
-  private final List<Integer> sessionsByLocalNumber = new ArrayList<>(List.of(WaitGraph.UNKNOWN_SESSION));
+  private final List<Integer> sessionsByLocalNumber =
+      new ArrayList<>(List.of(WaitGraph.UNKNOWN_SESSION));
+
   private final Map<Integer, Integer> localNumbers = new HashMap<>();
   private final Set<Integer> outstandingSessions = new LinkedHashSet<>();
   private final Set<Integer> lostSessions = new HashSet<>();
@@ -34,25 +41,38 @@ final class NodeClient {
 
   /** Null until the process is ready, and after it is killed. */
   private @Nullable Driver driver;
+
   private NodeState state = NodeState.RUNNING;
 
-  NodeClient(int node) { this.node = node; }
+  NodeClient(int node) {
+    this.node = node;
+  }
 
-  int getNode() { return node; }
+  int getNode() {
+    return node;
+  }
 
-  boolean isStarting() { return driver == null && state == NodeState.RUNNING; }
+  boolean isStarting() {
+    return driver == null && state == NodeState.RUNNING;
+  }
 
   /** Returns the driver if the process can answer now. */
-  @Nullable Driver findReadyDriver() { return state == NodeState.RUNNING ? driver : null; }
+  @Nullable Driver findReadyDriver() {
+    return state == NodeState.RUNNING ? driver : null;
+  }
 
-  void setDriver(@Nullable Driver newDriver) { driver = newDriver; }
+  void setDriver(@Nullable Driver newDriver) {
+    driver = newDriver;
+  }
 
   void changeState(NodeState newState) throws InterruptedException {
     state = newState;
     if (state == NodeState.KILLED) {
       closeDriver();
     } else if (state == NodeState.RUNNING && driver != null) {
-      for (DriverCall call : deferredCalls) { call.callDriver(driver); }
+      for (DriverCall call : deferredCalls) {
+        call.callDriver(driver);
+      }
     }
     deferredCalls.clear();
   }
@@ -63,53 +83,85 @@ final class NodeClient {
 
   void sendRequest(int session, Request request) throws InterruptedException {
     outstandingSessions.add(session);
- if (driver != null && localNumbers.containsKey(session)) {
-   // On a paused node, a request in the socket competes with the timers that expire at the resume.
-   driver.sendRequest(getLocalNumber(session), request);
- } else { submitCall(session, target -> target.sendRequest(getLocalNumber(session), request)); }
+    if (driver != null && localNumbers.containsKey(session) && isConnected(session)) {
+      // On a paused node, a request in the socket competes with the timers that expire at the
+      // resume.
+      driver.sendRequest(getLocalNumber(session), request);
+    } else {
+      submitCall(session, target -> target.sendRequest(getLocalNumber(session), request));
+    }
+  }
+
+  boolean isConnected(int session) {
+    return driver != null && !lostSessions.contains(session);
+  }
+
+  void markSessionLost(int session) {
+    lostSessions.add(session);
   }
 
   void closeSession(int session) throws InterruptedException {
     outstandingSessions.remove(session);
-    submitCall(session, target -> target.closeSession(getLocalNumber(session)));
+    int localNumber = getLocalNumber(session);
+    submitCall(session, target -> target.closeSession(localNumber));
+    markSessionLost(session);
   }
 
   private void submitCall(int session, DriverCall call) throws InterruptedException {
-    if (driver == null || lostSessions.contains(session)) { lostSessions.add(session);
-    } else if (state == NodeState.PAUSED) { deferredCalls.add(call);
-    } else { call.callDriver(driver); }
+    if (driver == null || lostSessions.contains(session)) {
+      lostSessions.add(session);
+    } else if (state == NodeState.PAUSED) {
+      deferredCalls.add(call);
+    } else {
+      call.callDriver(driver);
+    }
   }
 
   private int getLocalNumber(int session) {
-    if (localNumbers.putIfAbsent(session, sessionsByLocalNumber.size()) == null) { sessionsByLocalNumber.add(session); }
+    if (localNumbers.putIfAbsent(session, sessionsByLocalNumber.size()) == null) {
+      sessionsByLocalNumber.add(session);
+    }
     return requireNonNull(localNumbers.get(session));
   }
 
-  boolean hasOutstandingRequest() { return !outstandingSessions.isEmpty(); }
+  boolean hasOutstandingRequest() {
+    return !outstandingSessions.isEmpty();
+  }
 
- /** Returns whether {@link #pollReplies} can have a reply without a further action. */
-  boolean expectsReply() { return state != NodeState.PAUSED && !outstandingSessions.isEmpty(); }
+  /** Returns whether {@link #pollReplies} can have a reply without a further action. */
+  boolean expectsReply() {
+    return state != NodeState.PAUSED && !outstandingSessions.isEmpty();
+  }
 
   boolean pollReplies(long timeoutNanos, ReplyConsumer consumer) throws InterruptedException {
     int previousCount = outstandingSessions.size();
     if (driver == null || !lostSessions.isEmpty()) {
       for (int session : List.copyOf(outstandingSessions)) {
-        if (driver == null || lostSessions.contains(session)) { deliverReply(session, Reply.CLOSED, consumer); }
+        if (!isConnected(session)) {
+          deliverReply(session, Reply.CLOSED, consumer);
+        }
       }
     }
     if (driver != null) {
-      driver.pollReplies(outstandingSessions.size() < previousCount ? 0 : timeoutNanos, (localNumber, reply) -> deliverReply(sessionsByLocalNumber.get(localNumber), reply, consumer));
+      driver.pollReplies(
+          outstandingSessions.size() < previousCount ? 0 : timeoutNanos,
+          (localNumber, reply) ->
+              deliverReply(sessionsByLocalNumber.get(localNumber), reply, consumer));
     }
     return outstandingSessions.size() < previousCount;
   }
 
   private void deliverReply(int session, Reply reply, ReplyConsumer consumer) {
-    if (outstandingSessions.remove(session)) { consumer.acceptReply(session, reply); }
+    if (outstandingSessions.remove(session)) {
+      consumer.acceptReply(session, reply);
+    }
   }
 
   /** Returns the pairs of this node's {@link WaitGraph}. */
   IntStream probeWaits() throws InterruptedException {
-    return driver == null || !expectsReply() ? IntStream.empty() : Arrays.stream(driver.probeWaits().pairs()).map(sessionsByLocalNumber::get);
+    return driver == null || !expectsReply()
+        ? IntStream.empty()
+        : Arrays.stream(driver.probeWaits().pairs()).map(sessionsByLocalNumber::get);
   }
 
   boolean resolveDeadlock(int victim) throws InterruptedException {
@@ -120,9 +172,13 @@ final class NodeClient {
   void forgetSessions() {
     sessionsByLocalNumber.subList(1, sessionsByLocalNumber.size()).clear();
     localNumbers.clear();
+    lostSessions.clear();
   }
 
   void closeDriver() {
-    if (driver != null) { driver.close(); driver = null; }
+    if (driver != null) {
+      driver.close();
+      driver = null;
+    }
   }
 }

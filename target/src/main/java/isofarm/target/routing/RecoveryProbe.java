@@ -1,15 +1,18 @@
 package isofarm.target.routing;
 
-import java.util.ArrayList;
 import isofarm.config.IsolationLevel;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
-import java.util.concurrent.TimeUnit;
 import isofarm.history.step.Verb;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Repeats a transaction that is no part of the history until it commits. On a single node it only reads, so that the schedule's own write is the first after a restart. In a cluster it writes, since a node without a quorum may still serve reads.
+ * Repeats a transaction that is no part of the history until it commits. On a single node it only
+ * reads, so that the schedule's own write is the first after a restart. In a cluster it writes,
+ * since a node without a quorum may still serve reads.
  */
 final class RecoveryProbe {
   private static final String KEY_PREFIX = "~probe:";
@@ -20,51 +23,76 @@ final class RecoveryProbe {
   /** A request whose message a fault dropped waits for the target's timeout; a new one need not. */
   private static final long FIRST_STATEMENT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  private static final List<IsolationLevel> LEVELS = List.of(IsolationLevel.SERIALIZABLE, IsolationLevel.SNAPSHOT_ISOLATION, IsolationLevel.REPEATABLE_READ, IsolationLevel.READ_COMMITTED);
+  private static final List<IsolationLevel> LEVELS =
+      List.of(
+          IsolationLevel.SERIALIZABLE,
+          IsolationLevel.SNAPSHOT_ISOLATION,
+          IsolationLevel.REPEATABLE_READ,
+          IsolationLevel.READ_COMMITTED);
 
   /** The negative number of the latest attempt. */
   private int session;
+
   private int levelIndex;
   private boolean isLevelAccepted;
   private String latestError = "";
 
-  boolean awaitCommit(RoutingDriver driver, int node, long deadlineNanos) throws InterruptedException {
+  boolean awaitCommit(RoutingDriver driver, int node, long deadlineNanos)
+      throws InterruptedException {
     long startNanos = System.nanoTime();
     long timeoutNanos = FIRST_STATEMENT_TIMEOUT_NANOS;
     int keyNumber = -session;
     while (true) {
       driver.connectSession(--session, node);
-      Reply reply = runTransaction(driver, KEY_PREFIX + keyNumber + ":", timeoutNanos, deadlineNanos);
+      Reply reply =
+          runTransaction(driver, KEY_PREFIX + keyNumber + ":", timeoutNanos, deadlineNanos);
       driver.closeSession(session);
-      if (Reply.OK.equals(reply)) { return true; }
+      if (Reply.OK.equals(reply)) {
+        return true;
+      }
       driver.getDeployment().checkProcesses();
-      if (System.nanoTime() - deadlineNanos >= 0) { return false; }
-      if (reply == null) { timeoutNanos *= 2; }
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        return false;
+      }
+      if (reply == null) {
+        timeoutNanos *= 2;
+      }
       if (reply == null || !Reply.isAborted(reply)) {
-        // The attempt may have left locks. After an abort, new keys could avoid an unavailable shard.
+        // The attempt may have left locks. After an abort, new keys could avoid an unavailable
+        // shard.
         keyNumber = -session;
       }
-      TimeUnit.NANOSECONDS.sleep(Math.min((System.nanoTime() - startNanos) / 8, FIRST_STATEMENT_TIMEOUT_NANOS));
+      TimeUnit.NANOSECONDS.sleep(
+          Math.min((System.nanoTime() - startNanos) / 8, FIRST_STATEMENT_TIMEOUT_NANOS));
     }
   }
 
   /** Returns the reply to COMMIT, or the first error, or null if a statement timed out. */
-  private @Nullable Reply runTransaction(RoutingDriver driver, String keyPrefix, long timeoutNanos, long deadlineNanos) throws InterruptedException {
+  private @Nullable Reply runTransaction(
+      RoutingDriver driver, String keyPrefix, long timeoutNanos, long deadlineNanos)
+      throws InterruptedException {
     List<Request> requests = new ArrayList<>();
     requests.add(new Request(Verb.BEGIN, LEVELS.get(levelIndex).toString(), ""));
     requests.add(new Request(Verb.GET, keyPrefix + 0, ""));
-    for (int index = 0; driver.getDeployment().getNodeCount() > 1 && index < WRITTEN_KEY_COUNT; index++) {
+    for (int index = 0;
+        driver.getDeployment().getNodeCount() > 1 && index < WRITTEN_KEY_COUNT;
+        index++) {
       requests.add(new Request(Verb.PUT, keyPrefix + index, "1"));
     }
     requests.add(Request.COMMIT);
     for (Request request : requests) {
-      Reply reply = driver.callStatement(session, request, Math.min(timeoutNanos, deadlineNanos - System.nanoTime()));
+      Reply reply =
+          driver.callStatement(
+              session, request, Math.min(timeoutNanos, deadlineNanos - System.nanoTime()));
       if (reply == null) {
         latestError = request.verb() + " had no reply";
         return null;
       } else if (reply instanceof Reply.Failure error) {
         latestError = request.verb() + " returned -" + error.text();
-        levelIndex = isLevelAccepted ? levelIndex : (levelIndex + 1) % LEVELS.size();
+        levelIndex =
+            isLevelAccepted || Reply.isAborted(error)
+                ? levelIndex
+                : (levelIndex + 1) % LEVELS.size();
         return reply;
       }
       isLevelAccepted = true;
@@ -72,14 +100,21 @@ final class RecoveryProbe {
     return Reply.OK;
   }
 
-  String getLatestError() { return latestError; }
+  String getLatestError() {
+    return latestError;
+  }
 
   /** Hides the probe's keys from a scan, since no step of the history wrote them. */
   static Reply removeProbeRows(Reply reply) {
-    if (!(reply instanceof Reply.Rows rows) || rows.keysAndValues().stream().noneMatch(text -> text.startsWith(KEY_PREFIX))) { return reply; }
+    if (!(reply instanceof Reply.Rows rows)
+        || rows.keysAndValues().stream().noneMatch(text -> text.startsWith(KEY_PREFIX))) {
+      return reply;
+    }
     List<String> remaining = new ArrayList<>(rows.keysAndValues());
     for (int index = remaining.size() / 2 * 2 - 2; index >= 0; index -= 2) {
-      if (remaining.get(index).startsWith(KEY_PREFIX)) { remaining.subList(index, index + 2).clear(); }
+      if (remaining.get(index).startsWith(KEY_PREFIX)) {
+        remaining.subList(index, index + 2).clear();
+      }
     }
     return new Reply.Rows(remaining);
   }

@@ -1,38 +1,42 @@
 package isofarm.target.routing;
 
-import java.util.ArrayList;
-import isofarm.target.process.Deployment;
-import isofarm.target.Driver;
-import java.time.Duration;
+import static java.util.Objects.requireNonNull;
+
 import isofarm.base.Durations;
-import java.util.HashMap;
 import isofarm.base.InconclusiveException;
-import java.util.stream.IntStream;
+import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.target.Driver;
+import isofarm.target.NodeState;
+import isofarm.target.ReplyConsumer;
+import isofarm.target.SessionState;
+import isofarm.target.TargetFailureException;
+import isofarm.target.TargetInfo;
+import isofarm.target.WaitGraph;
+import isofarm.target.process.Deployment;
+import isofarm.target.process.ServerConnector;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import java.util.Map;
-import isofarm.target.NodeState;
-import org.jspecify.annotations.Nullable;
-import isofarm.history.step.Reply;
-import isofarm.target.ReplyConsumer;
-import isofarm.history.step.Request;
-import isofarm.target.process.ServerConnector;
-import isofarm.target.SessionState;
 import java.util.Set;
-import isofarm.history.proof.TargetFailure;
-import isofarm.target.TargetFailureException;
-import isofarm.target.TargetInfo;
 import java.util.concurrent.TimeUnit;
-import isofarm.target.WaitGraph;
-import static java.util.Objects.requireNonNull;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Routes each session to the driver of its node. A session whose node is killed, or was not ready when the session connected, answers {@link Reply#CLOSED}.
+ * Routes each session to the driver of its node. A session whose node is killed, or was not ready
+ * when the session connected, answers {@link Reply#CLOSED}.
  */
 public final class RoutingDriver implements Driver {
   /** Drivers share no selector, so replies from several nodes are awaited by polling. */
   private static final long MIN_POLL_NANOS = TimeUnit.MICROSECONDS.toNanos(20);
+
   private static final long MAX_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private record Route(NodeClient client, SessionState state) {}
@@ -46,11 +50,13 @@ public final class RoutingDriver implements Driver {
 
   /** The sessions of {@link #probe} have negative numbers. */
   private final Map<Integer, Route> routes = new HashMap<>();
+
   private final Map<Integer, Reply> undeliveredReplies = new LinkedHashMap<>();
   private final Set<NodeClient> busyClients = new LinkedHashSet<>();
   private boolean isReusable = true;
 
-  private RoutingDriver(Deployment deployment, ServerConnector<Driver> connector, List<NodeClient> clients) {
+  private RoutingDriver(
+      Deployment deployment, ServerConnector<Driver> connector, List<NodeClient> clients) {
     this.deployment = deployment;
     this.connector = connector;
     this.clients = clients;
@@ -59,7 +65,8 @@ public final class RoutingDriver implements Driver {
   }
 
   /** Returns once every node is ready and, if there are several, commits transactions. */
-  public static RoutingDriver connectNodes(Deployment deployment, ServerConnector<Driver> connector) throws InterruptedException {
+  public static RoutingDriver connectNodes(Deployment deployment, ServerConnector<Driver> connector)
+      throws InterruptedException {
     List<NodeClient> clients = new ArrayList<>();
     try {
       for (int node = 1; node <= deployment.getNodeCount(); node++) {
@@ -70,7 +77,10 @@ public final class RoutingDriver implements Driver {
       Duration timeout = deployment.getSpec().startTimeout();
       for (int node = 1; clients.size() > 1 && node <= clients.size(); node++) {
         if (!driver.awaitService(node, timeout)) {
-          throw new InconclusiveException("the target did not start: node %d committed no transaction within %s (start_timeout): %s".formatted(node, Durations.formatDuration(timeout), driver.probe.getLatestError()));
+          throw new InconclusiveException(
+              "the target did not start: node %d committed no transaction within %s (start_timeout): %s"
+                  .formatted(
+                      node, Durations.formatDuration(timeout), driver.probe.getLatestError()));
         }
       }
       deployment.listProcessIds();
@@ -81,7 +91,9 @@ public final class RoutingDriver implements Driver {
     }
   }
 
-  public Deployment getDeployment() { return deployment; }
+  public Deployment getDeployment() {
+    return deployment;
+  }
 
   /** Applies {@link Deployment#changeNodeState} to the process and to its sessions. */
   public void changeNodeState(int node, NodeState state) throws InterruptedException {
@@ -93,11 +105,23 @@ public final class RoutingDriver implements Driver {
       deployment.checkProcesses();
     }
     deployment.changeNodeState(node, state);
-    if (isRestart) { clients.set(node - 1, new NodeClient(node)); } else { client.changeState(state); }
+    if (state == NodeState.PAUSED) {
+      client.pollReplies(0, this::storeReply);
+    }
+    if (isRestart) {
+      clients.set(node - 1, new NodeClient(node));
+    } else {
+      client.changeState(state);
+    }
   }
 
-  /** Makes {@link #resetData} fail: after a fault, commits may be in doubt, and roles differ from those of a fresh instance. */
-  public void preventReuse() { isReusable = false; }
+  /**
+   * Makes {@link #resetData} fail: after a fault, commits may be in doubt, and roles differ from
+   * those of a fresh instance.
+   */
+  public void preventReuse() {
+    isReusable = false;
+  }
 
   /** Returns whether {@code node} runs and answers requests within {@code timeout}. */
   public boolean awaitReadiness(int node, Duration timeout) throws InterruptedException {
@@ -109,22 +133,44 @@ public final class RoutingDriver implements Driver {
     return client.findReadyDriver() != null;
   }
 
-  /** Waits for a restarted {@code node}, which fails the target after {@code start_timeout}. Requires that no fault is active. */
+  /**
+   * Waits for a restarted {@code node}, which fails the target after {@code start_timeout}.
+   * Requires that no fault is active.
+   */
   public void requireReadiness(int node) throws InterruptedException {
     Duration timeout = deployment.getSpec().startTimeout();
     if (!awaitReadiness(node, timeout)) {
-      throw new TargetFailureException(new TargetFailure.Hang("the target was not ready within %s (start_timeout) after a restart".formatted(Durations.formatDuration(timeout))));
+      throw new TargetFailureException(
+          new TargetFailure.Hang(
+              "the target was not ready within %s (start_timeout) after a restart"
+                  .formatted(Durations.formatDuration(timeout))));
     }
   }
 
-  /** Returns whether a transaction on {@code node}, which must be ready, commits within {@code timeout}. */
+  /**
+   * Returns whether a transaction on {@code node}, which must be ready, commits within {@code
+   * timeout}.
+   */
   public boolean awaitService(int node, Duration timeout) throws InterruptedException {
     return probe.awaitCommit(this, node, System.nanoTime() + timeout.toNanos());
   }
 
+  /** Returns the node of {@code session}, which must be connected. */
+  public int getNode(int session) {
+    return requireNonNull(routes.get(session)).client().getNode();
+  }
+
+  /** Returns whether {@code session} was connected, and neither closed nor killed since. */
+  public boolean isConnected(int session) {
+    Route route = routes.get(session);
+    return route != null && route.client().isConnected(session);
+  }
+
   /** Connects {@code session} to {@code node}, unless it is connected already. */
   public void connectSession(int session, int node) throws InterruptedException {
-    if (routes.containsKey(session)) { return; }
+    if (routes.containsKey(session)) {
+      return;
+    }
     NodeClient client = clients.get(node - 1);
     if (client.isStarting() && deployment.hasActiveFault()) {
       // Without a quorum the node may never become ready.
@@ -133,11 +179,22 @@ public final class RoutingDriver implements Driver {
       requireReadiness(node);
     }
     routes.put(session, new Route(client, new SessionState()));
-    client.openSession(session);
+    try {
+      client.openSession(session);
+    } catch (TargetFailureException e) {
+      deployment.checkProcesses();
+      if (session > 0 && !deployment.hasActiveFault()) {
+        throw e;
+      }
+      // A live node without a quorum may refuse clients.
+      client.markSessionLost(session);
+    }
   }
 
   @Override
-  public void openSession(int session) throws InterruptedException { connectSession(session, 1); }
+  public void openSession(int session) throws InterruptedException {
+    connectSession(session, 1);
+  }
 
   @Override
   public void sendRequest(int session, Request request) throws InterruptedException {
@@ -149,7 +206,8 @@ public final class RoutingDriver implements Driver {
   }
 
   @Override
-  public boolean pollReplies(long timeoutNanos, ReplyConsumer consumer) throws InterruptedException {
+  public boolean pollReplies(long timeoutNanos, ReplyConsumer consumer)
+      throws InterruptedException {
     receiveReplies(undeliveredReplies.isEmpty() ? timeoutNanos : 0);
     boolean hasReply = !undeliveredReplies.isEmpty();
     undeliveredReplies.forEach(consumer::acceptReply);
@@ -157,8 +215,12 @@ public final class RoutingDriver implements Driver {
     return hasReply;
   }
 
-  /** Returns the reply to {@code request}, or null after {@code timeoutNanos}. Other replies are kept. */
-  @Nullable Reply callStatement(int session, Request request, long timeoutNanos) throws InterruptedException {
+  /**
+   * Returns the reply to {@code request}, or null after {@code timeoutNanos}. Other replies are
+   * kept.
+   */
+  @Nullable Reply callStatement(int session, Request request, long timeoutNanos)
+      throws InterruptedException {
     sendRequest(session, request);
     long deadlineNanos = System.nanoTime() + timeoutNanos;
     do {
@@ -177,10 +239,15 @@ public final class RoutingDriver implements Driver {
     long startNanos = System.nanoTime();
     while (true) {
       boolean hasReply = false;
-      for (NodeClient client : polled) { hasReply |= client.pollReplies(0, this::storeReply); }
+      for (NodeClient client : polled) {
+        hasReply |= client.pollReplies(0, this::storeReply);
+      }
       long elapsedNanos = System.nanoTime() - startNanos;
-      if (Thread.interrupted()) { throw new InterruptedException(); }
-      else if (hasReply || elapsedNanos >= timeoutNanos) { return; }
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
+      } else if (hasReply || elapsedNanos >= timeoutNanos) {
+        return;
+      }
       LockSupport.parkNanos(Math.min(Math.max(elapsedNanos / 8, MIN_POLL_NANOS), MAX_POLL_NANOS));
     }
   }
@@ -193,7 +260,9 @@ public final class RoutingDriver implements Driver {
   @Override
   public WaitGraph probeWaits() throws InterruptedException {
     IntStream pairs = IntStream.empty();
-    for (NodeClient client : clients) { pairs = IntStream.concat(pairs, client.probeWaits()); }
+    for (NodeClient client : clients) {
+      pairs = IntStream.concat(pairs, client.probeWaits());
+    }
     return new WaitGraph(pairs.toArray());
   }
 
@@ -204,9 +273,12 @@ public final class RoutingDriver implements Driver {
 
   @Override
   public void closeSession(int session) throws InterruptedException {
-    Route route = routes.remove(session);
+    Route route = session < 0 ? routes.remove(session) : routes.get(session);
     undeliveredReplies.remove(session);
-    if (route != null) { route.client().closeSession(session); }
+    if (route != null) {
+      route.state().acceptReply(Reply.CLOSED);
+      route.client().closeSession(session);
+    }
   }
 
   @Override
@@ -215,43 +287,66 @@ public final class RoutingDriver implements Driver {
     for (NodeClient client : clients) {
       Driver driver = client.findReadyDriver();
       try {
-        if (driver != null) { driver.checkHealth(); }
+        if (driver != null) {
+          driver.checkHealth();
+        }
       } catch (TargetFailureException e) {
         // A member of a cluster may report that it is not ready during any election.
-        if (clients.size() == 1 || !(e.getFailure() instanceof TargetFailure.ErrorReply)) { throw e; }
+        if (clients.size() == 1 || !(e.getFailure() instanceof TargetFailure.ErrorReply)) {
+          throw e;
+        }
       }
     }
   }
 
   @Override
   public boolean resetData() throws InterruptedException {
-    if (!isReusable || clients.stream().anyMatch(NodeClient::hasOutstandingRequest)) { return false; }
+    if (!isReusable || clients.stream().anyMatch(NodeClient::hasOutstandingRequest)) {
+      return false;
+    }
     // No node may get RESET while another has an open transaction.
     for (Map.Entry<Integer, Route> entry : routes.entrySet()) {
       SessionState state = entry.getValue().state();
-      if (state.isPaused() || (state.isInTransaction() && callStatement(entry.getKey(), Request.ROLLBACK, getStatementTimeout().toNanos()) == null)) { return false; }
+      if (state.isPaused()
+          || (state.isInTransaction()
+              && callStatement(entry.getKey(), Request.ROLLBACK, getStatementTimeout().toNanos())
+                  == null)) {
+        return false;
+      }
     }
     routes.clear();
     undeliveredReplies.clear();
     for (NodeClient client : clients) {
       client.forgetSessions();
-      if (!requireNonNull(client.findReadyDriver()).resetData()) { return false; }
+      if (!requireNonNull(client.findReadyDriver()).resetData()) {
+        return false;
+      }
     }
     return true;
   }
 
   @Override
-  public TargetInfo getInfo() { return firstDriver.getInfo(); }
+  public TargetInfo getInfo() {
+    return firstDriver.getInfo();
+  }
 
   @Override
-  public Duration getStatementTimeout() { return firstDriver.getStatementTimeout(); }
+  public Duration getStatementTimeout() {
+    return firstDriver.getStatementTimeout();
+  }
 
   @Override
-  public Duration getPollResolution() { return firstDriver.getPollResolution(); }
+  public Duration getPollResolution() {
+    return firstDriver.getPollResolution();
+  }
 
   @Override
-  public @Nullable String formatSql(Request request) { return firstDriver.formatSql(request); }
+  public @Nullable String formatSql(Request request) {
+    return firstDriver.formatSql(request);
+  }
 
   @Override
-  public void close() { clients.forEach(NodeClient::closeDriver); }
+  public void close() {
+    clients.forEach(NodeClient::closeDriver);
+  }
 }

@@ -1,11 +1,11 @@
 package isofarm.target.sql;
 
-import isofarm.target.process.ServerConnector;
 import isofarm.base.InvalidInputException;
 import isofarm.config.TargetSpec;
 import isofarm.target.Instance;
 import isofarm.target.InstanceFactory;
 import isofarm.target.process.ProcessLauncher;
+import isofarm.target.process.ServerConnector;
 import isofarm.target.process.TargetProcess;
 import isofarm.target.sql.dialect.InnodbDialect;
 import isofarm.target.sql.server.SqlServerLauncher;
@@ -38,43 +38,56 @@ public final class SqlInstanceFactory implements InstanceFactory {
 
   @Override
   public Instance startInstance() throws InterruptedException {
-    return servers.startServer(deployment -> Instance.connectInstance(deployment, adaptConnector(process -> 
-                SqlDriver.openDriver(
-                    database, servers.getEndpoint(process), process, statementTimeout))));
+    return servers.startServer(
+        deployment ->
+            Instance.connectInstance(
+                deployment,
+                adaptConnector(
+                    process ->
+                        SqlDriver.openDriver(
+                            database, servers.getEndpoint(process), process, statementTimeout))));
   }
 
   /**
    * Starts a MySQL or MariaDB server, asks whether the variable {@code name} is ON, and stops it.
    */
   public boolean querySetting(String name) throws InterruptedException {
-    return servers.startServer(deployment -> deployment.connectNode(1, adaptConnector(process -> {
-          boolean isEnabled;
-          try (Connection connection =
-              database.dialect().openConnection(servers.getEndpoint(process), statementTimeout)) {
-            isEnabled = InnodbDialect.isSettingEnabled(connection, name);
-          }
-          process.close();
-          return isEnabled;})));
+    return servers.startServer(
+        deployment ->
+            deployment.connectNode(
+                1,
+                adaptConnector(
+                    process -> {
+                      boolean isEnabled;
+                      try (Connection connection =
+                          database
+                              .dialect()
+                              .openConnection(servers.getEndpoint(process), statementTimeout)) {
+                        isEnabled = InnodbDialect.isSettingEnabled(connection, name);
+                      }
+                      process.close();
+                      return isEnabled;
+                    })));
   }
 
-  private <T> ServerConnector<T> adaptConnector(SqlConnector<T> connector) { return 
-        (process, timeout) -> {
-          try {
-            T result = connector.connectToServer(process);
-            hasConnected = true;
-            return result;
-          } catch (SQLException e) {
-            if (hasConnected
-                || e.getSQLState() == null
-                || NOT_READY_STATE.matcher(e.getSQLState()).matches()) {
-              throw new IOException(SqlErrors.describeError(e), e);
-            }
-            throw new InvalidInputException(
-                "the server refused the connection: %s; check target.settings, and that %s is version %s or later"
-                    .formatted(
-                        SqlErrors.describeError(e), database.protocol(), database.minimumVersion()),
-                e);
-          }
-        };
+  private <T> ServerConnector<T> adaptConnector(SqlConnector<T> connector) {
+    return (process, timeout) -> {
+      try {
+        T result = connector.connectToServer(process);
+        hasConnected = true;
+        return result;
+      } catch (SQLException e) {
+        if (hasConnected
+            || e.getSQLState() == null
+            || NOT_READY_STATE.matcher(e.getSQLState()).matches()) {
+          throw new IOException(SqlErrors.describeError(e), e);
+        }
+        throw new InvalidInputException(
+            "the server refused the connection: %s; check target.settings, and that %s is version %s or later"
+                .formatted(
+                    SqlErrors.describeError(e), database.protocol(), database.minimumVersion()),
+            e);
+      }
+    };
   }
 }

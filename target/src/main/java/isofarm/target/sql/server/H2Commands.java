@@ -9,9 +9,13 @@ import org.h2.Driver;
 
 /** Initializes and starts H2: the jar in {@code bin_dir}, or else the one that has the driver. */
 public final class H2Commands implements ServerCommands {
-  @Override public Map<String, String> getDurableSettings() { return Map.of("WRITE_DELAY", "0"); }
+  @Override
+  public Map<String, String> getDurableSettings() {
+    return Map.of("WRITE_DELAY", "0");
+  }
 
-@Override public String formatAccountFile(String password) {
+  @Override
+  public String formatAccountFile(String password) {
     return "SET PASSWORD '" + password + "';\n";
   }
 

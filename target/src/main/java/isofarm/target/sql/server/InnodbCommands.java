@@ -21,9 +21,13 @@ abstract class InnodbCommands implements ServerCommands {
   /** Returns the options of both initialization and the server that only this vendor has. */
   abstract List<String> listVendorOptions();
 
-  @Override public Map<String, String> getDurableSettings() { return Map.of("innodb-flush-log-at-trx-commit", "2", "innodb-doublewrite", "1"); }
+  @Override
+  public Map<String, String> getDurableSettings() {
+    return Map.of("innodb-flush-log-at-trx-commit", "2", "innodb-doublewrite", "1");
+  }
 
-@Override public String formatAccountFile(String password) {
+  @Override
+  public String formatAccountFile(String password) {
     String account = USER + "@'127.0.0.1'";
     return "CREATE USER IF NOT EXISTS %s IDENTIFIED BY '%s';\n".formatted(account, password)
         + "GRANT ALL ON *.* TO %s;\n".formatted(account)

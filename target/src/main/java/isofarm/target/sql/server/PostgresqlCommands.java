@@ -1,7 +1,7 @@
 package isofarm.target.sql.server;
 
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,9 +18,9 @@ public final class PostgresqlCommands implements ServerCommands {
       """;
 
   /** LOCK_FILE_LINE_SHMEM_KEY of PostgreSQL's pidfile.h, counted from 0. */
- private static final int SEGMENT_LINE_INDEX = 6;
+  private static final int SEGMENT_LINE_INDEX = 6;
 
- private static final List<String> SETTINGS =
+  private static final List<String> SETTINGS =
       List.of(
           "listen_addresses=127.0.0.1",
           "unix_socket_directories=",
@@ -44,20 +44,31 @@ public final class PostgresqlCommands implements ServerCommands {
   }
 
   /** SIGKILL can tear a page, and would leave POSIX shared memory behind. */
-@Override public Map<String, String> getDurableSettings() { return Map.of("full_page_writes", "on", "dynamic_shared_memory_type", "mmap"); }
-
-/** Removes the System V segment that the lock file names, and the lock file, whose process identifier may be reused or remain as a zombie. */
-@Override public void cleanAfterKill(Path dataDirectory) throws IOException, InterruptedException {
-  Path lockFile = dataDirectory.resolve("postmaster.pid");
-  List<String> lines = Files.exists(lockFile) ? Files.readAllLines(lockFile) : List.of();
-  if (lines.size() > SEGMENT_LINE_INDEX) {
-    String keyAndId = lines.get(SEGMENT_LINE_INDEX).strip();
-    new ProcessBuilder("ipcrm", "-m", keyAndId.substring(keyAndId.lastIndexOf(' ') + 1)).redirectError(ProcessBuilder.Redirect.DISCARD).start().waitFor();
+  @Override
+  public Map<String, String> getDurableSettings() {
+    return Map.of("full_page_writes", "on", "dynamic_shared_memory_type", "mmap");
   }
-  Files.deleteIfExists(lockFile);
-}
 
-@Override public String formatAccountFile(String password) {
+  /**
+   * Removes the System V segment that the lock file names, and the lock file, whose process
+   * identifier may be reused or remain as a zombie.
+   */
+  @Override
+  public void cleanAfterKill(Path dataDirectory) throws IOException, InterruptedException {
+    Path lockFile = dataDirectory.resolve("postmaster.pid");
+    List<String> lines = Files.exists(lockFile) ? Files.readAllLines(lockFile) : List.of();
+    if (lines.size() > SEGMENT_LINE_INDEX) {
+      String keyAndId = lines.get(SEGMENT_LINE_INDEX).strip();
+      new ProcessBuilder("ipcrm", "-m", keyAndId.substring(keyAndId.lastIndexOf(' ') + 1))
+          .redirectError(ProcessBuilder.Redirect.DISCARD)
+          .start()
+          .waitFor();
+    }
+    Files.deleteIfExists(lockFile);
+  }
+
+  @Override
+  public String formatAccountFile(String password) {
     return password + "\n";
   }
 

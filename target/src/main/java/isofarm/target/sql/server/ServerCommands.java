@@ -24,13 +24,16 @@ public interface ServerCommands {
     return keepsData ? "TERM" : "KILL";
   }
 
-  /** Returns the settings with which an acknowledged commit survives SIGKILL. The page cache survives it too, so they need no fsync. */
- Map<String, String> getDurableSettings();
+  /**
+   * Returns the settings with which an acknowledged commit survives SIGKILL. The page cache
+   * survives it too, so they need no fsync.
+   */
+  Map<String, String> getDurableSettings();
 
- /** Releases what a killed server held outside its memory, as a reboot would. */
- default void cleanAfterKill(Path dataDirectory) throws IOException, InterruptedException {}
+  /** Releases what a killed server held outside its memory, as a reboot would. */
+  default void cleanAfterKill(Path dataDirectory) throws IOException, InterruptedException {}
 
- /** Returns the content of the file through which {@link #USER} gets {@code password}. */
+  /** Returns the content of the file through which {@link #USER} gets {@code password}. */
   String formatAccountFile(String password);
 
   /** Returns the commands that fill the empty directory {@code template}, in order. */

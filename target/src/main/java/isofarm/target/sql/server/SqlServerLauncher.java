@@ -1,23 +1,22 @@
 package isofarm.target.sql.server;
 
-import isofarm.target.process.DeploymentConnector;
-import isofarm.config.FaultType;
-import java.util.LinkedHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.attribute.PosixFilePermissions.asFileAttribute;
 import static java.nio.file.attribute.PosixFilePermissions.fromString;
 
 import isofarm.base.Durations;
 import isofarm.base.InconclusiveException;
+import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
+import isofarm.target.process.DeploymentConnector;
 import isofarm.target.process.DirectoryInitializer;
 import isofarm.target.process.ProcessLauncher;
-import isofarm.target.process.ServerConnector;
 import isofarm.target.process.TargetProcess;
 import isofarm.target.sql.dialect.Endpoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -31,7 +30,7 @@ public final class SqlServerLauncher {
   private final TargetSpec spec;
   private final ServerCommands commands;
   private final ProcessLauncher launcher;
- private final Map<String, String> settings = new LinkedHashMap<>();
+  private final Map<String, String> settings = new LinkedHashMap<>();
 
   /** Any local user can reach a loopback port, and a superuser's SQL can write files. */
   private final String password = UUID.randomUUID().toString();
@@ -45,18 +44,16 @@ public final class SqlServerLauncher {
     this.spec = spec;
     this.commands = commands;
     this.launcher = launcher;
- if (spec.faults().contains(FaultType.KILL)) { settings.putAll(commands.getDurableSettings()); }
- settings.putAll(spec.settings());
+    if (spec.faults().contains(FaultType.KILL)) {
+      settings.putAll(commands.getDurableSettings());
+    }
+    settings.putAll(spec.settings());
   }
 
   /** Returns the address and the superuser of a server that this launcher started. */
   public Endpoint getEndpoint(TargetProcess process) {
     return new Endpoint(
-        process.getAddress(),
-        commands.getDatabaseName(),
-        ServerCommands.USER,
-        password,
-        settings);
+        process.getAddress(), commands.getDatabaseName(), ServerCommands.USER, password, settings);
   }
 
   /** Starts a fresh server, and returns the result of {@code connector} once it listens. */
@@ -65,10 +62,17 @@ public final class SqlServerLauncher {
     return launcher.startDeployment(
         source.serverCommand(),
         new DirectoryInitializer() {
- @Override public void initializeDirectory(Path dataDirectory) throws IOException, InterruptedException { copyDirectory(source.directory(), dataDirectory); }
+          @Override
+          public void initializeDirectory(Path dataDirectory)
+              throws IOException, InterruptedException {
+            copyDirectory(source.directory(), dataDirectory);
+          }
 
- @Override public void cleanAfterKill(Path dataDirectory) throws IOException, InterruptedException { commands.cleanAfterKill(dataDirectory); }
- },
+          @Override
+          public void cleanAfterKill(Path dataDirectory) throws IOException, InterruptedException {
+            commands.cleanAfterKill(dataDirectory);
+          }
+        },
         connector);
   }
 
@@ -98,8 +102,7 @@ public final class SqlServerLauncher {
     ServerAccount.transferOwnership(accountFile);
 
     ProgramFinder programs = new ProgramFinder(spec, launcher.getWorkingDirectory());
-    List<String> serverCommand =
-        commands.buildServerCommand(programs, accountFile, settings);
+    List<String> serverCommand = commands.buildServerCommand(programs, accountFile, settings);
     List<List<String>> initCommands =
         commands.listInitCommands(programs, directory, accountFile, settings);
     ServerAccount account =

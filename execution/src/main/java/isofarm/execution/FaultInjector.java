@@ -1,0 +1,242 @@
+package isofarm.execution;
+
+import isofarm.base.Durations;
+import isofarm.base.InvalidInputException;
+import isofarm.config.FaultType;
+import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import isofarm.target.NodeState;
+import isofarm.target.TargetFailureException;
+import isofarm.target.network.Network;
+import isofarm.target.process.Deployment;
+import isofarm.target.routing.RoutingDriver;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Executes the actions on nodes and links, and decides which unavailability they explain. The
+ * target is <em>disrupted</em> from the start of a fault until every fault has ended and every node
+ * has recovered. An action that would change nothing, such as the start of a running node, does
+ * nothing, so that any subset of a schedule can run.
+ */
+final class FaultInjector implements FaultState {
+  /** With the defaults this gives a minute, six of MongoDB's default election timeouts. */
+  private static final int STATEMENT_TIMEOUTS_PER_RECOVERY = 6;
+
+  private final RoutingDriver driver;
+  private final Deployment deployment;
+  private final Sessions sessions;
+  private final BitSet unrecoveredNodes = new BitSet();
+
+  /** By node. Its connection to each peer may be stale after a fault, and fail one statement. */
+  private final int[] staleConnectionCounts;
+
+  private final long startNanos = System.nanoTime();
+
+  FaultInjector(RoutingDriver driver, Sessions sessions) {
+    this.driver = driver;
+    this.sessions = sessions;
+    deployment = driver.getDeployment();
+    staleConnectionCounts = new int[deployment.getNodeCount() + 1];
+  }
+
+  /**
+   * Returns the error for {@code action} on a target that has one node and no faults, or is
+   * attached.
+   */
+  static InvalidInputException createUnsupportedError(Action action) {
+    return new InvalidInputException(
+        "the step '%s' needs a target that isofarm starts, with the nodes and faults of the campaign that recorded it"
+            .formatted(action.getName()));
+  }
+
+  void executeAction(int session, Action action) throws InterruptedException {
+    if (action instanceof Action.Connect connect) {
+      driver.connectSession(session, checkNode(connect.node()));
+    } else if (action instanceof Action.AwaitRecovery await) {
+      awaitRecovery(checkNode(await.node()), Duration.ofMillis(await.timeoutMillis()));
+    } else if (action instanceof Action.NodeAction nodeAction) {
+      executeNodeAction(nodeAction);
+    } else {
+      executeLinkAction((Action.LinkAction) action);
+    }
+  }
+
+  private void executeNodeAction(Action.NodeAction action) throws InterruptedException {
+    NodeState state = getNodeState(checkNode(action.node()));
+    NodeState nextState;
+    if (action instanceof Action.Kill) {
+      requireFault(FaultType.KILL);
+      nextState = NodeState.KILLED;
+    } else if (action instanceof Action.Pause) {
+      requireFault(FaultType.PAUSE);
+      nextState = state == NodeState.RUNNING ? NodeState.PAUSED : state;
+    } else {
+      NodeState endedState = action instanceof Action.Start ? NodeState.KILLED : NodeState.PAUSED;
+      nextState = state == endedState ? NodeState.RUNNING : state;
+    }
+    if (nextState != state) {
+      recordDisruption();
+      driver.changeNodeState(action.node(), nextState);
+    }
+  }
+
+  private void executeLinkAction(Action.LinkAction action) {
+    requireFault(FaultType.PARTITION);
+    Network network = deployment.getNetwork();
+    int from = checkNode(action.from());
+    int to = checkNode(action.to());
+    if (network == null) {
+      throw createUnsupportedError(action);
+    } else if (action instanceof Action.Stall stall) {
+      network.stallLink(from, to, stall.afterMessageCount());
+    } else if (action instanceof Action.Reset) {
+      network.resetLink(from, to);
+    } else if (network.hasStall(from, to)) {
+      network.healLink(from, to);
+    } else {
+      return;
+    }
+    recordDisruption();
+  }
+
+  private int checkNode(int node) {
+    if (node < 1 || node > getNodeCount()) {
+      throw new InvalidInputException(
+          "a step names node " + node + ", but target.nodes is " + getNodeCount());
+    }
+    return node;
+  }
+
+  private void requireFault(FaultType type) {
+    if (!deployment.getSpec().faults().contains(type)) {
+      throw new InvalidInputException(
+          "a step needs the fault '" + type + "', but faults is " + deployment.getSpec().faults());
+    }
+  }
+
+  private void recordDisruption() {
+    driver.preventReuse();
+    unrecoveredNodes.set(1, getNodeCount() + 1);
+    Arrays.fill(staleConnectionCounts, getNodeCount() - 1);
+    sessions.listActive().forEach(session -> session.overlapsFault = true);
+  }
+
+  private void awaitRecovery(int node, Duration timeout) throws InterruptedException {
+    long waitStartNanos = System.nanoTime();
+    boolean hasActiveFault = deployment.hasActiveFault();
+    if (!hasActiveFault) {
+      driver.requireReadiness(node);
+    }
+    if (driver.awaitReadiness(node, timeout)
+        && driver.awaitService(
+            node,
+            hasActiveFault
+                ? timeout.minusNanos(System.nanoTime() - waitStartNanos)
+                : getRecoveryTimeout())) {
+      unrecoveredNodes.clear(node);
+    } else if (!hasActiveFault) {
+      requireRecovery(node);
+    }
+  }
+
+  /**
+   * The run's own transactions may hold what the probe waits for, so they end before the verdict.
+   */
+  private void requireRecovery(int node) throws InterruptedException {
+    boolean hasClosedSession = false;
+    for (Session session : sessions.listActive()) {
+      if (driver.isConnected(session.number)) {
+        hasClosedSession = true;
+        sessions.dropConnection(session);
+      }
+    }
+    if (!hasClosedSession || !driver.awaitService(node, getRecoveryTimeout())) {
+      throw new TargetFailureException(
+          new TargetFailure.Hang(
+              "the target committed no transaction within %s after all faults had ended"
+                  .formatted(Durations.formatDuration(getRecoveryTimeout()))));
+    }
+    unrecoveredNodes.clear(node);
+  }
+
+  private Duration getRecoveryTimeout() {
+    return Collections.min(
+        List.of(
+            deployment.getSpec().startTimeout(),
+            driver.getStatementTimeout().multipliedBy(STATEMENT_TIMEOUTS_PER_RECOVERY)));
+  }
+
+  boolean isDisrupted() {
+    return !unrecoveredNodes.isEmpty() || deployment.hasActiveFault();
+  }
+
+  /** Called before {@code session} sends a request. */
+  void acceptRelease(Session session) {
+    session.overlapsFault =
+        isDisrupted() || (session.overlapsFault && (session.isActive() || session.needsRollback));
+  }
+
+  /** Returns whether {@code reply} is an error that a fault can have caused. */
+  boolean explainsError(Session session, Reply reply) {
+    if (!(reply instanceof Reply.Failure error)
+        || ErrorReplyLog.isTransactionOutcome(session.state.getStatementVerb(), error)) {
+      return false;
+    }
+    return session.overlapsFault
+        || (session.isRequestValid && staleConnectionCounts[driver.getNode(session.number)]-- > 0);
+  }
+
+  /** A disrupted target need not answer, but none of its nodes may exit. */
+  void checkHealth() throws InterruptedException {
+    if (isDisrupted()) {
+      deployment.checkProcesses();
+    } else {
+      driver.checkHealth();
+    }
+  }
+
+  /** Shows a failure of a restart that no step has waited for. */
+  void finishRestarts() throws InterruptedException {
+    for (int node = 1; node <= getNodeCount() && !deployment.hasActiveFault(); node++) {
+      driver.requireReadiness(node);
+    }
+  }
+
+  @Override
+  public int getNodeCount() {
+    return deployment.getNodeCount();
+  }
+
+  @Override
+  public NodeState getNodeState(int node) {
+    return deployment.getNodeState(node);
+  }
+
+  @Override
+  public boolean isStalled(int from, int to) {
+    Network network = deployment.getNetwork();
+    return network != null && network.isStalled(from, to);
+  }
+
+  @Override
+  public long getMessageCount(int from, int to) {
+    Network network = deployment.getNetwork();
+    return network == null ? 0 : network.getMessageCount(from, to);
+  }
+
+  @Override
+  public boolean isRecovered(int node) {
+    return !unrecoveredNodes.get(node);
+  }
+
+  @Override
+  public long getElapsedMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+  }
+}
