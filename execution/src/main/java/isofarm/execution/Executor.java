@@ -301,6 +301,7 @@ public final class Executor {
       errorReplies.recordReply(session, reply, steps.getSize());
     }
     source.acceptReply(session.number, reply);
+ if (faults != null && session.state.isClosed()) { faults.acceptLostConnection(session); }
   }
 
   private Step createStep(Session session, Reply reply) {

@@ -25,7 +25,10 @@ public final class Deployment implements AutoCloseable {
   /** While it waits for one node, a start looks this often for another node's exit. */
   private static final Duration EXIT_CHECK_INTERVAL = Duration.ofSeconds(2);
 
-  private final TargetSpec spec;
+  private static final Duration EXIT_POLL_INTERVAL = Duration.ofMillis(2);
+ private static final int MAX_EXIT_POLL_COUNT = 100;
+
+ private final TargetSpec spec;
   private final List<TargetProcess> processes;
   private final List<ServerStartup> startups = new ArrayList<>();
   private @Nullable ProxyPlaceholders proxies;
@@ -47,7 +50,7 @@ public final class Deployment implements AutoCloseable {
       for (String name : names) {
         if (ProxyPlaceholders.isProxyName(name)) {
           if (proxies == null) {
-            proxies = new ProxyPlaceholders(processes);
+            proxies = new ProxyPlaceholders(processes, names);
           }
           values.put(name, proxies.resolveName(name, node));
         }

@@ -16,10 +16,12 @@ final class ProxyPlaceholders implements AutoCloseable {
   private record Route(String portName, int from, int to) {}
 
   private final List<TargetProcess> processes;
-  private final Network network;
+  private final List<String> names;
+ private final Network network;
   private final Map<Route, PortReservation> reservations = new HashMap<>();
 
-  ProxyPlaceholders(List<TargetProcess> processes) throws IOException {
+  /** {@code names} are all placeholders of the command. */
+ ProxyPlaceholders(List<TargetProcess> processes, List<String> names) throws IOException { this.names = names;
     this.processes = processes;
     network =
         new Network(
@@ -38,15 +40,15 @@ final class ProxyPlaceholders implements AutoCloseable {
   /** Returns the value of the proxy placeholder {@code name} in the command of {@code node}. */
   String resolveName(String name, int node) throws IOException {
     String[] parts = name.split(":", -1);
-    if (parts[0].equals("proxy")) {
+    // A node that advertises an address is known to every peer by that address.
+ int from = names.contains("proxy:" + parts[1]) ? Network.UNKNOWN_NODE : node;
+ if (parts[0].equals("proxy")) {
       return openProxy(
-          parts.length == 2
-              ? new Route(parts[1], Network.UNKNOWN_NODE, node)
-              : new Route(parts[1], node, Integer.parseInt(parts[2])));
+          new Route(parts[1], from, parts.length == 2 ? node : Integer.parseInt(parts[2])));
     }
     List<String> addresses = new ArrayList<>();
     for (int to = 1; to <= processes.size(); to++) {
-      addresses.add(openProxy(new Route(parts[1], node, to)));
+      addresses.add(openProxy(new Route(parts[1], from, to)));
     }
     return String.join(",", addresses);
   }

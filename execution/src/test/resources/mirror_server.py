@@ -1,0 +1,88 @@
+"""A durable target that copies each commit to every node before it acknowledges it.
+
+Arguments: port, data directory, peer port, peer addresses, then options that name a defect.
+It has no optional feature but SCAN, and it serves in a child of the started process.
+"""
+import json
+import os
+import socket
+import socketserver
+import sys
+import threading
+
+port, data_directory, peer_port, peers, *options = sys.argv[1:]
+if os.fork():
+    os._exit(os.waitstatus_to_exitcode(os.wait()[1]))
+log_path = data_directory + "/log"
+is_restart = os.path.exists(log_path)
+if is_restart and "exit-at-restart" in options:
+    os._exit(7)
+log = open(log_path, "w+" if "volatile" in options else "a+")
+log.seek(0)
+data: dict[str, str] = {}
+for record in log:
+    data.update(json.loads(record))
+
+
+def encode_bulk(text: str | None) -> str:
+    return "$-1" if text is None else f"${len(text)}\r\n{text}"
+
+
+def replicate_writes(writes: dict[str, str]) -> str:
+    for address in peers.split(",") if writes else []:
+        try:
+            with socket.create_connection(("127.0.0.1", int(address.split(":")[1]))) as peer:
+                peer.sendall(json.dumps(writes).encode() + b"\n")
+                if not peer.recv(1):
+                    return "-ERR peer unavailable"
+        except OSError:
+            if "exit-at-peer-loss" in options:
+                os._exit(9)
+            return "-ERR peer unavailable"
+    return "+OK"
+
+
+class PeerHandler(socketserver.StreamRequestHandler):
+    def handle(self) -> None:
+        for record in self.rfile:
+            os.write(log.fileno(), record)
+            data.update(json.loads(record))
+            self.wfile.write(b"+")
+
+
+class ClientHandler(socketserver.StreamRequestHandler):
+    def handle(self) -> None:
+        self.writes: dict[str, str] = {}
+        for header in self.rfile:
+            words = [self.read_bulk() for _ in range(int(header[1:]))]
+            self.wfile.write((self.execute_request(*words) + "\r\n").encode("latin-1"))
+
+    def read_bulk(self) -> str:
+        return self.rfile.read(int(self.rfile.readline()[1:]) + 2)[:-2].decode("latin-1")
+
+    def execute_request(self, verb: str, key: str = "", value: str = "") -> str:
+        if verb == "BEGIN":
+            self.writes = {}
+        elif verb == "PUT":
+            self.writes[key] = value
+        elif verb == "GET" and is_restart and "corrupt" in options and key == "x":
+            return "-ERR corrupt page"
+        elif verb == "GET":
+            return encode_bulk((data | self.writes).get(key))
+        elif verb == "SCAN":
+            words = [word for row in sorted(data.items()) if key <= row[0] < value for word in row]
+            return "\r\n".join([f"*{len(words)}", *map(encode_bulk, words)])
+        elif verb == "COMMIT" and is_restart and "unavailable" in options:
+            return "-ABORTED recovering"
+        elif verb == "COMMIT":
+            return replicate_writes(self.writes)
+        return {"PING": "+PONG", "BUILD": "$1\r\n1", "FEATURES": "*1\r\n$4\r\nscan"}.get(verb, "+OK")
+
+
+class Server(socketserver.ThreadingTCPServer):
+    allow_reuse_address = True
+    request_queue_size = 128
+
+
+threading.Thread(target=Server(("127.0.0.1", int(peer_port)), PeerHandler).serve_forever).start()
+Server(("127.0.0.1", int(port)), ClientHandler).serve_forever()
