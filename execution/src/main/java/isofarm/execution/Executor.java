@@ -199,7 +199,7 @@ public final class Executor {
       }
     } else if (sessions.getOutstanding().isEmpty()) {
       if (faults != null) {
-        faults.finishRestarts();
+        faults.finishRun();
       }
       // The target may have crashed after its last reply.
       checkHealth();
@@ -301,7 +301,6 @@ public final class Executor {
       errorReplies.recordReply(session, reply, steps.getSize());
     }
     source.acceptReply(session.number, reply);
- if (faults != null && session.state.isClosed()) { faults.acceptLostConnection(session); }
   }
 
   private Step createStep(Session session, Reply reply) {

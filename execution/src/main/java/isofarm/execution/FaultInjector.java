@@ -201,15 +201,13 @@ final class FaultInjector implements FaultState {
     }
   }
 
-  /** A lost connection is the first sign of a crash, which precedes the process's exit code. */
- void acceptLostConnection(Session session) throws InterruptedException {
-   if (isDisrupted() && driver.isConnected(session.number)) { deployment.awaitPossibleExit(driver.getNode(session.number)); }
- }
-
- /** Shows a failure of a restart that no step has waited for. */
-  void finishRestarts() throws InterruptedException {
+  /** Shows a crash, or a failure of a restart, that no step has waited for. */
+  void finishRun() throws InterruptedException {
     for (int node = 1; node <= getNodeCount() && !deployment.hasActiveFault(); node++) {
       driver.requireReadiness(node);
+    }
+    if (isDisrupted()) {
+      deployment.awaitPendingExits();
     }
   }
 

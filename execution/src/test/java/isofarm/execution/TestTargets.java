@@ -1,8 +1,8 @@
 package isofarm.execution;
 
-import isofarm.config.FaultType;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import isofarm.config.FaultType;
 import isofarm.config.Protocol;
 import isofarm.config.TargetSpec;
 import isofarm.history.step.Action;
@@ -65,13 +65,27 @@ public final class TestTargets {
   }
 
   /** Returns mirror_server.py with every fault that {@code nodeCount} nodes allow. */
- public static TargetSpec createMirrorSpec(int nodeCount, Duration statementTimeout, String option) throws Exception {
-  Path script = Path.of(TestTargets.class.getResource("/mirror_server.py").toURI());
-  return createSpec(List.of("python3", script.toString(), "{port}", "{data_dir}", "{port:peer}", "{proxies:peer}", option), statementTimeout)
-   .withNodesAndFaults(nodeCount, nodeCount == 1 ? List.of(FaultType.KILL, FaultType.PAUSE) : List.of(FaultType.values()));
- }
+  public static TargetSpec createMirrorSpec(int nodeCount, Duration statementTimeout, String option)
+      throws Exception {
+    Path script = Path.of(TestTargets.class.getResource("/mirror_server.py").toURI());
+    return createSpec(
+            List.of(
+                "python3",
+                script.toString(),
+                "{port}",
+                "{data_dir}",
+                "{port:peer}",
+                "{proxies:peer}",
+                option),
+            statementTimeout)
+        .withNodesAndFaults(
+            nodeCount,
+            nodeCount == 1
+                ? List.of(FaultType.KILL, FaultType.PAUSE)
+                : List.of(FaultType.values()));
+  }
 
- /** Returns the stand-in with space-separated {@code arguments}. */
+  /** Returns the stand-in with space-separated {@code arguments}. */
   public static TargetSpec createStandinSpec(String arguments) {
     return createSpec(StandinCommand.build(arguments.split(" ")), LONG_TIMEOUT);
   }
@@ -110,14 +124,17 @@ public final class TestTargets {
       case "sleep" -> new Action.Sleep(Integer.parseInt(first));
       case "connect" -> new Action.Connect(Integer.parseInt(first));
       case "kill" -> new Action.Kill(Integer.parseInt(first));
-case "start" -> new Action.Start(Integer.parseInt(first));
-case "pause" -> new Action.Pause(Integer.parseInt(first));
-case "resume" -> new Action.Resume(Integer.parseInt(first));
-case "await" -> new Action.AwaitRecovery(Integer.parseInt(first), second.isEmpty() ? (int) LONG_TIMEOUT.toMillis() : Integer.parseInt(second));
-case "stall" -> new Action.Stall(Integer.parseInt(first), Integer.parseInt(second), 0);
-case "heal" -> new Action.Heal(Integer.parseInt(first), Integer.parseInt(second));
-case "reset" -> new Action.Reset(Integer.parseInt(first), Integer.parseInt(second));
-case "disconnect" -> new Action.Disconnect();
+      case "start" -> new Action.Start(Integer.parseInt(first));
+      case "pause" -> new Action.Pause(Integer.parseInt(first));
+      case "resume" -> new Action.Resume(Integer.parseInt(first));
+      case "await" ->
+          new Action.AwaitRecovery(
+              Integer.parseInt(first),
+              second.isEmpty() ? (int) LONG_TIMEOUT.toMillis() : Integer.parseInt(second));
+      case "stall" -> new Action.Stall(Integer.parseInt(first), Integer.parseInt(second), 0);
+      case "heal" -> new Action.Heal(Integer.parseInt(first), Integer.parseInt(second));
+      case "reset" -> new Action.Reset(Integer.parseInt(first), Integer.parseInt(second));
+      case "disconnect" -> new Action.Disconnect();
       case "BEGIN" -> new Request(Verb.BEGIN, first.isEmpty() ? "serializable" : first, "");
       default -> new Request(Verb.valueOf(name), first, second);
     };

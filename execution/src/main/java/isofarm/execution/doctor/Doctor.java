@@ -61,6 +61,7 @@ public final class Doctor {
         checkRules(RequiredRules.listWireRules());
       }
       checkRules(info.features().stream().sorted().map(FeatureRules::getRule).toList());
+      checkRules(new FaultRules(campaign.target()).listRules());
       checkLaunchRules();
       return new Diagnosis(
           info.build(),

@@ -6,6 +6,7 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import isofarm.target.Instance;
 import isofarm.target.TargetFailureException;
+import isofarm.target.routing.RoutingDriver;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +26,7 @@ final class ScriptClient {
   private final Set<Integer> openSessions = new TreeSet<>();
   private int sessionCount;
   private int checkCount;
+  private int node = 1;
 
   ScriptClient(Instance instance, IsolationLevel isolation) {
     this.instance = instance;
@@ -41,6 +43,7 @@ final class ScriptClient {
       closeSession(session);
     }
     checkCount++;
+    node = 1;
   }
 
   String createKey(String name) {
@@ -50,6 +53,11 @@ final class ScriptClient {
   int openSession() {
     openSessions.add(++sessionCount);
     return sessionCount;
+  }
+
+  /** Connects later sessions to {@code newNode}, until the check ends. */
+  void selectNode(int newNode) {
+    node = newNode;
   }
 
   void closeSession(int session) throws InterruptedException {
@@ -64,6 +72,9 @@ final class ScriptClient {
   /** Returns a new session with an open transaction. */
   int beginTransaction() throws RuleViolation, InterruptedException {
     int session = openSession();
+    if (instance.getDriver() instanceof RoutingDriver routing) {
+      routing.connectSession(session, node);
+    }
     expectReply(session, createBegin(), Reply.OK);
     return session;
   }

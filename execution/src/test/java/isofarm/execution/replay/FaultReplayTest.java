@@ -1,40 +1,45 @@
 package isofarm.execution.replay;
 
-import java.util.ArrayList;
-import java.time.Duration;
-import isofarm.target.Instance;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import isofarm.base.InvalidInputException;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
+import isofarm.config.TargetSpec;
+import isofarm.execution.TestTargets;
+import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
-import isofarm.target.Target;
-import isofarm.history.proof.TargetFailure;
-import isofarm.config.TargetSpec;
-import isofarm.target.Targets;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import isofarm.execution.TestTargets;
-import org.junit.jupiter.params.provider.ValueSource;
 import isofarm.history.step.Verb;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import isofarm.target.Instance;
+import isofarm.target.Target;
+import isofarm.target.Targets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 class FaultReplayTest {
   private static final String WRITE = "1 BEGIN; 1 PUT x 1; 1 COMMIT";
   private static final String RESTART = "; 0 kill 1; 0 start 1; 0 await 1";
 
   @TempDir private Path directory;
 
-  private static List<Step> parseSteps(String text) { return TestTargets.parseSteps(text.replace(';', '\n')); }
+  private static List<Step> parseSteps(String text) {
+    return TestTargets.parseSteps(text.replace(';', '\n'));
+  }
 
   private static TargetSpec createSpec(int nodeCount, String option) throws Exception {
     return TestTargets.createMirrorSpec(nodeCount, TestTargets.LONG_TIMEOUT, option);
   }
 
   private Replay replaySteps(TargetSpec spec, List<Step> steps) throws Exception {
-    try (Target target = Targets.openTarget(spec, directory); Instance instance = target.startInstance()) {
+    try (Target target = Targets.openTarget(spec, directory);
+        Instance instance = target.startInstance()) {
       return ScheduleReplay.replaySchedule(instance, steps, ReplayObserver.NONE);
     }
   }
@@ -45,28 +50,43 @@ class FaultReplayTest {
     assertThat(listReplies(replay.steps())).isEqualTo(listReplies(parseSteps(text)));
   }
 
-  private static List<Reply> listReplies(List<Step> steps) { return steps.stream().filter(Step::isRequest).map(Step::reply).toList(); }
+  private static List<Reply> listReplies(List<Step> steps) {
+    return steps.stream().filter(Step::isRequest).map(Step::reply).toList();
+  }
 
   @Test
   void restartKeepsCommitsAndClosesOpenTransactions() throws Exception {
-    assertSameReplies(createSpec(1, ""), WRITE + "; 2 BEGIN; 2 PUT y 2" + RESTART + "; 2 COMMIT -> -CLOSED; 1 BEGIN; 1 GET x -> 1; 1 GET y -> nil");
+    assertSameReplies(
+        createSpec(1, ""),
+        WRITE
+            + "; 2 BEGIN; 2 PUT y 2"
+            + RESTART
+            + "; 2 COMMIT -> -CLOSED; 1 BEGIN; 1 GET x -> 1; 1 GET y -> nil");
   }
 
   @Test
   void reconnectedSessionKeepsItsNode() throws Exception {
-    assertSameReplies(createSpec(2, "volatile"), "1 connect 2;" + WRITE + "; 0 kill 2; 0 start 2; 1 BEGIN; 1 GET x -> nil; 2 BEGIN; 2 GET x -> 1");
+    assertSameReplies(
+        createSpec(2, "volatile"),
+        "1 connect 2;"
+            + WRITE
+            + "; 0 kill 2; 0 start 2; 1 BEGIN; 1 GET x -> nil; 2 BEGIN; 2 GET x -> 1");
   }
 
   @Test
   void pausedNodeAnswersOnlyAfterResume() throws Exception {
-    List<Step> steps = parseSteps("1 BEGIN; 0 pause 1; 1 GET x -> nil ~4; 2 connect 1; 2 BEGIN ~2; 0 sleep 20; 0 resume 1");
+    List<Step> steps =
+        parseSteps(
+            "1 BEGIN; 0 pause 1; 1 GET x -> nil ~4; 2 connect 1; 2 BEGIN ~2; 0 sleep 20; 0 resume 1");
     assertThat(replaySteps(createSpec(1, ""), steps).steps()).isEqualTo(steps);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"", "{proxy:peer}"})
   void stallHoldsOnlyItsOwnLinkUntilHeal(String option) throws Exception {
-    assertSameReplies(createSpec(3, option), """
+    assertSameReplies(
+        createSpec(3, option),
+        """
         2 connect 2; 3 connect 3; 0 stall 1 2; 1 BEGIN; 1 PUT x 1; 1 COMMIT ~7
         3 BEGIN; 3 PUT y 3; 3 COMMIT; 2 BEGIN; 2 GET x -> nil; 2 GET y -> 3
         0 heal 1 2; 2 GET x -> 1
@@ -75,7 +95,9 @@ class FaultReplayTest {
 
   @Test
   void errorsAndTimeoutsDuringFaultsAreNoFailures() throws Exception {
-    assertSameReplies(createSpec(2, ""), """
+    assertSameReplies(
+        createSpec(2, ""),
+        """
         0 kill 2; 1 BEGIN; 1 PUT x 1; 1 COMMIT -> -ERR peer unavailable; 1 ROLLBACK
         0 start 2; 0 await 2; 0 pause 2; 1 BEGIN; 1 PUT x 2; 1 COMMIT -> -CLOSED
         """);
@@ -83,28 +105,45 @@ class FaultReplayTest {
 
   @Test
   void actionsThatChangeNothingAreIgnored() throws Exception {
-    assertSameReplies(createSpec(2, ""), "0 start 1; 0 resume 2; 0 heal 1 2;" + WRITE + "; 0 kill 1; 0 kill 1; 0 pause 1; 0 resume 1; 2 BEGIN -> -CLOSED");
+    assertSameReplies(
+        createSpec(2, ""),
+        "0 start 1; 0 resume 2; 0 heal 1 2;"
+            + WRITE
+            + "; 0 kill 1; 0 kill 1; 0 pause 1; 0 resume 1; 2 BEGIN -> -CLOSED");
   }
 
   @Test
   void exitAtRestartIsCrash() throws Exception {
-    assertThat(replaySteps(createSpec(1, "exit-at-restart"), parseSteps("0 kill 1; 0 start 1")).failures()).containsExactly(new TargetFailure.Crash("the target exited with code 7"));
+    assertThat(
+            replaySteps(createSpec(1, "exit-at-restart"), parseSteps("0 kill 1; 0 start 1"))
+                .failures())
+        .containsExactly(new TargetFailure.Crash("the target exited with code 7"));
   }
 
   @Test
   void exitDuringFaultOfAnotherNodeIsCrash() throws Exception {
-    assertThat(replaySteps(createSpec(2, "exit-at-peer-loss"), parseSteps("0 kill 2;" + WRITE)).failures()).containsExactly(new TargetFailure.Crash("the target exited with code 9"));
+    assertThat(
+            replaySteps(createSpec(2, "exit-at-peer-loss"), parseSteps("0 kill 2;" + WRITE))
+                .failures())
+        .containsExactly(new TargetFailure.Crash("the target exited with code 9"));
   }
 
   @Test
   void missingRecoveryIsHang() throws Exception {
     TargetSpec spec = TestTargets.createMirrorSpec(1, Duration.ofSeconds(1), "unavailable");
-    assertThat(replaySteps(spec, parseSteps(WRITE + RESTART)).failures()).containsExactly(new TargetFailure.Hang("the target committed no transaction within 6s after all faults had ended"));
+    assertThat(replaySteps(spec, parseSteps(WRITE + RESTART)).failures())
+        .containsExactly(
+            new TargetFailure.Hang(
+                "the target committed no transaction within 6s after all faults had ended"));
   }
 
   @Test
   void errorAfterRecoveryIsErrorReply() throws Exception {
-    assertThat(replaySteps(createSpec(1, "corrupt"), parseSteps(WRITE + RESTART + "; 2 BEGIN; 2 GET x")).failure()).isInstanceOf(TargetFailure.ErrorReply.class);
+    assertThat(
+            replaySteps(
+                    createSpec(1, "corrupt"), parseSteps(WRITE + RESTART + "; 2 BEGIN; 2 GET x"))
+                .failure())
+        .isInstanceOf(TargetFailure.ErrorReply.class);
   }
 
   @Test
@@ -116,8 +155,12 @@ class FaultReplayTest {
 
   @Test
   void unlistedFaultAndUnknownNodeAreInvalidInput() {
-    assertThatThrownBy(() -> replaySteps(createSpec(1, ""), parseSteps("0 stall 1 2"))).isInstanceOf(InvalidInputException.class).hasMessageContaining("'partition'");
-    assertThatThrownBy(() -> replaySteps(createSpec(1, ""), parseSteps("0 kill 2"))).isInstanceOf(InvalidInputException.class).hasMessageContaining("target.nodes is 1");
+    assertThatThrownBy(() -> replaySteps(createSpec(1, ""), parseSteps("0 stall 1 2")))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("'partition'");
+    assertThatThrownBy(() -> replaySteps(createSpec(1, ""), parseSteps("0 kill 2")))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("target.nodes is 1");
   }
 
   @Test
@@ -127,12 +170,17 @@ class FaultReplayTest {
       try (Instance instance = target.startInstance()) {
         ScheduleReplay.replaySchedule(instance, parseSteps(WRITE), ReplayObserver.NONE);
         assertThat(instance.resetData()).isTrue();
-        List<Step> steps = parseSteps("1 connect 2; 1 BEGIN; 1 GET x -> nil" + RESTART + "; 0 pause 2");
-        assertThat(ScheduleReplay.replaySchedule(instance, steps, ReplayObserver.NONE).steps()).isEqualTo(steps);
+        List<Step> steps =
+            parseSteps("1 connect 2; 1 BEGIN; 1 GET x -> nil" + RESTART + "; 0 pause 2");
+        assertThat(ScheduleReplay.replaySchedule(instance, steps, ReplayObserver.NONE).steps())
+            .isEqualTo(steps);
         assertThat(instance.resetData()).isFalse();
         processIds = instance.listProcessIds();
       }
-      assertThat(processIds).hasSize(4).allMatch(pid -> ProcessHandle.of(pid).flatMap(handle -> handle.info().command()).isEmpty());
+      assertThat(processIds)
+          .hasSize(4)
+          .allMatch(
+              pid -> ProcessHandle.of(pid).flatMap(handle -> handle.info().command()).isEmpty());
     }
   }
 }

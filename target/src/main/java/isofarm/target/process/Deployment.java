@@ -25,10 +25,9 @@ public final class Deployment implements AutoCloseable {
   /** While it waits for one node, a start looks this often for another node's exit. */
   private static final Duration EXIT_CHECK_INTERVAL = Duration.ofSeconds(2);
 
-  private static final Duration EXIT_POLL_INTERVAL = Duration.ofMillis(2);
- private static final int MAX_EXIT_POLL_COUNT = 100;
+  private static final int MAX_EXIT_POLL_COUNT = 100;
 
- private final TargetSpec spec;
+  private final TargetSpec spec;
   private final List<TargetProcess> processes;
   private final List<ServerStartup> startups = new ArrayList<>();
   private @Nullable ProxyPlaceholders proxies;
@@ -219,6 +218,23 @@ public final class Deployment implements AutoCloseable {
         throw process.hasLostPort() ? createLostPortFailure(node) : process.diagnoseCrash();
       }
     }
+  }
+
+  /** Like {@link #checkProcesses}, but first gives a node that is crashing the time to exit. */
+  public void awaitPendingExits() throws InterruptedException {
+    // One sample can miss the moment at which an exiting child wakes its parent.
+    for (int pollCount = 0, idleCount = 0;
+        pollCount < MAX_EXIT_POLL_COUNT && idleCount < 2;
+        pollCount++) {
+      Thread.sleep(1);
+      idleCount = isIdle() ? idleCount + 1 : 0;
+    }
+    for (TargetProcess process : processes) {
+      if (process.getState() != NodeState.KILLED && process.listProcesses().isEmpty()) {
+        process.awaitExit(spec.stopTimeout());
+      }
+    }
+    checkProcesses();
   }
 
   /**

@@ -17,11 +17,12 @@ final class ProxyPlaceholders implements AutoCloseable {
 
   private final List<TargetProcess> processes;
   private final List<String> names;
- private final Network network;
+  private final Network network;
   private final Map<Route, PortReservation> reservations = new HashMap<>();
 
   /** {@code names} are all placeholders of the command. */
- ProxyPlaceholders(List<TargetProcess> processes, List<String> names) throws IOException { this.names = names;
+  ProxyPlaceholders(List<TargetProcess> processes, List<String> names) throws IOException {
+    this.names = names;
     this.processes = processes;
     network =
         new Network(
@@ -41,8 +42,8 @@ final class ProxyPlaceholders implements AutoCloseable {
   String resolveName(String name, int node) throws IOException {
     String[] parts = name.split(":", -1);
     // A node that advertises an address is known to every peer by that address.
- int from = names.contains("proxy:" + parts[1]) ? Network.UNKNOWN_NODE : node;
- if (parts[0].equals("proxy")) {
+    int from = names.contains("proxy:" + parts[1]) ? Network.UNKNOWN_NODE : node;
+    if (parts[0].equals("proxy")) {
       return openProxy(
           new Route(parts[1], from, parts.length == 2 ? node : Integer.parseInt(parts[2])));
     }

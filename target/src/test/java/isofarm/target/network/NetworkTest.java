@@ -1,21 +1,23 @@
 package isofarm.target.network;
 
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
-import java.nio.channels.ServerSocketChannel;
 import java.net.Socket;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 import java.net.SocketAddress;
+import java.nio.channels.ServerSocketChannel;
+import java.time.Duration;
+import java.util.SplittableRandom;
 import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
 class NetworkTest {
   private Network network;
   private ServerSocket listener;
@@ -27,7 +29,8 @@ class NetworkTest {
   void openProxy() throws IOException {
     network = new Network(2, (clientPort, proxyPort) -> Network.UNKNOWN_NODE);
     listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-    ServerSocketChannel proxy = ServerSocketChannel.open().bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    ServerSocketChannel proxy =
+        ServerSocketChannel.open().bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     proxyAddress = proxy.getLocalAddress();
     network.addProxy(proxy, 1, 2, (InetSocketAddress) listener.getLocalSocketAddress());
     connectNodes();
@@ -41,7 +44,12 @@ class NetworkTest {
   }
 
   @AfterEach
-  void closeSockets() throws IOException { network.close(); listener.close(); client.close(); server.close(); }
+  void closeSockets() throws IOException {
+    network.close();
+    listener.close();
+    client.close();
+    server.close();
+  }
 
   private void sendMessage(int value) throws IOException {
     long previousCount = network.getMessageCount(1, 2);
@@ -96,7 +104,13 @@ class NetworkTest {
     byte[] bytes = new byte[20 << 20];
     new SplittableRandom(1).nextBytes(bytes);
     network.stallLink(1, 2, 0);
-    FutureTask<Boolean> sender = new FutureTask<>(() -> { client.getOutputStream().write(bytes); client.shutdownOutput(); return true; });
+    FutureTask<Boolean> sender =
+        new FutureTask<>(
+            () -> {
+              client.getOutputStream().write(bytes);
+              client.shutdownOutput();
+              return true;
+            });
     new Thread(sender).start();
     await().until(() -> network.getMessageCount(1, 2) >= 16);
     network.healLink(1, 2);

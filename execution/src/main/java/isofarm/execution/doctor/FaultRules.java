@@ -1,0 +1,181 @@
+package isofarm.execution.doctor;
+
+import static isofarm.execution.doctor.ScriptClient.createGet;
+import static isofarm.execution.doctor.ScriptClient.createPut;
+import static java.util.Objects.requireNonNull;
+
+import isofarm.config.FaultType;
+import isofarm.config.TargetSpec;
+import isofarm.execution.replay.ReplayObserver;
+import isofarm.execution.replay.ScheduleReplay;
+import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.target.TargetFailureException;
+import isofarm.target.network.Network;
+import isofarm.target.routing.RoutingDriver;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The rules for {@code target.nodes} and {@code faults}. */
+record FaultRules(TargetSpec spec) {
+  private static final long READ_INTERVAL_MILLIS = 50;
+
+  List<Rule> listRules() {
+    List<Rule> rules = new ArrayList<>();
+    if (spec.nodes() > 1) {
+      rules.add(new Rule("every node reads the commits of every other", this::checkReplication));
+    }
+    for (FaultType fault : spec.faults()) {
+      rules.add(
+          switch (fault) {
+            case KILL ->
+                new Rule(
+                    "an acknowledged commit survives SIGKILL and a restart of every node",
+                    this::checkRestart);
+            case PAUSE ->
+                new Rule("the target recovers after SIGSTOP and SIGCONT", this::checkPause);
+            case PARTITION ->
+                new Rule(
+                    "all traffic between nodes passes through the link proxies",
+                    this::checkProxies);
+          });
+    }
+    return rules;
+  }
+
+  private void checkReplication(ScriptClient client) throws RuleViolation, InterruptedException {
+    for (int node = 1; node <= spec.nodes(); node++) {
+      String key = client.createKey("k" + node);
+      client.selectNode(node);
+      client.commitWrites(createPut(key, "1"));
+      expectValueOnAllNodes(client, key);
+    }
+  }
+
+  private void checkRestart(ScriptClient client) throws RuleViolation, InterruptedException {
+    checkSurvival(
+        client,
+        Stream.concat(
+            listNodes().mapToObj(Action.Kill::new), listNodes().mapToObj(Action.Start::new)));
+  }
+
+  private void checkPause(ScriptClient client) throws RuleViolation, InterruptedException {
+    checkSurvival(
+        client,
+        Stream.concat(
+            listNodes().mapToObj(Action.Pause::new), listNodes().mapToObj(Action.Resume::new)));
+  }
+
+  private void checkSurvival(ScriptClient client, Stream<Action> faults)
+      throws RuleViolation, InterruptedException {
+    String key = client.createKey("k");
+    client.commitWrites(createPut(key, "1"));
+    executeAndRecover(client, faults);
+    expectValueOnAllNodes(client, key);
+  }
+
+  private void checkProxies(ScriptClient client) throws RuleViolation, InterruptedException {
+    RoutingDriver driver = (RoutingDriver) client.getInstance().getDriver();
+    Network network = requireNonNull(driver.getDeployment().getNetwork());
+    for (int node : listNodes().toArray()) {
+      if (listNodes()
+          .noneMatch(
+              peer ->
+                  peer != node
+                      && network.getMessageCount(peer, node) + network.getMessageCount(node, peer)
+                          > 0)) {
+        throw new RuleViolation(
+            "no message of node "
+                + node
+                + " passed through a proxy; nodes must reach each other only at {proxy:NAME} or {proxies:NAME}",
+            false);
+      }
+    }
+    executeActions(client, listLinkActions((from, to) -> new Action.Stall(from, to, 0)));
+    String key = client.createKey("k");
+    attemptTransaction(client, 1, createPut(key, "1"));
+    for (int node = 2; node <= spec.nodes(); node++) {
+      if (attemptTransaction(client, node, createGet(key)) instanceof Reply.Value) {
+        throw new RuleViolation(
+            "node " + node + " read a write of node 1 while every link was stalled", false);
+      }
+    }
+    executeAndRecover(client, listLinkActions(Action.Reset::new));
+  }
+
+  /**
+   * Runs {@code operation} in a transaction that may block or fail, and returns its reply, if any.
+   */
+  private @Nullable Reply attemptTransaction(ScriptClient client, int node, Request operation)
+      throws InterruptedException {
+    RoutingDriver driver = (RoutingDriver) client.getInstance().getDriver();
+    int session = client.openSession();
+    driver.connectSession(session, node);
+    List<Reply> replies = new ArrayList<>();
+    for (Request request : List.of(client.createBegin(), operation, Request.COMMIT)) {
+      driver.sendRequest(session, request);
+      Reply reply = client.pollReply(session, spec.statementTimeout().dividedBy(40));
+      if (reply == null || reply instanceof Reply.Failure) {
+        break;
+      }
+      replies.add(reply);
+    }
+    client.closeSession(session);
+    return replies.size() > 1 ? replies.get(1) : null;
+  }
+
+  /** Only some models forbid a stale read, so a node has {@code statement_timeout} to catch up. */
+  private void expectValueOnAllNodes(ScriptClient client, String key)
+      throws RuleViolation, InterruptedException {
+    long deadlineNanos = System.nanoTime() + spec.statementTimeout().toNanos();
+    int node = 1;
+    while (node <= spec.nodes()) {
+      try {
+        client.selectNode(node);
+        client.expectRead(createGet(key), new Reply.Value("1"));
+        node++;
+      } catch (RuleViolation e) {
+        if (spec.nodes() == 1 || System.nanoTime() - deadlineNanos >= 0) {
+          throw new RuleViolation("on node " + node + ", " + e.getMessage(), e.isTransient());
+        }
+        client.finishCheck();
+        Thread.sleep(READ_INTERVAL_MILLIS);
+      }
+    }
+  }
+
+  private IntStream listNodes() {
+    return IntStream.rangeClosed(1, spec.nodes());
+  }
+
+  private Stream<Action> listLinkActions(BiFunction<Integer, Integer, Action> factory) {
+    return listNodes()
+        .boxed()
+        .flatMap(
+            from -> listNodes().filter(to -> to != from).mapToObj(to -> factory.apply(from, to)));
+  }
+
+  private void executeAndRecover(ScriptClient client, Stream<Action> actions)
+      throws InterruptedException {
+    executeActions(
+        client,
+        Stream.concat(actions, listNodes().mapToObj(node -> new Action.AwaitRecovery(node, 0))));
+  }
+
+  private static void executeActions(ScriptClient client, Stream<Action> actions)
+      throws InterruptedException {
+    List<Step> steps = actions.map(action -> new Step(0, action, Reply.OK, 0)).toList();
+    TargetFailure failure =
+        ScheduleReplay.replaySchedule(client.getInstance(), steps, ReplayObserver.NONE).failure();
+    if (failure != null) {
+      throw new TargetFailureException(failure);
+    }
+  }
+}
