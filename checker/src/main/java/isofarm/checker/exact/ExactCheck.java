@@ -52,7 +52,7 @@ public final class ExactCheck {
         continue;
       }
       IntList neighborhood =
-          Neighborhood.listTransactions(history, check.keys, history.getTransaction(read));
+          Neighborhood.listTransactions(history, check.keys, reads, history.getTransaction(read));
       Part part = check.createPart(read, neighborhood);
       if (neighborhood.intStream().noneMatch(invalidTransactions::get) && part.violates(model)) {
         ConsistencyModel weakest = findWeakestViolatedModel(part, model);

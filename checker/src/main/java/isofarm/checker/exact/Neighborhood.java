@@ -1,12 +1,14 @@
 package isofarm.checker.exact;
 
 import isofarm.checker.inference.KeyAccesses;
+import isofarm.history.step.Verb;
 import isofarm.history.table.History;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
+import java.util.BitSet;
 
 /** Selects the transactions around one, which in a generated run are about those of its round. */
 final class Neighborhood {
@@ -14,7 +16,10 @@ final class Neighborhood {
   static final int MAXIMUM_SIZE = 8;
 
   /** How many accesses of a key, on each side of one, are examined for conflicts. */
-  private static final int KEY_DISTANCE = 12;
+  private static final int KEY_DISTANCE = 10;
+
+  /** A larger transaction neighbors very many others, so it is only the center of its own part. */
+  private static final int MAXIMUM_NEIGHBOR_ACCESSES = 40;
 
   private Neighborhood() {}
 
@@ -22,7 +27,8 @@ final class Neighborhood {
    * Returns {@code center} and then, nearest in time first, the committed transactions that
    * conflict with an earlier member.
    */
-  static IntList listTransactions(History history, KeyAccesses keys, int center) {
+  static IntList listTransactions(
+      History history, KeyAccesses keys, BitSet undecidedReads, int center) {
     IntList members = new IntArrayList();
     IntSet seen = new IntOpenHashSet(new int[] {center});
     LongHeapPriorityQueue candidates = new LongHeapPriorityQueue(new long[] {center});
@@ -32,6 +38,11 @@ final class Neighborhood {
       for (int access = history.getAccessStart(member);
           access < history.getAccessEnd(member);
           access++) {
+        if (isLarge(history, member)
+            && history.getVerb(access) == Verb.SCAN
+            && !undecidedReads.get(access)) {
+          continue;
+        }
         int key = history.getKey(access);
         int ownRank = keys.findRank(key, access);
         boolean isWrite = history.getVerb(access).isWrite();
@@ -40,6 +51,7 @@ final class Neighborhood {
           int other = history.getTransaction(keys.getAccess(rank));
           if ((isWrite || history.getVerb(keys.getAccess(rank)).isWrite())
               && history.isCommitted(other)
+              && !isLarge(history, other)
               && seen.add(other)) {
             candidates.enqueue(measureDistance(history, center, other) << Integer.SIZE | other);
           }
@@ -47,6 +59,11 @@ final class Neighborhood {
       }
     }
     return members;
+  }
+
+  private static boolean isLarge(History history, int transaction) {
+    return history.getAccessEnd(transaction) - history.getAccessStart(transaction)
+        > MAXIMUM_NEIGHBOR_ACCESSES;
   }
 
   /** A parked transaction is near those that began with it and those that ended with it. */
