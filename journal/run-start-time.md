@@ -23,5 +23,8 @@ at 960, so `run` turns it off below 6 slot-minutes for each worker.
 The goal of 8 s is missed. Of 9.7 s, the replicas are started at 0.65 s, the campaign starts at 2.4 s and ends at 7.8 s, and
 stopping the workers, then the replicas, takes 1.8 s.
 
+Of the stop, 0.5 s is the worker, 1.05 s the replicas and 0.37 s the `run` process itself. SIGKILL for the replicas would
+save 1 s, and was rejected: it skips the snapshot at stop, and the result would still miss the goal.
+
 I expected the first election or one slow library to dominate the start. The election took 0.13 s, and a replica's time is
 spread evenly over 8,400 classes.

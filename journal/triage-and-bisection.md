@@ -51,3 +51,5 @@ and mocks work and no campaign key is needed. No real service was called.
 
 The manifests were applied with strict validation and the `restricted` pod security profile to a local Kubernetes API
 server without nodes.
+The container file was built with Buildah on a Debian 12 base from `debootstrap`, in a chroot, and the demonstration gave
+its 3 groups there as user 10001.
