@@ -71,8 +71,7 @@ public final class CampaignFile {
         isolation,
         root.findValue("model", ConsistencyModel::parseName)
             .orElseGet(() -> PromisedModels.getPromisedModel(target, isolation, settings)),
-        readSearchSettings(root)
-            .withDisabledFeatures(PromisedModels.listUnsoundFeatures(target, isolation)),
+        readSearchSettings(root),
         root.findValue("duration", Durations::parseDuration).orElse(defaultDuration),
         root.findValue("drain_timeout", Durations::parseDuration)
             .orElse(Campaign.DEFAULT_DRAIN_TIMEOUT),

@@ -8,7 +8,7 @@ public final class PromisedModels {
 
   public static ConsistencyModel getPromisedModel(
       TargetSpec target, IsolationLevel isolation, SettingReader settings) {
-    if (isolation == IsolationLevel.REPEATABLE_READ && target.protocol() == Protocol.RESP) {
+    if (isolation == IsolationLevel.REPEATABLE_READ && !target.protocol().isSql()) {
       return ConsistencyModel.REPEATABLE_READ;
     }
     return switch (isolation) {
@@ -25,20 +25,13 @@ public final class PromisedModels {
     };
   }
 
-  /** Returns the features whose use would cause false alarms. */
-  public static List<String> listUnsoundFeatures(TargetSpec target, IsolationLevel isolation) {
-    return maySkipWrites(target, isolation) ? List.of("delete") : List.of();
-  }
-
   /**
-   * Returns whether a write that changes nothing may act as no write, whereas the checker counts
-   * it. In SQL that holds for a DELETE that matches no row, and for an update to the row's current
-   * value. Only a serializable database makes the two indistinguishable.
+   * Returns the levels that may run beside a stronger one. JDBC has no name for snapshot isolation.
    */
-  public static boolean maySkipWrites(TargetSpec target, IsolationLevel isolation) {
-    return target.protocol().isSql()
-        && getPromisedModel(target, isolation, SettingReader.DECLARED)
-            != ConsistencyModel.SERIALIZABLE;
+  public static List<IsolationLevel> listMixableLevels(TargetSpec target) {
+    return target.protocol() == Protocol.JDBC
+        ? List.of(IsolationLevel.READ_COMMITTED)
+        : List.of(IsolationLevel.READ_COMMITTED, IsolationLevel.SNAPSHOT_ISOLATION);
   }
 
   private static boolean providesSnapshotIsolation(

@@ -17,22 +17,22 @@ class SqlSettingsTest {
       delimiter = '|',
       textBlock =
           """
-          postgresql | SERIALIZABLE    | serializable       | scan
-          postgresql | REPEATABLE READ | snapshot-isolation | scan delete
-          postgresql | read_committed  | read-committed     | scan delete
-          mysql      | repeatable read | read-committed     | scan delete
-          mariadb    | repeatable read | read-committed     | scan delete
-          h2         | serializable    | snapshot-isolation | scan delete
-          mariadb, settings: {innodb_snapshot_isolation: ON} | repeatable read | snapshot-isolation | scan delete
+          postgresql | SERIALIZABLE    | serializable
+          postgresql | REPEATABLE READ | snapshot-isolation
+          postgresql | read_committed  | read-committed
+          mysql      | repeatable read | read-committed
+          mariadb    | repeatable read | read-committed
+          h2         | serializable    | snapshot-isolation
+          mariadb, settings: {innodb_snapshot_isolation: ON} | repeatable read | snapshot-isolation
           """)
-  void levelDeterminesModelAndUseOfDeletes(
-      String target, String level, String model, String disabledFeatures) throws IOException {
+  void levelDeterminesModelAndLeavesDeletesEnabled(String target, String level, String model)
+      throws IOException {
     String text =
         "target: {protocol: %s}\nisolation: %s\ndisabled_features: [scan]\n"
             .formatted(target, level);
     Campaign campaign =
         CampaignFile.readCampaign(Files.writeString(directory.resolve("c.yaml"), text));
     assertThat(campaign.model()).hasToString(model);
-    assertThat(String.join(" ", campaign.search().disabledFeatures())).isEqualTo(disabledFeatures);
+    assertThat(String.join(" ", campaign.search().disabledFeatures())).isEqualTo("scan");
   }
 }

@@ -3,7 +3,6 @@ package isofarm.search;
 import isofarm.base.EnumNames;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
-import isofarm.config.PromisedModels;
 import isofarm.execution.ContentionGuard;
 import isofarm.execution.StatementSource;
 import isofarm.history.run.RunFeedback;
@@ -19,7 +18,6 @@ import isofarm.search.plan.PlanListener;
 import isofarm.search.plan.RoundPlan;
 import isofarm.search.proxy.ProxySource;
 import isofarm.search.strategy.StrategyName;
-import isofarm.search.swarm.Parameter;
 import isofarm.search.swarm.SeededRandom;
 import isofarm.search.swarm.Settings;
 import isofarm.search.swarm.SettingsSampler;
@@ -30,9 +28,7 @@ import isofarm.target.TargetInfo;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -52,9 +48,7 @@ final class RunGenerator implements PlanListener {
         new Workload(target, new TransactionModes(campaign), campaign.model(), random);
     SettingsSampler sampler =
         new SettingsSampler(
-            selectWeights(campaign, parameters),
-            target.features(),
-            new SeededRandom(random.drawSeed()));
+            parameters.weights(), target.features(), new SeededRandom(random.drawSeed()));
     DispatchLimits limits =
         new DispatchLimits(
             parameters.sessionCount(),
@@ -123,15 +117,6 @@ final class RunGenerator implements PlanListener {
         coverage.encodePatterns());
   }
 
-  private static Map<String, List<Integer>> selectWeights(
-      Campaign campaign, RunParameters parameters) {
-    Map<String, List<Integer>> weights = new HashMap<>(parameters.weights());
-    if (PromisedModels.maySkipWrites(campaign.target(), campaign.isolation())) {
-      weights.put(Parameter.EQUAL_VALUES.toString(), List.of(1, 0));
-    }
-    return weights;
-  }
-
   private static TargetInfo selectUsableFeatures(
       Campaign campaign, TargetInfo info, StrategyName strategy) {
     Set<Feature> features = EnumSet.noneOf(Feature.class);
@@ -145,6 +130,6 @@ final class RunGenerator implements PlanListener {
       features.remove(Feature.YIELD);
     }
     return new TargetInfo(
-        info.build(), features, info.tasks().stream().sorted().toList(), info.writeFormCount());
+        info.build(), features, info.tasks().stream().sorted().toList(), info.forms());
   }
 }

@@ -88,7 +88,7 @@ class RunGeneratorTest {
   @ParameterizedTest
   @EnumSource
   void usesOnlyRequiredCommandsWithoutFeatures(StrategyName strategy) {
-    TargetInfo minimal = new TargetInfo("test", Set.of(), List.of(), 1);
+    TargetInfo minimal = new TargetInfo("test", Set.of(), List.of());
 
     assertThat(listVerbs(generateRun(createCampaign(strategy.toString(), 0, null), minimal, 1)))
         .isSubsetOf(Verb.BEGIN, Verb.GET, Verb.PUT, Verb.COMMIT, Verb.ROLLBACK);
@@ -134,9 +134,9 @@ class RunGeneratorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"repeatable-read, false", "serializable, true"})
-  void repeatsValuesOnSqlTargetsOnlyAtSerializable(
-      String level, boolean expectsRepeats, @TempDir Path directory) throws IOException {
+  @CsvSource({"serializable", "repeatable-read"})
+  void repeatsValuesOnSqlTargetsAtEveryLevel(String level, @TempDir Path directory)
+      throws IOException {
     Campaign campaign =
         CampaignFile.readCampaign(
             Files.writeString(
@@ -149,7 +149,7 @@ class RunGeneratorTest {
             .map(Request::listWords)
             .toList();
 
-    assertThat(Set.copyOf(puts).size() < puts.size()).isEqualTo(expectsRepeats);
+    assertThat(Set.copyOf(puts)).hasSizeLessThan(puts.size());
   }
 
   @Test

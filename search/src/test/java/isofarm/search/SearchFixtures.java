@@ -6,14 +6,21 @@ import isofarm.config.IsolationLevel;
 import isofarm.config.SearchSettings;
 import isofarm.config.SessionRange;
 import isofarm.config.TargetSpec;
+import isofarm.history.step.Verb;
 import isofarm.target.Feature;
+import isofarm.target.StatementForms;
 import isofarm.target.TargetInfo;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 
 final class SearchFixtures {
   static final TargetInfo FULL_TARGET =
-      new TargetInfo("test", EnumSet.allOf(Feature.class), List.of("gc", "flush"), 3);
+      new TargetInfo(
+          "test",
+          EnumSet.allOf(Feature.class),
+          List.of("gc", "flush"),
+          new StatementForms(Map.of(Verb.PUT, 3), List.of("")));
 
   private SearchFixtures() {}
 

@@ -39,7 +39,7 @@ public final class InMemoryDriver implements Driver {
 
   @Override
   public TargetInfo getInfo() {
-    return new TargetInfo("in-memory", EnumSet.allOf(Feature.class), List.of("gc", "flush"), 1);
+    return new TargetInfo("in-memory", EnumSet.allOf(Feature.class), List.of("gc", "flush"));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package isofarm.target;
 
 import isofarm.history.step.Request;
+import isofarm.history.step.Step;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -64,8 +65,11 @@ public interface Driver extends AutoCloseable {
    */
   boolean resetData() throws InterruptedException;
 
-  /** Returns the SQL text that {@code request} runs as, or null if the protocol is not SQL. */
-  default @Nullable String formatSql(Request request) {
+  /**
+   * Returns the SQL text that the request of {@code step} ran as, or null if the protocol is not
+   * SQL.
+   */
+  default @Nullable String formatSql(Step step) {
     return null;
   }
 

@@ -7,7 +7,11 @@ import java.util.Set;
  * What an instance reports about itself.
  *
  * @param tasks the names of the maintenance tasks
- * @param writeFormCount how many equivalent statement forms a write has; 1 for RESP targets
+ * @param forms {@link StatementForms#SINGLE} for RESP targets
  */
 public record TargetInfo(
-    String build, Set<Feature> features, List<String> tasks, int writeFormCount) {}
+    String build, Set<Feature> features, List<String> tasks, StatementForms forms) {
+  public TargetInfo(String build, Set<Feature> features, List<String> tasks) {
+    this(build, features, tasks, StatementForms.SINGLE);
+  }
+}

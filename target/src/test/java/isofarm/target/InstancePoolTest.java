@@ -66,7 +66,7 @@ class InstancePoolTest {
                 new Class<?>[] {Driver.class},
                 (proxy, method, arguments) ->
                     switch (method.getName()) {
-                      case "getInfo" -> new TargetInfo(build, Set.of(Feature.RESET), List.of(), 1);
+                      case "getInfo" -> new TargetInfo(build, Set.of(Feature.RESET), List.of());
                       case "resetData" -> true;
                       case "close" -> runningCount.decrementAndGet();
                       default -> throw new UnsupportedOperationException(method.getName());

@@ -9,7 +9,6 @@ import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.IsolationLevel;
 import isofarm.config.PromisedModels;
-import isofarm.config.SearchSettings;
 import isofarm.config.TargetSpec;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
@@ -63,10 +62,7 @@ final class AnomalyRow {
 
   void fuzzDatabase(Duration duration, long firstSeed) throws InterruptedException {
     Campaign campaign =
-        Campaign.forTarget(database.name(), spec, level, ConsistencyModel.SERIALIZABLE)
-            .withSearch(
-                SearchSettings.DEFAULT.withDisabledFeatures(
-                    PromisedModels.listUnsoundFeatures(spec, level)));
+        Campaign.forTarget(database.name(), spec, level, ConsistencyModel.SERIALIZABLE);
     try (Target target = Targets.openTemporaryTarget(spec)) {
       statistics = new SeedLoop(campaign, target, firstSeed).runSeeds(duration, this::acceptRun);
     }

@@ -10,6 +10,7 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.target.Instance;
+import isofarm.target.StatementForms;
 import isofarm.target.Target;
 import isofarm.target.TargetFailureException;
 import isofarm.target.Targets;
@@ -19,6 +20,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -95,16 +98,59 @@ class SqlAdapterIT {
   }
 
   @Test
-  void everyWriteFormInsertsAndUpdates() throws InterruptedException {
-    assertThat(instance.getInfo().writeFormCount()).isGreaterThan(1);
-    callRequest(1, BEGIN);
-    for (int form = 0; form < instance.getInfo().writeFormCount(); form++) {
-      for (String value : List.of("1,", "2,", "2,")) {
-        callRequest(1, new Request(Verb.PUT, "register" + form, value, form));
-        callRequest(1, new Request(Verb.APPEND, "list" + form, value, form));
-        assertThat(readKey(1, "register" + form)).isEqualTo(new Reply.Value(value));
+  void everyFormHasTheSameEffect() throws InterruptedException {
+    StatementForms forms = instance.getInfo().forms();
+    assertThat(forms.pathTasks()).hasSizeGreaterThan(1);
+    for (int path = 0; path < forms.pathTasks().size(); path++) {
+      // Shrinking may remove the step that creates a path's index.
+      for (String task : new TreeSet<>(List.of("", forms.pathTasks().get(path)))) {
+        assertThat(instance.getDriver().resetData()).isTrue();
+        if (!task.isEmpty()) {
+          assertThat(callRequest(1, new Request(Verb.MAINTAIN, task, ""))).isEqualTo(Reply.OK);
+        }
+        for (int variant = 0; variant < StatementForms.VARIANT_LIMIT; variant++) {
+          checkForm(StatementForms.encodeForm(path, variant));
+        }
       }
-      assertThat(readKey(1, "list" + form)).isEqualTo(new Reply.Value("1,2,2,"));
+    }
+  }
+
+  private static void checkForm(int form) throws InterruptedException {
+    List<Map.Entry<String, Reply>> script =
+        List.of(
+            Map.entry("BEGIN serializable", Reply.OK),
+            Map.entry("GET a", Reply.NIL),
+            Map.entry("PUT a 1", Reply.OK),
+            Map.entry("PUT a 2", Reply.OK),
+            Map.entry("APPEND a\0 1,", Reply.OK),
+            Map.entry("APPEND a\0 2,", Reply.OK),
+            Map.entry("PUT b 3", Reply.OK),
+            Map.entry("GET a", new Reply.Value("2")),
+            Map.entry("GETFORUPDATE a\0", new Reply.Value("1,2,")),
+            Map.entry("SCAN a b", new Reply.Rows(List.of("a", "2", "a\0", "1,2,"))),
+            Map.entry("DELETE a", Reply.OK),
+            Map.entry("DELETE a", Reply.UNCHANGED),
+            Map.entry("SCAN a c", new Reply.Rows(List.of("a\0", "1,2,", "b", "3"))),
+            Map.entry("ROLLBACK", Reply.OK));
+    for (Map.Entry<String, Reply> line : script) {
+      assertThat(callRequest(1, Request.parseWords(List.of(line.getKey().split(" ")), form)))
+          .as("%s in form %d", line.getKey(), form)
+          .isEqualTo(line.getValue());
+    }
+  }
+
+  /** A put that replies +OK must be visible to its transaction, even if the row had that value. */
+  @Test
+  void equalValueIsWrittenOrReportedUnchanged() throws InterruptedException {
+    Request begin = new Request(Verb.BEGIN, "snapshot-isolation", "");
+    for (int form = 0; form < instance.getInfo().forms().countVariants(Verb.PUT); form++) {
+      assertThat(instance.getDriver().resetData()).isTrue();
+      callRequest(1, begin);
+      readKey(1, "other");
+      Schedules.runSchedule(instance, "2 BEGIN read-committed\n2 PUT k 1\n2 COMMIT");
+      if (callRequest(1, new Request(Verb.PUT, "k", "1", form)).equals(Reply.OK)) {
+        assertThat(readKey(1, "k")).as("form %d", form).isEqualTo(new Reply.Value("1"));
+      }
     }
   }
 
@@ -166,7 +212,7 @@ class SqlAdapterIT {
         List.of(
             new Request(Verb.PUT, "k", "1"),
             Request.COMMIT,
-            Request.YIELDS_ON,
+            Request.RESUME,
             new Request(Verb.BEGIN, "serializable; DROP TABLE isofarm_kv", ""),
             new Request(Verb.MAINTAIN, "DROP TABLE isofarm_kv", ""))) {
       assertThat(callRequest(1, request).toString()).contains("ERR ");

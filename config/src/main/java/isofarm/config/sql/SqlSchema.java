@@ -16,6 +16,11 @@ public record SqlSchema(String createTable, List<String> sessionSetup) {
   /** Starts the reply to a statement that the adapter cancelled because it closed a lock cycle. */
   public static final String DEADLOCK_VICTIM_REPLY = "ABORTED deadlock victim";
 
+  /** Returns the literal that names the prepared transaction of {@code session}. */
+  public static String formatTransactionId(int session) {
+    return "'" + TABLE + "_" + session + "'";
+  }
+
   /**
    * Lock timeouts are disabled, because they would make a schedule depend on timing. InnoDB without
    * deadlock detection needs one, and gets the shortest.
@@ -33,10 +38,12 @@ public record SqlSchema(String createTable, List<String> sessionSetup) {
               List.of("SET innodb_lock_wait_timeout = IF(@@innodb_deadlock_detect, 86400, 1)"));
       // Only on an integer primary key does H2 wait for a concurrent insert of the same key. On any
       // other unique index it retries in a busy loop, which no probe can tell from progress.
+      // H2 detects a write conflict by comparing rows, so write_id makes equal values differ.
       case H2 ->
           new SqlSchema(
               create
-                  + " (k VARCHAR(256) NOT NULL, v VARCHAR NOT NULL, key_hash BIGINT PRIMARY KEY);"
+                  + " (k VARCHAR(256) NOT NULL, v VARCHAR NOT NULL, key_hash BIGINT PRIMARY KEY,"
+                  + " write_id DOUBLE INVISIBLE DEFAULT RAND());"
                   + " CREATE INDEX IF NOT EXISTS "
                   + TABLE
                   + "_k ON "

@@ -3,6 +3,7 @@ package isofarm.execution.replay;
 import isofarm.execution.AdaptiveTimeout;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.target.DaemonThreadFactory;
@@ -91,7 +92,7 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
               ? ScheduleReplay.replaySchedule(instance, schedule, ReplayObserver.NONE)
               : replayWithTrainedTimeout(instance, schedule);
       isReusable = replay.isComplete();
-      if (instance.getDriver().formatSql(Request.COMMIT) == null
+      if (instance.getDriver().formatSql(new Step(1, Request.COMMIT, Reply.OK, 0)) == null
           || schedule.size() > MAX_STEPS_WITH_SQL) {
         return replay;
       }

@@ -79,7 +79,7 @@ public final class ScheduleReplay {
                     step.reply(),
                     step.delay(),
                     step.raced(),
-                    step.isRequest() ? instance.getDriver().formatSql(step.request()) : null))
+                    step.isRequest() ? instance.getDriver().formatSql(step) : null))
         .toList();
   }
 

@@ -83,7 +83,7 @@ class PreflightTest {
 
     @Override
     public TargetInfo getInfo() {
-      return new TargetInfo("map", Set.of(Feature.SCAN), List.of(), 1);
+      return new TargetInfo("map", Set.of(Feature.SCAN), List.of());
     }
 
     @Override

@@ -48,6 +48,10 @@ public record Request(Verb verb, String first, String second, int form) implemen
     return request;
   }
 
+  public Request withForm(int newForm) {
+    return new Request(verb, first, second, newForm);
+  }
+
   /** Returns whether this is an APPEND of exactly one list element. */
   public boolean appendsElement() {
     return verb == Verb.APPEND

@@ -95,6 +95,7 @@ public final class RoundPlan implements Plan {
     buildUpPolicy = new BuildUpPolicy(workload, operationCount);
     clearingEndStep =
         Math.min(CLEARING_STEP_LIMIT, operationCount / RUN_OPERATIONS_PER_CLEARING_STEP);
+    addSerialStage(workload.drawAccessPaths(), Injector.NONE);
   }
 
   @Override

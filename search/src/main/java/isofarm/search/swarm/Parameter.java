@@ -110,7 +110,11 @@ public enum Parameter {
    * Whether one client of the round closes its connection, which costs a server process or thread.
    */
   DISCONNECT(0, 99, 1, 1),
-  /** Whether the writes of a round mix statement forms instead of sharing one. */
+  /** Whether SQL statements use the run's other access paths, such as a secondary index. */
+  ACCESS_PATHS(0, 45, 1, 55),
+  /** Whether requests run as other SQL statements with the same effect, such as a join. */
+  VARIANTS(0, 30, 1, 70),
+  /** Whether the requests of one verb mix statement forms instead of sharing one. */
   MIXED_FORMS(0, 70, 1, 30),
   /** The percentage of new keys that are lists. */
   LISTS(Feature.APPEND, 0, 28, 50, 17, 100, 55),

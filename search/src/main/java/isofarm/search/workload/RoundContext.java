@@ -18,9 +18,6 @@ public final class RoundContext {
   /** Reply bytes grow with the value size times the square of the transaction count. */
   private static final int REPLY_BYTE_BUDGET = 300_000;
 
-  /** The extra share of the first form, the native upsert, which applications use most. */
-  private static final int FIRST_FORM_PERCENT = 30;
-
   private static final int PRELOADED_VALUE_PERCENT = 65;
 
   final Workload workload;
@@ -29,7 +26,7 @@ public final class RoundContext {
   final KeyGroup group;
   final List<Key> keys;
   private final int valueSize;
-  private final int sharedForm;
+  final FormChooser forms;
 
   public RoundContext(
       Workload workload, Settings settings, KeyGroup group, int keyCount, int transactionCount) {
@@ -42,7 +39,7 @@ public final class RoundContext {
         Math.min(
             settings.getValue(Parameter.VALUE_SIZE),
             REPLY_BYTE_BUDGET / transactionCount / transactionCount);
-    sharedForm = random.drawChance(FIRST_FORM_PERCENT) ? 0 : drawForm();
+    forms = new FormChooser(workload, settings);
   }
 
   public Settings getSettings() {
@@ -135,16 +132,12 @@ public final class RoundContext {
 
   private Request createPut(Key key, String value) {
     recordWrite(key, true, value.length() + 1);
-    return new Request(Verb.PUT, key.name, value, chooseForm());
+    return new Request(Verb.PUT, key.name, value);
   }
 
   private Request createAppend(Key key, String element) {
     recordWrite(key, true, element.length() + 1);
-    return new Request(Verb.APPEND, key.name, element + Request.ELEMENT_TERMINATOR, chooseForm());
-  }
-
-  private int chooseForm() {
-    return settings.isEnabled(Parameter.MIXED_FORMS) ? drawForm() : sharedForm;
+    return new Request(Verb.APPEND, key.name, element + Request.ELEMENT_TERMINATOR);
   }
 
   /** Puts each bound at the end of the range, next to {@code key}, or on another key. */
@@ -163,10 +156,6 @@ public final class RoundContext {
       }
     }
     return new Request(Verb.SCAN, start, end);
-  }
-
-  private int drawForm() {
-    return random.drawIndex(workload.getTarget().writeFormCount());
   }
 
   private static void recordWrite(Key key, boolean isPresent, int byteCount) {

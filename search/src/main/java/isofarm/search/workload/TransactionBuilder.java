@@ -16,7 +16,7 @@ final class TransactionBuilder {
 
   TransactionBuilder(RoundContext round) {
     this.round = round;
-    statements.add(round.workload.getBegin());
+    addStatement(round.workload.getBegin());
   }
 
   /** Adds a read of {@code key} and returns its statement index. */
@@ -55,7 +55,7 @@ final class TransactionBuilder {
   }
 
   int addStatement(Statement statement) {
-    statements.add(statement);
+    statements.add(round.forms.applyForm(statement));
     return statements.size() - 1;
   }
 

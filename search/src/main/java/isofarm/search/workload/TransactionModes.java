@@ -27,8 +27,7 @@ public final class TransactionModes {
     if (campaign.search().disabledFeatures().contains(MIXED_LEVELS)) {
       return;
     }
-    for (IsolationLevel level :
-        List.of(IsolationLevel.READ_COMMITTED, IsolationLevel.SNAPSHOT_ISOLATION)) {
+    for (IsolationLevel level : PromisedModels.listMixableLevels(campaign.target())) {
       if (level.compareTo(campaign.isolation()) < 0) {
         ConsistencyModel promised =
             PromisedModels.getPromisedModel(campaign.target(), level, SettingReader.DECLARED);
@@ -73,7 +72,13 @@ public final class TransactionModes {
       Statement begin = program.statements().get(0);
       program
           .statements()
-          .set(0, new Statement(mode.toRequest(), null, begin.rank(), begin.sleepSteps()));
+          .set(
+              0,
+              new Statement(
+                  mode.toRequest().withForm(begin.request().form()),
+                  null,
+                  begin.rank(),
+                  begin.sleepSteps()));
     }
   }
 }

@@ -1,12 +1,16 @@
 package isofarm.search.workload;
 
 import isofarm.config.ConsistencyModel;
+import isofarm.history.step.Request;
+import isofarm.history.step.Verb;
 import isofarm.search.swarm.SeededRandom;
 import isofarm.search.swarm.Settings;
 import isofarm.target.Feature;
 import isofarm.target.TargetInfo;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The state that all programs of a run share: the target, unique values and unique key ranges. */
 public final class Workload {
@@ -15,6 +19,9 @@ public final class Workload {
 
   /** Together these scans of a separate key space cost about as much as loading its rows. */
   private static final int FULL_SCAN_COUNT = 6;
+
+  /** Each index slows every write, and some keep the target from updating rows in place. */
+  private static final int MAX_ACCESS_PATH_COUNT = 4;
 
   private static final int OLD_ROW_LIMIT = 2_048;
 
@@ -25,6 +32,7 @@ public final class Workload {
   private final Statement begin;
   private final KeySpace mainKeySpace;
   private final List<Key> oldRows = new ArrayList<>();
+  private List<Integer> accessPaths = List.of();
   private int keySpaceCount;
   private long paddingByteCount;
   private int valueCount;
@@ -58,6 +66,33 @@ public final class Workload {
 
   public TransactionModes getModes() {
     return modes;
+  }
+
+  /**
+   * Draws the access paths that the run uses besides the default one. Returns the program that
+   * creates their indexes and must run first, or null if they need none.
+   */
+  public @Nullable Program drawAccessPaths() {
+    List<String> tasks = target.forms().pathTasks();
+    if (tasks.size() == 1) {
+      return null;
+    }
+    accessPaths =
+        Stream.generate(() -> random.drawInteger(1, tasks.size() - 1))
+            .limit(random.drawInteger(0, MAX_ACCESS_PATH_COUNT))
+            .distinct()
+            .toList();
+    List<Statement> statements =
+        accessPaths.stream()
+            .map(tasks::get)
+            .filter(task -> !task.isEmpty())
+            .map(task -> new Statement(new Request(Verb.MAINTAIN, task, "")))
+            .toList();
+    return statements.isEmpty() ? null : new Program(statements, false);
+  }
+
+  List<Integer> getAccessPaths() {
+    return accessPaths;
   }
 
   public SeededRandom getRandom() {

@@ -10,8 +10,10 @@ import isofarm.shrinker.schedule.Reordering;
 import isofarm.shrinker.schedule.Rewrites;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.ScheduleOrder;
+import isofarm.target.StatementForms;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -44,7 +46,7 @@ public final class Simplifier {
   private void simplifyInterleaving() throws InterruptedException {
     applyRewrite(Rewrites::removeRaces);
     applyRewrite(Rewrites::makeAbortsExplicit);
-    applyRewrite(Rewrites::resetForms);
+    resetForms();
     resetModes();
     applyRewrite(Reordering::releaseAtReplies);
     removeYields();
@@ -70,6 +72,26 @@ public final class Simplifier {
     if (!applyRewrite(schedule -> Renaming.renameValues(schedule, write -> true)) && isShort) {
       for (Request write : Renaming.listValueWrites(reduction.getSchedule())) {
         applyRewrite(schedule -> Renaming.renameValues(schedule, write::equals));
+      }
+    }
+  }
+
+  /** Keeps only the access paths and statement variants that the failure needs. */
+  private void resetForms() throws InterruptedException {
+    if (applyRewrite(Rewrites::resetForms) || !reduction.getSchedule().isShort()) {
+      return;
+    }
+    List<IntUnaryOperator> mappings =
+        List.of(
+            form -> 0,
+            StatementForms::decodeVariant,
+            form -> form - StatementForms.decodeVariant(form));
+    for (IntUnaryOperator mapping : mappings) {
+      for (int index = 0; index < reduction.getSchedule().countSteps(); index++) {
+        int requestIndex = index;
+        if (reduction.getSchedule().getStep(index).isRequest()) {
+          applyRewrite(schedule -> Rewrites.mapForm(schedule, requestIndex, mapping));
+        }
       }
     }
   }

@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -30,14 +31,24 @@ public final class Rewrites {
         request -> new Request(request.verb(), request.first(), request.second()));
   }
 
+  /** Gives the request at {@code index} the form that {@code mapping} makes of its own. */
+  public static Schedule mapForm(Schedule schedule, int index, IntUnaryOperator mapping) {
+    Request request = schedule.getStep(index).request();
+    return replaceRequest(schedule, index, request.withForm(mapping.applyAsInt(request.form())));
+  }
+
   /** Gives the BEGIN at {@code index} the run's level, and removes its read-only declaration. */
   public static Schedule resetMode(Schedule schedule, int index) {
+    return replaceRequest(
+        schedule, index, TransactionMode.findDefaultBegin(schedule.getSteps()).orElseThrow());
+  }
+
+  private static Schedule replaceRequest(Schedule schedule, int index, Request request) {
     Schedule.Builder builder = schedule.createBuilder();
     IntStream.range(0, index).forEach(builder::copyStep);
     Step old = schedule.getStep(index);
-    Request begin = TransactionMode.findDefaultBegin(schedule.getSteps()).orElseThrow();
     builder.replaceStep(
-        index, new Step(old.session(), begin, old.reply(), old.delay(), old.raced(), null));
+        index, new Step(old.session(), request, old.reply(), old.delay(), old.raced(), null));
     IntStream.range(index + 1, schedule.countSteps()).forEach(builder::copyStep);
     return builder.build();
   }

@@ -38,7 +38,7 @@ public final class ScheduleOrder {
       countSteps(steps, step -> step.hasVerb(Verb.YIELDS)),
       countSteps(steps, TransactionMode::hasOptions),
       countSteps(steps, Step::isBlocked),
-      countSteps(steps, step -> step.isRequest() && step.request().form() != 0),
+      steps.stream().filter(Step::isRequest).mapToLong(step -> step.request().form()).sum(),
       steps.stream().mapToInt(Step::session).distinct().count(),
       IntStream.range(1, steps.size())
           .filter(index -> steps.get(index).session() != steps.get(index - 1).session())

@@ -71,8 +71,7 @@ final class ControlConnection {
     return new TargetInfo(
         new String(buildValue.text().getBytes(ISO_8859_1), UTF_8),
         Collections.unmodifiableSet(features),
-        tasks,
-        1);
+        tasks);
   }
 
   /** Returns the server's session identifiers: waiter, holder, and so on. */

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
  * but it costs a whole time slice if a third thread is runnable, so it is suspended after a slow
  * one (journal/quiescence.md).
  */
-final class CoreHandoff {
+public final class CoreHandoff {
   private static final long SLOW_YIELD_NANOS = TimeUnit.MICROSECONDS.toNanos(700);
 
   /** Bounds the share of the time that slow yields can take. */
@@ -17,7 +17,7 @@ final class CoreHandoff {
 
   /** Yields and returns true, unless yielding is suspended. */
   @SuppressWarnings("ThreadPriorityCheck") // Yielding affects speed only.
-  boolean tryYield() {
+  public boolean tryYield() {
     long startNanos = System.nanoTime();
     if (startNanos - suspensionEndNanos < 0) {
       return false;

@@ -7,6 +7,7 @@ import isofarm.base.InconclusiveException;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
+import isofarm.history.step.Step;
 import isofarm.target.Driver;
 import isofarm.target.NodeState;
 import isofarm.target.ReplyConsumer;
@@ -341,8 +342,8 @@ public final class RoutingDriver implements Driver {
   }
 
   @Override
-  public @Nullable String formatSql(Request request) {
-    return firstDriver.formatSql(request);
+  public @Nullable String formatSql(Step step) {
+    return firstDriver.formatSql(step);
   }
 
   @Override

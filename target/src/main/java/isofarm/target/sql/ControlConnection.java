@@ -5,16 +5,17 @@ import isofarm.history.proof.TargetFailure;
 import isofarm.target.ErrorTexts;
 import isofarm.target.TargetFailureException;
 import isofarm.target.process.TargetProcess;
+import isofarm.target.sql.channel.JdbcChannel;
 import isofarm.target.sql.dialect.Dialect;
 import isofarm.target.sql.dialect.Endpoint;
 import isofarm.target.sql.dialect.LockWait;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The connection for statements that belong to no session. It turns errors into failures. */
@@ -43,6 +44,23 @@ final class ControlConnection implements AutoCloseable {
 
   boolean supportsWaitProbe() throws SQLException {
     return dialect.supportsWaitProbe(connection);
+  }
+
+  boolean supportsPrepare() throws SQLException {
+    return dialect.supportsPrepare(connection);
+  }
+
+  /** Rolls back the prepared transactions of sessions whose quoted name {@code isSelected}. */
+  void rollBackPrepared(Predicate<String> isSelected) throws InterruptedException {
+    String query =
+        "SELECT quote_literal(gid) FROM pg_prepared_xacts WHERE database = current_database() AND starts_with(gid, '"
+            + SqlSchema.TABLE
+            + "')";
+    for (String name : queryColumn(query)) {
+      if (isSelected.test(name)) {
+        executeSql("ROLLBACK PREPARED", "ROLLBACK PREPARED " + name);
+      }
+    }
   }
 
   DatabaseMetaData getMetadata() throws SQLException {
@@ -78,13 +96,15 @@ final class ControlConnection implements AutoCloseable {
   }
 
   boolean hasRows() throws InterruptedException {
+    return !queryColumn("SELECT 1 FROM " + SqlSchema.TABLE + " LIMIT 1").isEmpty();
+  }
+
+  private List<String> queryColumn(String query) throws InterruptedException {
     return callWithRetry(
         "SELECT",
         () -> {
-          try (Statement statement = connection.createStatement();
-              ResultSet rows =
-                  statement.executeQuery("SELECT 1 FROM " + SqlSchema.TABLE + " LIMIT 1")) {
-            return rows.next();
+          try (Statement statement = connection.createStatement()) {
+            return JdbcChannel.readCells(statement.executeQuery(query));
           }
         });
   }

@@ -3,7 +3,9 @@ package isofarm.target.sql;
 import isofarm.config.sql.SqlSchema;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
+import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
+import isofarm.target.DaemonThreadFactory;
 import isofarm.target.Driver;
 import isofarm.target.Feature;
 import isofarm.target.ReplyConsumer;
@@ -11,9 +13,14 @@ import isofarm.target.TargetFailureException;
 import isofarm.target.TargetInfo;
 import isofarm.target.WaitGraph;
 import isofarm.target.process.TargetProcess;
-import isofarm.target.sql.SqlSession.Completion;
+import isofarm.target.resp.CoreHandoff;
+import isofarm.target.sql.channel.WireChannel;
 import isofarm.target.sql.dialect.Endpoint;
 import isofarm.target.sql.dialect.LockWait;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
 import java.sql.DatabaseMetaData;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -25,10 +32,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +46,13 @@ import org.slf4j.LoggerFactory;
 /** A SQL server, with one connection per session and a control connection. */
 final class SqlDriver implements Driver {
   private static final Logger LOGGER = LoggerFactory.getLogger(SqlDriver.class);
-  private static final Reply DEADLOCK_VICTIM = new Reply.Failure(SqlSchema.DEADLOCK_VICTIM_REPLY);
+
+  /** A session's connection has no timeouts, so it is opened on another thread. */
+  private static final ExecutorService CONNECTOR =
+      Executors.newCachedThreadPool(new DaemonThreadFactory("sql-connect"));
+
+  /** How long a disconnect waits for the server's rollback, which would race with the next step. */
+  private static final Duration DISCONNECT_TIMEOUT = Duration.ofMillis(100);
 
   private final SqlDatabase database;
   private final Endpoint endpoint;
@@ -48,7 +64,10 @@ final class SqlDriver implements Driver {
 
   private final Map<Integer, SqlSession> sessions = new HashMap<>();
   private final List<SqlSession> outstandingSessions = new ArrayList<>();
-  private final BlockingQueue<Completion> completions = new LinkedBlockingQueue<>();
+  private final Selector selector;
+  private final CoreHandoff handoff = new CoreHandoff();
+  private boolean hasUnpolledRequest;
+  private boolean hasCreatedIndex;
 
   /** Set once a session has ended unexpectedly: its transaction may outlive a reset. */
   private boolean hasLostSession;
@@ -79,7 +98,7 @@ final class SqlDriver implements Driver {
       ControlConnection control,
       @Nullable TargetProcess process,
       Duration statementTimeout)
-      throws SQLException {
+      throws SQLException, InterruptedException {
     this.database = database;
     this.endpoint = endpoint;
     this.control = control;
@@ -87,19 +106,35 @@ final class SqlDriver implements Driver {
     this.statementTimeout = statementTimeout;
     DatabaseMetaData metadata = control.getMetadata();
     formatter = new StatementFormatter(database.dialect(), metadata.getDatabaseMajorVersion());
-    Set<Feature> features = EnumSet.complementOf(EnumSet.of(Feature.YIELD));
-    if (formatter.listTaskNames().isEmpty()) {
-      features.remove(Feature.MAINTAIN);
+    Set<Feature> features =
+        EnumSet.of(Feature.APPEND, Feature.DELETE, Feature.SCAN, Feature.LOCK, Feature.RESET);
+    if (database.dialect().supportsReadOnly()) {
+      features.add(Feature.READ_ONLY);
     }
-    if (!control.supportsWaitProbe()) {
-      features.remove(Feature.WAITS);
+    if (control.supportsPrepare()) {
+      features.add(Feature.YIELD);
+    }
+    if (!formatter.listTaskNames().isEmpty()) {
+      features.add(Feature.MAINTAIN);
+    }
+    if (control.supportsWaitProbe()) {
+      features.add(Feature.WAITS);
     }
     info =
         new TargetInfo(
             database.protocol() + " " + metadata.getDatabaseProductVersion(),
             Collections.unmodifiableSet(features),
             formatter.listTaskNames(),
-            formatter.countWriteForms());
+            formatter.describeForms());
+    if (features.contains(Feature.YIELD)) {
+      // Prepared transactions survive a kill of the server, and of an attached client.
+      control.rollBackPrepared(name -> true);
+    }
+    try {
+      selector = Selector.open();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override
@@ -114,15 +149,23 @@ final class SqlDriver implements Driver {
 
   @Override
   public void openSession(int number) throws InterruptedException {
+    if (sessions.containsKey(number)) {
+      return;
+    }
+    Future<SqlSession> session =
+        CONNECTOR.submit(
+            () ->
+                new SqlSession(
+                    number,
+                    database.dialect().openSessionConnection(endpoint),
+                    database,
+                    formatter,
+                    info.features().contains(Feature.YIELD),
+                    selector));
     try {
-      if (!sessions.containsKey(number)) {
-        sessions.put(
-            number,
-            SqlSession.openSession(
-                number,
-                () -> new SessionConnection(database, endpoint, formatter),
-                statementTimeout));
-      }
+      sessions.put(number, session.get(statementTimeout.toNanos(), TimeUnit.NANOSECONDS));
+    } catch (TimeoutException e) {
+      throw TargetFailureException.forTimeout("a connection request", statementTimeout);
     } catch (ExecutionException e) {
       throw diagnoseFailure(Objects.requireNonNull(e.getCause()));
     }
@@ -141,45 +184,71 @@ final class SqlDriver implements Driver {
     openSession(sessionNumber);
     SqlSession session = Objects.requireNonNull(sessions.get(sessionNumber));
     outstandingSessions.add(session);
-    session.sendRequest(request, completions);
+    hasUnpolledRequest = true;
+    hasCreatedIndex |= formatter.createsIndex(request);
+    session.sendRequest(request);
   }
 
   @Override
   public boolean pollReplies(long timeoutNanos, ReplyConsumer consumer)
       throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeoutNanos;
-    boolean hasDelivered = false;
-    while (true) {
-      long remainingNanos = hasDelivered ? 0 : deadlineNanos - System.nanoTime();
-      Completion completion = completions.poll(remainingNanos, TimeUnit.NANOSECONDS);
-      if (completion == null) {
-        return hasDelivered;
+    boolean mayYield = hasUnpolledRequest && timeoutNanos == 0;
+    hasUnpolledRequest = false;
+    if (deliverReplies(consumer)) {
+      return true;
+    }
+    long remainingNanos = timeoutNanos;
+    do {
+      transferBytes(remainingNanos);
+      if (deliverReplies(consumer)) {
+        return true;
       }
-      if (outstandingSessions.remove(completion.session())) {
-        consumer.acceptReply(completion.session().number, acceptCompletion(completion));
-        hasDelivered = true;
+      remainingNanos = deadlineNanos - System.nanoTime();
+    } while (remainingNanos > 0);
+    return mayYield && handoff.tryYield() && pollReplies(0, consumer);
+  }
+
+  @Override
+  public Duration getPollResolution() {
+    return Duration.ofMillis(1);
+  }
+
+  /** Serves every ready socket, or waits for one. */
+  private void transferBytes(long timeoutNanos) throws InterruptedException {
+    Consumer<SelectionKey> action = key -> ((WireChannel) key.attachment()).transferBytes();
+    try {
+      if (timeoutNanos > 0) {
+        selector.select(action, Math.max(1, TimeUnit.NANOSECONDS.toMillis(timeoutNanos)));
+      } else {
+        selector.selectNow(action);
       }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
     }
   }
 
-  private Reply acceptCompletion(Completion completion) throws InterruptedException {
-    if (completion.failure() != null) {
-      throw diagnoseFailure(completion.failure());
+  private boolean deliverReplies(ReplyConsumer consumer) {
+    boolean hasDelivered = false;
+    for (int index = outstandingSessions.size() - 1; index >= 0; index--) {
+      SqlSession session = outstandingSessions.get(index);
+      Reply reply = session.pollReply();
+      if (reply != null) {
+        outstandingSessions.remove(index);
+        hasLostSession |= session.state.isClosed();
+        consumer.acceptReply(session.number, reply);
+        hasDelivered = true;
+      }
     }
-    SqlSession session = completion.session();
-    Reply reply =
-        session.isVictim && Reply.isAborted(completion.reply())
-            ? DEADLOCK_VICTIM
-            : completion.reply();
-    session.isVictim = false;
-    session.state.acceptReply(reply);
-    hasLostSession |= session.state.isClosed();
-    return reply;
+    return hasDelivered;
   }
 
   @Override
   public WaitGraph probeWaits() throws InterruptedException {
-    List<Long> waiterIds = outstandingSessions.stream().map(SqlSession::getSessionId).toList();
+    List<Long> waiterIds = outstandingSessions.stream().map(session -> session.sessionId).toList();
     List<LockWait> waits = waiterIds.isEmpty() ? List.of() : control.probeWaits(waiterIds);
     int[] pairs = new int[2 * waits.size()];
     for (int index = 0; index < waits.size(); index++) {
@@ -191,7 +260,7 @@ final class SqlDriver implements Driver {
 
   private int findSessionNumber(long sessionId) {
     for (SqlSession session : sessions.values()) {
-      if (session.getSessionId() == sessionId) {
+      if (session.sessionId == sessionId) {
         return session.number;
       }
     }
@@ -201,7 +270,7 @@ final class SqlDriver implements Driver {
   @Override
   public boolean resolveDeadlock(int victim) throws InterruptedException {
     SqlSession session = Objects.requireNonNull(sessions.get(victim));
-    String sql = database.dialect().formatCancel(session.getSessionId());
+    String sql = database.dialect().formatCancel(session.sessionId);
     if (sql == null) {
       return false;
     }
@@ -218,11 +287,15 @@ final class SqlDriver implements Driver {
     }
     boolean isOutstanding = outstandingSessions.remove(session);
     hasLostSession |= isOutstanding && session.state.getStatementVerb() == Verb.COMMIT;
+    boolean mayBePrepared = session.mayBePrepared();
     session.state.acceptReply(Reply.CLOSED);
-    session.closeAsynchronously();
     // A server does not notice a closed socket while the statement waits for a lock.
-    if (isOutstanding) {
-      control.terminateSession(session.getSessionId());
+    if (isOutstanding && session.state.getStatementVerb() != Verb.COMMIT) {
+      control.terminateSession(session.sessionId);
+    }
+    session.channel.disconnect(mayBePrepared ? statementTimeout : DISCONNECT_TIMEOUT);
+    if (mayBePrepared) {
+      control.rollBackPrepared(SqlSchema.formatTransactionId(sessionNumber)::equals);
     }
   }
 
@@ -243,7 +316,7 @@ final class SqlDriver implements Driver {
     sessions.values().removeIf(session -> session.state.isClosed());
     for (SqlSession session : sessions.values()) {
       if (session.state.isInTransaction()) {
-        sendRequest(session.number, Request.ROLLBACK);
+        sendRequest(session.number, session.state.isPaused() ? Request.RESUME : Request.ROLLBACK);
       }
     }
     while (!outstandingSessions.isEmpty()) {
@@ -251,14 +324,27 @@ final class SqlDriver implements Driver {
         return false;
       }
     }
-    // After DELETE, InnoDB's background purge would make the locks of the next run vary.
-    control.executeSql("TRUNCATE", "TRUNCATE TABLE " + SqlSchema.TABLE);
+    sessions.values().forEach(SqlSession::resetState);
+    if (hasCreatedIndex || process == null) {
+      control.executeSql(
+          "DROP TABLE",
+          "DROP TABLE IF EXISTS " + SqlSchema.TABLE + "; " + database.getSchema().createTable());
+      hasCreatedIndex = false;
+    } else {
+      // After DELETE, InnoDB's background purge would make the locks of the next run vary.
+      control.executeSql("TRUNCATE", "TRUNCATE TABLE " + SqlSchema.TABLE);
+    }
     return true;
   }
 
   @Override
-  public @Nullable String formatSql(Request request) {
-    return formatter.formatSql(request);
+  public @Nullable String formatSql(Step step) {
+    if (step.hasVerb(Verb.RESUME)) {
+      return StatementFormatter.formatCommitPrepared(step.session());
+    }
+    return Reply.isYield(step.reply())
+        ? StatementFormatter.formatPrepare(step.session())
+        : formatter.formatSql(step.request());
   }
 
   @Override
@@ -268,16 +354,23 @@ final class SqlDriver implements Driver {
     }
     isClosed = true;
     if (process == null) {
-      terminateOutstandingSessions();
+      closeSessions();
     }
-    sessions.values().forEach(SqlSession::closeAsynchronously);
+    sessions.values().forEach(session -> session.channel.close());
     control.close();
+    try {
+      selector.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
-  /** On an attached server, deadlocked sessions would otherwise keep their locks. */
-  private void terminateOutstandingSessions() {
+  /**
+   * On an attached server, deadlocked and prepared transactions would otherwise keep their locks.
+   */
+  private void closeSessions() {
     try {
-      for (SqlSession session : List.copyOf(outstandingSessions)) {
+      for (SqlSession session : sessions.values()) {
         closeSession(session.number);
       }
     } catch (TargetFailureException e) {

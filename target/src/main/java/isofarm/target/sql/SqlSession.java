@@ -1,89 +1,197 @@
 package isofarm.target.sql;
 
+import static java.util.Objects.requireNonNull;
+
+import isofarm.config.sql.SqlSchema;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
-import isofarm.target.DaemonThreadFactory;
+import isofarm.history.step.Verb;
 import isofarm.target.SessionState;
-import isofarm.target.TargetFailureException;
-import java.time.Duration;
-import java.util.Queue;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import isofarm.target.sql.channel.SqlChannel;
+import isofarm.target.sql.channel.SqlResult;
+import isofarm.target.sql.dialect.Dialect;
+import java.nio.channels.Selector;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Makes the blocking calls of one session asynchronous, with a thread of its own. */
+/**
+ * Gives one connection the semantics of a target-protocol session.
+ *
+ * <p>Databases differ in whether an error ends the statement or the transaction, and some start a
+ * new transaction with the next statement. So every error is followed by ROLLBACK, and data
+ * statements are refused until the next BEGIN.
+ */
 final class SqlSession {
-  /**
-   * The result of a request.
-   *
-   * @param failure a defect in the driver
-   */
-  record Completion(SqlSession session, Reply reply, @Nullable RuntimeException failure) {}
+  /** Joins the values of several rows for one key, which the checker then reports as garbage. */
+  private static final String ROW_SEPARATOR = " | ";
+
+  private static final Reply PREPARED = new Reply.Status("YIELD prepared");
+  private static final Reply DEADLOCK_VICTIM = new Reply.Failure(SqlSchema.DEADLOCK_VICTIM_REPLY);
 
   final int number;
-  final SessionState state = new SessionState();
+
+  /** The server's identifier of this session. */
+  final long sessionId;
+
+  final SqlChannel channel;
+  SessionState state = new SessionState();
 
   /** Set between the cancellation of a deadlock victim and its reply. */
   boolean isVictim;
 
-  private final SessionConnection connection;
-  private final ExecutorService thread;
+  private final Dialect dialect;
+  private final StatementFormatter formatter;
+  private final boolean supportsPrepare;
+  private boolean isAwaitingResult;
+  private boolean hasRolledBack;
 
-  private SqlSession(int number, SessionConnection connection, ExecutorService thread) {
+  /** The reply to the outstanding request; an error's reply still awaits the ROLLBACK. */
+  private @Nullable Reply reply;
+
+  /** Takes over {@code connection}. */
+  SqlSession(
+      int number,
+      Connection connection,
+      SqlDatabase database,
+      StatementFormatter formatter,
+      boolean supportsPrepare,
+      Selector selector)
+      throws SQLException {
     this.number = number;
-    this.connection = connection;
-    this.thread = thread;
-  }
-
-  /** Calls {@code connector} on the session's thread, because its socket has no timeout. */
-  static SqlSession openSession(int number, Callable<SessionConnection> connector, Duration timeout)
-      throws ExecutionException, InterruptedException {
-    ExecutorService thread =
-        Executors.newSingleThreadExecutor(new DaemonThreadFactory("sql-session"));
-    SqlSession session = null;
+    this.formatter = formatter;
+    this.supportsPrepare = supportsPrepare;
+    dialect = database.dialect();
     try {
-      session =
-          new SqlSession(
-              number,
-              thread.submit(connector).get(timeout.toNanos(), TimeUnit.NANOSECONDS),
-              thread);
-      return session;
-    } catch (TimeoutException e) {
-      throw TargetFailureException.forTimeout("a connection request", timeout);
-    } finally {
-      if (session == null) {
-        thread.shutdownNow();
-      }
+      sessionId = setUpConnection(connection, database);
+      channel = dialect.openChannel(connection, selector);
+    } catch (SQLException e) {
+      SqlErrors.closeQuietly(connection);
+      throw e;
     }
   }
 
-  /** Returns the server's identifier of this session. */
-  long getSessionId() {
-    return connection.getSessionId();
+  /** Returns the session's identifier. */
+  private static long setUpConnection(Connection connection, SqlDatabase database)
+      throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(String.join("; ", database.getSchema().sessionSetup()));
+      ResultSet row = statement.executeQuery(database.dialect().getSessionIdQuery());
+      row.next();
+      return row.getLong(1);
+    }
   }
 
-  void sendRequest(Request request, Queue<Completion> completions) {
+  void sendRequest(Request request) {
+    reply = findRefusal(request.verb());
     state.acceptRequest(request);
-    thread.execute(() -> completions.add(callRequest(request)));
-  }
-
-  private Completion callRequest(Request request) {
-    try {
-      return new Completion(this, connection.callRequest(request), null);
-    } catch (RuntimeException e) {
-      return new Completion(this, Reply.CLOSED, e);
+    String sql = reply == null ? formatSql(request) : null;
+    if (sql != null) {
+      sendSql(sql);
+    } else if (reply == null) {
+      reply =
+          supportsPrepare && request.equals(Request.YIELDS_ON)
+              ? Reply.OK
+              : new Reply.Failure("ERR unsupported " + request.verb() + " request");
     }
   }
 
-  /** Closes the connection once its outstanding request has returned. Does not wait for that. */
-  void closeAsynchronously() {
-    if (!thread.isShutdown()) {
-      thread.execute(connection::close);
-      thread.shutdown();
+  /** Turns pause points off. Requires an idle session. */
+  void resetState() {
+    state = new SessionState();
+  }
+
+  private @Nullable Reply findRefusal(Verb verb) {
+    if ((verb == Verb.RESUME) != state.isPaused()) {
+      return new Reply.Failure(
+          "ERR " + verb + (state.isPaused() ? " at" : " outside") + " a pause point");
     }
+    boolean needsTransaction = verb.isOperation() || verb == Verb.COMMIT || verb == Verb.RESUME;
+    return verb == Verb.ROLLBACK || needsTransaction == state.isInTransaction()
+        ? null
+        : new Reply.Failure(
+            "ERR " + verb + (state.isInTransaction() ? " inside" : " outside") + " a transaction");
+  }
+
+  private @Nullable String formatSql(Request request) {
+    if (state.isPaused()) {
+      return StatementFormatter.formatCommitPrepared(number);
+    }
+    return mayBePrepared()
+        ? StatementFormatter.formatPrepare(number)
+        : formatter.formatSql(request);
+  }
+
+  /** Returns whether the transaction may be prepared, and so may outlive the connection. */
+  boolean mayBePrepared() {
+    return state.hasYieldsOn()
+        && state.isInTransaction()
+        && state.getStatementVerb() == Verb.COMMIT;
+  }
+
+  private void sendSql(String sql) {
+    isAwaitingResult = true;
+    channel.sendSql(sql);
+  }
+
+  /** Returns the reply to the outstanding request, or null if it has none yet. */
+  @Nullable Reply pollReply() {
+    while (isAwaitingResult) {
+      SqlResult result = channel.pollResult();
+      if (result == null) {
+        return null;
+      }
+      isAwaitingResult = false;
+      acceptResult(result);
+    }
+    isVictim = false;
+    state.acceptReply(requireNonNull(reply));
+    if (hasRolledBack) {
+      hasRolledBack = false;
+      state.acceptRequest(Request.ROLLBACK);
+      state.acceptReply(Reply.OK);
+    }
+    return reply;
+  }
+
+  /** A ROLLBACK that fails tells a lost connection from every other error. */
+  private void acceptResult(SqlResult result) {
+    SQLException error = result.error();
+    if (reply == null && error == null) {
+      reply = convertResult(result);
+    } else if (reply == null && error != null) {
+      reply = convertError(error);
+      sendSql("ROLLBACK");
+    } else if (error == null) {
+      hasRolledBack = true;
+    } else {
+      channel.close();
+      reply = Reply.CLOSED;
+    }
+  }
+
+  private Reply convertResult(SqlResult result) {
+    List<String> cells = result.cells();
+    return switch (state.getStatementVerb()) {
+      case GET, GETFORUPDATE ->
+          cells.isEmpty() ? Reply.NIL : new Reply.Value(String.join(ROW_SEPARATOR, cells));
+      case SCAN -> new Reply.Rows(cells);
+      case DELETE -> result.affectedRowCount() == 0 ? Reply.UNCHANGED : Reply.OK;
+      case PUT ->
+          result.affectedRowCount() == 0 && dialect.skipsEqualValues() ? Reply.UNCHANGED : Reply.OK;
+      default -> mayBePrepared() && !state.isPaused() ? PREPARED : Reply.OK;
+    };
+  }
+
+  private Reply convertError(SQLException error) {
+    if (!dialect.isConflict(error)) {
+      return new Reply.Failure("ERR " + SqlErrors.describeError(error));
+    }
+    return isVictim
+        ? DEADLOCK_VICTIM
+        : new Reply.Failure("ABORTED " + SqlErrors.describeError(error));
   }
 }

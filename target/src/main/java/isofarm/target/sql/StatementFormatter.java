@@ -1,90 +1,139 @@
 package isofarm.target.sql;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import isofarm.base.InvalidInputException;
 import isofarm.config.IsolationLevel;
 import isofarm.config.sql.SqlSchema;
 import isofarm.history.step.Request;
+import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
+import isofarm.target.StatementForms;
+import isofarm.target.sql.dialect.AccessPath;
 import isofarm.target.sql.dialect.Dialect;
+import isofarm.target.sql.dialect.SqlCatalog;
+import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Translates requests into SQL text for one server version. Immutable. */
+/** Translates requests into SQL text for one server version. */
 final class StatementFormatter {
-  private static final Pattern VARIABLE = Pattern.compile("\\$(table|key|value|start|end|hash)");
-  private static final String SELECT = "SELECT v FROM $table WHERE k = $key";
+  private static final Pattern VARIABLE_BOUNDARY =
+      Pattern.compile("(?=\\$)|(?<=\\$(?:key|value|start|end|successor|hash))");
 
   private final Dialect dialect;
-  private final List<String> putForms;
-  private final List<String> appendForms;
-  private final Map<String, String> tasks;
+  private final SqlCatalog catalog;
+
+  /** By verb and form, a template as its literal parts and variables. */
+  private final Map<Verb, Map<Integer, String[]>> templates = new EnumMap<>(Verb.class);
+
+  private final Map<Request, String> beginStatements = new HashMap<>();
 
   StatementFormatter(Dialect dialect, int majorVersion) {
     this.dialect = dialect;
-    putForms = dialect.listWriteForms(Verb.PUT, majorVersion);
-    appendForms = dialect.listWriteForms(Verb.APPEND, majorVersion);
-    tasks = dialect.listTasks(majorVersion);
+    catalog = dialect.createCatalog(majorVersion);
   }
 
-  int countWriteForms() {
-    return Math.max(putForms.size(), appendForms.size());
+  StatementForms describeForms() {
+    Map<Verb, Integer> variantCounts = new EnumMap<>(Verb.class);
+    catalog.variants().forEach((verb, variants) -> variantCounts.put(verb, variants.size()));
+    variantCounts.put(
+        Verb.BEGIN,
+        listBeginVariants(new Request(Verb.BEGIN, IsolationLevel.SERIALIZABLE.toString(), ""))
+            .size());
+    return new StatementForms(
+        variantCounts,
+        catalog.paths().stream()
+            .map(path -> catalog.indexes().containsKey(path.name()) ? path.name() : "")
+            .toList());
   }
 
   List<String> listTaskNames() {
-    return tasks.keySet().stream().sorted().toList();
+    return catalog.tasks().keySet().stream().sorted().toList();
+  }
+
+  boolean createsIndex(Request request) {
+    return request.verb() == Verb.MAINTAIN && catalog.indexes().containsKey(request.first());
   }
 
   /** Returns null for a pause point command, an unknown task or an unknown isolation level. */
   @Nullable String formatSql(Request request) {
-    String template =
-        switch (request.verb()) {
-          case BEGIN -> formatBegin(request.first());
-          case GET -> SELECT;
-          case GETFORUPDATE -> SELECT + " FOR UPDATE";
-          case SCAN -> "SELECT k, v FROM $table WHERE k >= $start AND k < $end ORDER BY k";
-          case PUT -> putForms.get(Math.floorMod(request.form(), putForms.size()));
-          case APPEND -> appendForms.get(Math.floorMod(request.form(), appendForms.size()));
-          case DELETE -> "DELETE FROM $table WHERE k = $key";
-          case COMMIT, ROLLBACK -> request.verb().name();
-          case MAINTAIN -> tasks.get(request.first());
-          case YIELDS, RESUME -> null;
-        };
-    return template == null ? null : substituteVariables(template, request);
+    return switch (request.verb()) {
+      case BEGIN -> formatBegin(request);
+      case GET, GETFORUPDATE, SCAN, PUT, APPEND, DELETE -> formatOperation(request);
+      case COMMIT, ROLLBACK -> request.verb().name();
+      case MAINTAIN -> formatTask(request.first());
+      case YIELDS, RESUME -> null;
+    };
   }
 
-  private @Nullable String formatBegin(String levelName) {
+  /** Returns the first phase of a commit that pauses. */
+  static String formatPrepare(int session) {
+    return "PREPARE TRANSACTION " + SqlSchema.formatTransactionId(session);
+  }
+
+  static String formatCommitPrepared(int session) {
+    return "COMMIT PREPARED " + SqlSchema.formatTransactionId(session);
+  }
+
+  private List<String> listBeginVariants(Request begin) {
+    return dialect.listBeginVariants(
+        IsolationLevel.parseName(begin.first()), TransactionMode.fromRequest(begin).isReadOnly());
+  }
+
+  private @Nullable String formatBegin(Request request) {
     try {
-      return dialect.formatBegin(IsolationLevel.parseName(levelName));
+      return beginStatements.computeIfAbsent(
+          request,
+          begin ->
+              selectOrFirst(listBeginVariants(begin), StatementForms.decodeVariant(begin.form())));
     } catch (InvalidInputException e) {
       return null;
     }
   }
 
-  private static long hashKey(String key) {
-    return UUID.nameUUIDFromBytes(key.getBytes(ISO_8859_1)).getMostSignificantBits();
+  private @Nullable String formatTask(String name) {
+    String template = catalog.tasks().getOrDefault(name, catalog.indexes().get(name));
+    return template == null ? null : template.replace("$table", SqlSchema.TABLE);
   }
 
-  private String substituteVariables(String template, Request request) {
+  private String formatOperation(Request request) {
+    String[] parts =
+        templates
+            .computeIfAbsent(request.verb(), verb -> new HashMap<>())
+            .computeIfAbsent(request.form(), form -> splitTemplate(request.verb(), form));
     StringBuilder sql = new StringBuilder();
-    Matcher matcher = VARIABLE.matcher(template);
-    int offset = 0;
-    while (matcher.find()) {
-      sql.append(template, offset, matcher.start())
-          .append(
-              switch (matcher.group(1)) {
-                case "table" -> SqlSchema.TABLE;
-                case "key", "start" -> dialect.formatLiteral(request.first());
-                case "hash" -> Long.toString(hashKey(request.first()));
-                default -> dialect.formatLiteral(request.second());
-              });
-      offset = matcher.end();
+    for (String part : parts) {
+      sql.append(
+          switch (part) {
+            case "$key", "$start" -> dialect.formatLiteral(request.first());
+            case "$value", "$end" -> dialect.formatLiteral(request.second());
+            case "$successor" -> dialect.formatLiteral(request.first() + '\0');
+            case "$hash" -> Long.toString(hashKey(request.first()));
+            default -> part;
+          });
     }
-    return sql.append(template, offset, template.length()).toString();
+    return sql.toString();
+  }
+
+  private String[] splitTemplate(Verb verb, int form) {
+    String variant =
+        selectOrFirst(
+            requireNonNull(catalog.variants().get(verb)), StatementForms.decodeVariant(form));
+    AccessPath path = selectOrFirst(catalog.paths(), StatementForms.decodePath(form));
+    return VARIABLE_BOUNDARY.split(path.applyPath(variant).replace("$table", SqlSchema.TABLE));
+  }
+
+  private static <T> T selectOrFirst(List<T> elements, int index) {
+    return elements.get(index >= 0 && index < elements.size() ? index : 0);
+  }
+
+  private static long hashKey(String key) {
+    return UUID.nameUUIDFromBytes(key.getBytes(ISO_8859_1)).getMostSignificantBits();
   }
 }

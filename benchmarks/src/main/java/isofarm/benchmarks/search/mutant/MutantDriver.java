@@ -23,10 +23,7 @@ import java.util.stream.IntStream;
 public final class MutantDriver implements Driver {
   private static final TargetInfo INFO =
       new TargetInfo(
-          "mutant",
-          EnumSet.complementOf(EnumSet.of(Feature.YIELD, Feature.RESET)),
-          List.of("gc"),
-          1);
+          "mutant", EnumSet.complementOf(EnumSet.of(Feature.YIELD, Feature.RESET)), List.of("gc"));
 
   private final Store store = new Store();
   private final Engine engine;

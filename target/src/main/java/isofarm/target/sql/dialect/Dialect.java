@@ -1,15 +1,12 @@
 package isofarm.target.sql.dialect;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import isofarm.config.IsolationLevel;
-import isofarm.history.step.Verb;
+import isofarm.target.sql.channel.SqlChannel;
+import java.nio.channels.Selector;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What differs between SQL databases once they run. Implementations are stateless. */
@@ -26,28 +23,35 @@ public interface Dialect {
     return true;
   }
 
+  /** Returns whether an update to a row's current value writes nothing, and counts no row. */
+  default boolean skipsEqualValues() {
+    return false;
+  }
+
+  default boolean supportsReadOnly() {
+    return true;
+  }
+
+  /** Returns whether the connected server has PostgreSQL's PREPARE TRANSACTION enabled. */
+  default boolean supportsPrepare(Connection connection) throws SQLException {
+    return false;
+  }
+
   /** Returns a literal for a byte string that has one byte in each character. */
   String formatLiteral(String bytes);
 
-  /** Returns a key or a value with one byte in each character. */
-  default String readColumn(ResultSet row, int columnIndex) throws SQLException {
-    return new String(row.getBytes(columnIndex), ISO_8859_1);
+  /** Opens a connection without timeouts, for {@link #openChannel}. */
+  default Connection openSessionConnection(Endpoint endpoint) throws SQLException {
+    return openConnection(endpoint, Duration.ZERO);
   }
 
-  String formatBegin(IsolationLevel level);
+  /** Returns a channel on the session connection that the calling thread has just opened. */
+  SqlChannel openChannel(Connection connection, Selector selector) throws SQLException;
 
-  /**
-   * Returns the equivalent statement forms of {@code verb}, which is PUT or APPEND, as templates
-   * with {@code $table}, {@code $key}, {@code $value} and {@code $hash}, a 60-bit hash of the key.
-   * Each form either writes the key or fails. Forms that need a newer server come last, so that an
-   * index has one meaning in all versions.
-   */
-  List<String> listWriteForms(Verb verb, int majorVersion);
+  /** Returns the equivalent statements that start a transaction; as many for all arguments. */
+  List<String> listBeginVariants(IsolationLevel level, boolean isReadOnly);
 
-  /** Returns the statement template of each maintenance task, by name. */
-  default Map<String, String> listTasks(int majorVersion) {
-    return Map.of();
-  }
+  SqlCatalog createCatalog(int majorVersion);
 
   /** Returns a query for the number by which {@link #probeWaits} names the querying session. */
   String getSessionIdQuery();

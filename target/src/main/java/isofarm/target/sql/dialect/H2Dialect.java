@@ -2,12 +2,15 @@ package isofarm.target.sql.dialect;
 
 import isofarm.config.IsolationLevel;
 import isofarm.history.step.Verb;
+import isofarm.target.sql.channel.JdbcChannel;
+import isofarm.target.sql.channel.SqlChannel;
+import java.nio.channels.Selector;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
 import org.h2.Driver;
@@ -45,26 +48,50 @@ public final class H2Dialect implements Dialect {
   }
 
   @Override
-  public String readColumn(ResultSet row, int columnIndex) throws SQLException {
-    return row.getString(columnIndex);
+  public SqlChannel openChannel(Connection connection, Selector selector) throws SQLException {
+    return new JdbcChannel(connection, selector);
   }
 
   @Override
-  public String formatBegin(IsolationLevel level) {
-    return "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL "
-        + (level == IsolationLevel.SNAPSHOT_ISOLATION ? "SNAPSHOT" : SqlText.formatLevel(level))
-        + "; BEGIN";
+  public boolean supportsReadOnly() {
+    return false;
   }
 
   @Override
-  public List<String> listWriteForms(Verb verb, int majorVersion) {
-    String newValue = verb == Verb.APPEND ? "t.v || $value" : "$value";
+  public List<String> listBeginVariants(IsolationLevel level, boolean isReadOnly) {
     return List.of(
-        SqlText.formatMerge(newValue, "$key, $value, $hash"),
+        "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL "
+            + (level == IsolationLevel.SNAPSHOT_ISOLATION ? "SNAPSHOT" : SqlText.formatLevel(level))
+            + "; BEGIN");
+  }
+
+  @Override
+  public SqlCatalog createCatalog(int majorVersion) {
+    return new SqlCatalog(
+        Map.of(
+            Verb.GET, List.of(SqlText.GET, SqlText.JOINED_GET),
+            Verb.GETFORUPDATE, List.of(SqlText.GET + " FOR UPDATE"),
+            Verb.SCAN, List.of(SqlText.SCAN, SqlText.BACKWARD_SCAN, SqlText.SCAN + " FOR UPDATE"),
+            Verb.PUT, listWriteVariants("$value"),
+            Verb.APPEND, listWriteVariants("t.v || $value"),
+            Verb.DELETE, List.of(SqlText.DELETE, SqlText.SUBQUERY_DELETE)),
+        List.of(
+            AccessPath.DEFAULT,
+            AccessPath.RANGE,
+            AccessPath.forExpression("sequential-scan", "CONCAT(k, '')"),
+            AccessPath.DEFAULT.withMatch("primary-key", "key_hash = $hash")),
+        Map.of(),
+        Map.of());
+  }
+
+  private static List<String> listWriteVariants(String newValue) {
+    String assignments = newValue + ", write_id = DEFAULT";
+    return List.of(
+        SqlText.formatMerge(assignments, "$key, $value, $hash"),
         "INSERT INTO $table SELECT $key, $value, $hash WHERE NOT EXISTS (SELECT k FROM FINAL TABLE"
             + " (UPDATE $table AS t SET v = "
-            + newValue
-            + " WHERE k = $key))");
+            + assignments
+            + " WHERE $match))");
   }
 
   @Override

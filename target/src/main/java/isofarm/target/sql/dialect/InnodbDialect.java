@@ -3,12 +3,15 @@ package isofarm.target.sql.dialect;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import isofarm.config.IsolationLevel;
-import isofarm.history.step.Verb;
+import isofarm.target.sql.channel.ChannelSocketFactory;
+import isofarm.target.sql.channel.MysqlCodec;
+import isofarm.target.sql.channel.SqlChannel;
+import isofarm.target.sql.channel.WireChannel;
+import java.nio.channels.Selector;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Properties;
@@ -26,7 +29,22 @@ public abstract class InnodbDialect implements Dialect {
 
   @Override
   public Connection openConnection(Endpoint endpoint, Duration timeout) throws SQLException {
-    Properties properties = endpoint.createLoginProperties();
+    return connectToServer(endpoint, timeout, endpoint.createLoginProperties());
+  }
+
+  @Override
+  public Connection openSessionConnection(Endpoint endpoint) throws SQLException {
+    return connectToServer(
+        endpoint,
+        Duration.ZERO,
+        ChannelSocketFactory.addToProperties(endpoint.createLoginProperties()));
+  }
+
+  private static Connection connectToServer(
+      Endpoint endpoint, Duration timeout, Properties properties) throws SQLException {
+
+    // Row counts then omit a row that an update left unchanged, as in the command-line client.
+    properties.setProperty("useAffectedRows", "true");
     properties.setProperty("sslMode", "disable");
     properties.setProperty("allowMultiQueries", "true");
     properties.setProperty("allowPublicKeyRetrieval", "true");
@@ -38,6 +56,11 @@ public abstract class InnodbDialect implements Dialect {
   }
 
   @Override
+  public boolean skipsEqualValues() {
+    return true;
+  }
+
+  @Override
   public String formatLiteral(String bytes) {
     return SqlText.isPlain(bytes)
         ? "'" + bytes + "'"
@@ -45,24 +68,22 @@ public abstract class InnodbDialect implements Dialect {
   }
 
   @Override
-  public String formatBegin(IsolationLevel level) {
-    return "SET TRANSACTION ISOLATION LEVEL " + SqlText.formatLevel(level) + "; BEGIN";
+  public SqlChannel openChannel(Connection connection, Selector selector) throws SQLException {
+    return new WireChannel(connection, new MysqlCodec(), selector);
   }
 
   @Override
-  public List<String> listWriteForms(Verb verb, int majorVersion) {
-    String newValue = verb == Verb.APPEND ? "CONCAT(v, $value)" : "$value";
-    List<String> forms = new ArrayList<>();
-    forms.add("INSERT INTO $table VALUES ($key, $value) ON DUPLICATE KEY UPDATE v = " + newValue);
-    forms.add(
-        "UPDATE $table SET v = "
-            + newValue
-            + " WHERE k = $key;"
-            + " INSERT INTO $table SELECT $key, $value FROM DUAL WHERE ROW_COUNT() = 0");
-    if (verb == Verb.PUT) {
-      forms.add("REPLACE INTO $table VALUES ($key, $value)");
-    }
-    return forms;
+  public List<String> listBeginVariants(IsolationLevel level, boolean isReadOnly) {
+    String prefix =
+        "SET TRANSACTION ISOLATION LEVEL "
+            + SqlText.formatLevel(level)
+            + (isReadOnly ? ", READ ONLY" : "");
+    return List.of(prefix + "; BEGIN", prefix + "; START TRANSACTION WITH CONSISTENT SNAPSHOT");
+  }
+
+  @Override
+  public SqlCatalog createCatalog(int majorVersion) {
+    return InnodbCatalog.CATALOG;
   }
 
   @Override

@@ -1,35 +1,59 @@
 package isofarm.target.sql.dialect;
 
 import isofarm.config.IsolationLevel;
-import isofarm.history.step.Verb;
+import isofarm.target.sql.channel.ChannelSocketFactory;
+import isofarm.target.sql.channel.PostgresqlCodec;
+import isofarm.target.sql.channel.SqlChannel;
+import isofarm.target.sql.channel.WireChannel;
+import java.nio.channels.Selector;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
 import org.postgresql.Driver;
 
 /** PostgreSQL. */
 public final class PostgresqlDialect implements Dialect {
-  private static final int FIRST_VERSION_WITH_MERGE = 15;
-  private static final int FIRST_VERSION_WITH_VACUUM_OPTIONS = 12;
 
   /**
    * Serialization failure, deadlock, unique violation, lock timeout, cancelled statement, exhausted
-   * lock or conflict table, and expired snapshot.
+   * lock or conflict table, expired snapshot, and a value that is too large for the covering index.
    */
   private static final Set<String> CONFLICT_STATES =
-      Set.of("40001", "40P01", "23505", "55P03", "57014", "53200", "72000");
+      Set.of("40001", "40P01", "23505", "55P03", "57014", "53200", "72000", "54000");
+
+  /**
+   * pg_safe_snapshot_blocking_pids omits a waiter if an earlier transaction of its session is still
+   * tracked, so the wait event stands in for it.
+   */
+  private static final String WAITS_QUERY =
+      """
+      SELECT waiter, unnest(COALESCE(
+        NULLIF(pg_blocking_pids(waiter), '{}'),
+        ARRAY(SELECT 0 FROM pg_stat_get_activity(waiter) WHERE wait_event = 'SafeSnapshot')))
+      FROM (SELECT unnest(?) AS waiter) AS waiters""";
 
   @Override
   public Connection openConnection(Endpoint endpoint, Duration timeout) throws SQLException {
-    Properties properties = endpoint.createLoginProperties();
+    return connectToServer(endpoint, timeout, endpoint.createLoginProperties());
+  }
+
+  @Override
+  public Connection openSessionConnection(Endpoint endpoint) throws SQLException {
+    return connectToServer(
+        endpoint,
+        Duration.ZERO,
+        ChannelSocketFactory.addToProperties(endpoint.createLoginProperties()));
+  }
+
+  private static Connection connectToServer(
+      Endpoint endpoint, Duration timeout, Properties properties) throws SQLException {
     properties.setProperty("preferQueryMode", "extendedForPrepared");
     properties.setProperty("assumeMinServerVersion", "11");
+
     properties.setProperty("sslmode", "disable");
     properties.setProperty("gssEncMode", "disable");
     properties.setProperty("socketTimeout", Long.toString((timeout.toMillis() + 999) / 1000));
@@ -43,35 +67,34 @@ public final class PostgresqlDialect implements Dialect {
   }
 
   @Override
-  public String formatBegin(IsolationLevel level) {
-    return "BEGIN ISOLATION LEVEL " + SqlText.formatLevel(level);
-  }
-
-  @Override
-  public List<String> listWriteForms(Verb verb, int majorVersion) {
-    String oldValue = verb == Verb.APPEND ? "t.v || " : "";
-    List<String> forms = new ArrayList<>();
-    forms.add(
-        "INSERT INTO $table AS t VALUES ($key, $value) ON CONFLICT (k) DO UPDATE SET v = "
-            + oldValue
-            + "EXCLUDED.v");
-    forms.add(
-        "WITH updated AS (UPDATE $table AS t SET v = "
-            + oldValue
-            + "$value WHERE k = $key RETURNING k)"
-            + " INSERT INTO $table SELECT $key, $value WHERE NOT EXISTS (TABLE updated)");
-    if (majorVersion >= FIRST_VERSION_WITH_MERGE) {
-      forms.add(SqlText.formatMerge(oldValue + "$value", "$key, $value"));
+  public boolean supportsPrepare(Connection connection) throws SQLException {
+    try (PreparedStatement query =
+        connection.prepareStatement(
+            "SELECT 1 WHERE current_setting('max_prepared_transactions')::int"
+                + " >= current_setting('max_connections')::int")) {
+      return query.executeQuery().next();
     }
-    return forms;
   }
 
-  /** Truncation would retry a table lock for 5 seconds without being listed as a waiter. */
   @Override
-  public Map<String, String> listTasks(int majorVersion) {
-    return majorVersion >= FIRST_VERSION_WITH_VACUUM_OPTIONS
-        ? Map.of("vacuum", "VACUUM (TRUNCATE false) $table")
-        : Map.of();
+  public SqlChannel openChannel(Connection connection, Selector selector) throws SQLException {
+    return new WireChannel(connection, new PostgresqlCodec(), selector);
+  }
+
+  /**
+   * DEFERRABLE makes a serializable read-only transaction wait for a safe snapshot. That ends all
+   * long transactions, so it has a small share.
+   */
+  @Override
+  public List<String> listBeginVariants(IsolationLevel level, boolean isReadOnly) {
+    String begin = "BEGIN ISOLATION LEVEL " + SqlText.formatLevel(level);
+    String plain = isReadOnly ? begin + " READ ONLY" : begin;
+    return List.of(plain, plain, plain, isReadOnly ? plain + " DEFERRABLE" : plain);
+  }
+
+  @Override
+  public SqlCatalog createCatalog(int majorVersion) {
+    return PostgresqlCatalog.createCatalog(majorVersion);
   }
 
   @Override
@@ -82,9 +105,7 @@ public final class PostgresqlDialect implements Dialect {
   @Override
   public List<LockWait> probeWaits(Connection connection, List<Long> sessionIds)
       throws SQLException {
-    try (PreparedStatement query =
-        connection.prepareStatement(
-            "SELECT pid, unnest(pg_blocking_pids(pid)) FROM (SELECT unnest(?) AS pid) AS waiters")) {
+    try (PreparedStatement query = connection.prepareStatement(WAITS_QUERY)) {
       query.setObject(1, sessionIds.stream().mapToInt(Long::intValue).toArray());
       return LockWait.queryWaits(query);
     }

@@ -5,11 +5,29 @@ import java.util.function.IntFunction;
 
 /** Fragments of SQL that several dialects share. */
 final class SqlText {
+  static final String GET = "SELECT v FROM $table$hint WHERE $match";
+  static final String JOINED_GET =
+      "SELECT t.v FROM (SELECT k FROM $table$hint WHERE $match) AS s JOIN $table AS t ON t.k = s.k";
+  static final String SCAN = "SELECT k, v FROM $table$hint WHERE $range ORDER BY k";
+
+  /** The limit keeps the planner from dropping the inner order. */
+  static final String BACKWARD_SCAN =
+      "SELECT k, v FROM (" + SCAN + " DESC LIMIT 1000000000) AS s ORDER BY k";
+
+  static final String DELETE = "DELETE FROM $table WHERE $match";
+  static final String SUBQUERY_DELETE =
+      "DELETE FROM $table WHERE k IN (SELECT k FROM $table WHERE $match)";
+
   private SqlText() {}
+
+  /** Returns statements that run {@code statement} and undo its writes. */
+  static String formatRolledBack(String statement) {
+    return "SAVEPOINT s; " + statement + "; ROLLBACK TO SAVEPOINT s; RELEASE SAVEPOINT s";
+  }
 
   /** Returns the standard's upsert, which sets {@code newValue} or inserts {@code newRow}. */
   static String formatMerge(String newValue, String newRow) {
-    return "MERGE INTO $table t USING (VALUES (1)) AS s (n) ON t.k = $key"
+    return "MERGE INTO $table t USING (VALUES (1)) AS s (n) ON $match"
         + " WHEN MATCHED THEN UPDATE SET v = "
         + newValue
         + " WHEN NOT MATCHED THEN INSERT VALUES ("

@@ -29,6 +29,8 @@ public final class PostgresqlCommands implements ServerCommands {
           "shared_buffers=16MB",
           // Background work would make runs differ; VACUUM is a scheduled step instead.
           "autovacuum=off",
+          // Before version 18, a disabled plan type has a cost that triggers compilation.
+          "jit=off",
           "restart_after_crash=off",
           "log_min_error_statement=fatal");
 
@@ -110,6 +112,7 @@ public final class PostgresqlCommands implements ServerCommands {
     List<String> command =
         new ArrayList<>(
             List.of(programs.findProgram("postgres"), "-D", "{data_dir}", "-p", "{port}"));
+    command.add("--max_prepared_transactions=" + settings.getOrDefault("max_connections", "100"));
     SETTINGS.forEach(setting -> command.add("--" + setting));
     settings.forEach((name, value) -> command.add("--" + name + "=" + value));
     return command;
