@@ -13,6 +13,9 @@ import threading
 port, data_directory, peer_port, peers, *options = sys.argv[1:]
 if os.fork():
     os._exit(os.waitstatus_to_exitcode(os.wait()[1]))
+address_path = data_directory + "/../../addresses"
+with open(address_path, "a") as address_file:
+    address_file.write(f"127.0.0.1:{peer_port}\n")
 log_path = data_directory + "/log"
 is_restart = os.path.exists(log_path)
 if is_restart and "exit-at-restart" in options:
@@ -29,7 +32,8 @@ def encode_bulk(text: str | None) -> str:
 
 
 def replicate_writes(writes: dict[str, str]) -> str:
-    for address in peers.split(",") if writes else []:
+    addresses = open(address_path).read().split() if "bypass" in options else peers.split(",")
+    for address in addresses if writes else []:
         try:
             with socket.create_connection(("127.0.0.1", int(address.split(":")[1]))) as peer:
                 peer.sendall(json.dumps(writes).encode() + b"\n")

@@ -2,7 +2,6 @@ package isofarm.execution;
 
 import isofarm.base.Durations;
 import isofarm.base.InvalidInputException;
-import isofarm.config.FaultType;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
@@ -56,10 +55,15 @@ final class FaultInjector implements FaultState {
   }
 
   void executeAction(int session, Action action) throws InterruptedException {
+    ActionSupport.findProblem(deployment.getSpec(), action)
+        .ifPresent(
+            problem -> {
+              throw new InvalidInputException(problem);
+            });
     if (action instanceof Action.Connect connect) {
-      driver.connectSession(session, checkNode(connect.node()));
+      driver.connectSession(session, connect.node());
     } else if (action instanceof Action.AwaitRecovery await) {
-      awaitRecovery(checkNode(await.node()), Duration.ofMillis(await.timeoutMillis()));
+      awaitRecovery(await.node(), Duration.ofMillis(await.timeoutMillis()));
     } else if (action instanceof Action.NodeAction nodeAction) {
       executeNodeAction(nodeAction);
     } else {
@@ -68,13 +72,11 @@ final class FaultInjector implements FaultState {
   }
 
   private void executeNodeAction(Action.NodeAction action) throws InterruptedException {
-    NodeState state = getNodeState(checkNode(action.node()));
+    NodeState state = getNodeState(action.node());
     NodeState nextState;
     if (action instanceof Action.Kill) {
-      requireFault(FaultType.KILL);
       nextState = NodeState.KILLED;
     } else if (action instanceof Action.Pause) {
-      requireFault(FaultType.PAUSE);
       nextState = state == NodeState.RUNNING ? NodeState.PAUSED : state;
     } else {
       NodeState endedState = action instanceof Action.Start ? NodeState.KILLED : NodeState.PAUSED;
@@ -87,10 +89,9 @@ final class FaultInjector implements FaultState {
   }
 
   private void executeLinkAction(Action.LinkAction action) {
-    requireFault(FaultType.PARTITION);
     Network network = deployment.getNetwork();
-    int from = checkNode(action.from());
-    int to = checkNode(action.to());
+    int from = action.from();
+    int to = action.to();
     if (network == null) {
       throw createUnsupportedError(action);
     } else if (action instanceof Action.Stall stall) {
@@ -103,21 +104,6 @@ final class FaultInjector implements FaultState {
       return;
     }
     recordDisruption();
-  }
-
-  private int checkNode(int node) {
-    if (node < 1 || node > getNodeCount()) {
-      throw new InvalidInputException(
-          "a step names node " + node + ", but target.nodes is " + getNodeCount());
-    }
-    return node;
-  }
-
-  private void requireFault(FaultType type) {
-    if (!deployment.getSpec().faults().contains(type)) {
-      throw new InvalidInputException(
-          "a step needs the fault '" + type + "', but faults is " + deployment.getSpec().faults());
-    }
   }
 
   private void recordDisruption() {

@@ -64,6 +64,10 @@ public final class Instance implements AutoCloseable {
     return deployment == null ? List.of() : deployment.listProcessIds();
   }
 
+  long measureMemoryBytes() {
+    return deployment == null ? 0 : deployment.measureMemoryBytes();
+  }
+
   /** Stops the database's processes and removes their directories. */
   @Override
   public void close() {

@@ -219,7 +219,9 @@ public final class InstancePool implements AutoCloseable {
   /** Starts an instance with a permit that the caller holds, and releases the permit on failure. */
   private Instance startInstance() throws InterruptedException {
     try {
-      return target.startInstance();
+      Instance instance = target.startInstance();
+      limit.recordInstanceSize(instance::measureMemoryBytes);
+      return instance;
     } catch (InterruptedException | RuntimeException e) {
       limit.releasePermit();
       throw e;
@@ -232,6 +234,7 @@ public final class InstancePool implements AutoCloseable {
 
   private void stopInstance(Instance instance) {
     try {
+      limit.recordInstanceSize(instance::measureMemoryBytes);
       instance.close();
     } finally {
       limit.releasePermit();

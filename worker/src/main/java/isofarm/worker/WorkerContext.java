@@ -3,6 +3,7 @@ package isofarm.worker;
 import isofarm.api.work.Heartbeat;
 import isofarm.api.work.HeartbeatReply;
 import isofarm.worker.build.Builds;
+import isofarm.worker.load.MachineLoad;
 import isofarm.worker.outbox.CoordinatorLink;
 import isofarm.worker.outbox.Outbox;
 import java.io.IOException;
@@ -28,7 +29,12 @@ record WorkerContext(
         state,
         link,
         new Outbox(link, id, config.directory().resolve("spool"), config.spoolLimit()),
-        new Builds(link, environment.targetOpener(), config.directory(), config.cacheLimit()));
+        new Builds(
+            link,
+            environment.targetOpener(),
+            config.directory(),
+            config.cacheLimit(),
+            MachineLoad.computeMemoryBudget(config.slotCount())));
   }
 
   /** Sends one long poll, applies its instructions, and returns whether the leader answered. */

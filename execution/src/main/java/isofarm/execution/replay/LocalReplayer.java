@@ -2,7 +2,6 @@ package isofarm.execution.replay;
 
 import isofarm.execution.AdaptiveTimeout;
 import isofarm.history.run.ReplayMode;
-import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
@@ -74,17 +73,24 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
     }
   }
 
+  /**
+   * RESET need not be durable, so a restart or a failover could bring back the keys of an earlier
+   * replay.
+   */
+  public static boolean needsFreshInstance(List<Step> schedule, ReplayMode mode) {
+    return mode == ReplayMode.FRESH
+        || schedule.stream().anyMatch(step -> step.action().startsFault());
+  }
+
   /** Replays on the calling thread. */
   public Replay runReplay(List<Step> schedule, ReplayMode mode) throws InterruptedException {
     if (mode == ReplayMode.FRESH && schedule.size() >= MIN_STEPS_ON_ONE_CORE) {
       pool.shareCoreWithFreshInstances();
     }
-    // RESET need not be durable, so a restart could bring back the keys of an earlier replay.
-    boolean needsFreshInstance =
-        mode == ReplayMode.FRESH
-            || schedule.stream().anyMatch(step -> step.action() instanceof Action.Kill);
     Instance instance =
-        needsFreshInstance ? pool.acquireFreshInstance() : pool.acquireResetInstance();
+        needsFreshInstance(schedule, mode)
+            ? pool.acquireFreshInstance()
+            : pool.acquireResetInstance();
     boolean isReusable = false;
     try {
       Replay replay =

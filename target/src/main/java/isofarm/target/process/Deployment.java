@@ -262,6 +262,13 @@ public final class Deployment implements AutoCloseable {
         .toList();
   }
 
+  public long measureMemoryBytes() {
+    return processes.stream()
+        .flatMap(process -> process.getKnownProcesses().stream())
+        .mapToLong(ProcessStatus::readMemoryBytes)
+        .sum();
+  }
+
   /** Returns the end of each node's standard output and standard error. */
   public String readLog() {
     if (getNodeCount() == 1) {

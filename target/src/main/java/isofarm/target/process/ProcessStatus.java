@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,8 @@ record ProcessStatus(long pid, long parentPid, long sessionId, long startTicks) 
   /** No process that started before this JVM can belong to a target. */
   private static final long JVM_START_TICKS =
       requireNonNull(readStatus(ProcessHandle.current().pid())).startTicks();
+
+  private static final Pattern MEMORY_FIELD = Pattern.compile("Rss(?:Anon|Shmem):\\s+(\\d+) kB");
 
   /** Returns the live processes that {@code window} admits from {@code firstPid}, oldest first. */
   static List<ProcessStatus> listRecentProcesses(PidWindow window, long firstPid) {
@@ -70,6 +73,15 @@ record ProcessStatus(long pid, long parentPid, long sessionId, long startTicks) 
       }
     }
     return false;
+  }
+
+  /** Returns the resident memory that no file backs. */
+  long readMemoryBytes() {
+    return MEMORY_FIELD
+        .matcher(readProcessFile(pid, "status"))
+        .results()
+        .mapToLong(field -> Long.parseLong(field.group(1)) << 10)
+        .sum();
   }
 
   boolean isAlive() {

@@ -23,6 +23,7 @@ public final class Builds implements AutoCloseable {
   private final BiFunction<TargetSpec, Path, Target> targetOpener;
   private final BundleCache bundles;
   private final Path instanceDirectory;
+  private final long memoryBudgetBytes;
   private final ReentrantLock lock = new ReentrantLock();
   private final Map<String, Build> builds = new ConcurrentHashMap<>();
   private final Map<String, Integer> holderCounts = new ConcurrentHashMap<>();
@@ -36,7 +37,9 @@ public final class Builds implements AutoCloseable {
       CoordinatorLink link,
       BiFunction<TargetSpec, Path, Target> targetOpener,
       Path workerDirectory,
-      long cacheLimit) {
+      long cacheLimit,
+      long memoryBudgetBytes) {
+    this.memoryBudgetBytes = memoryBudgetBytes;
     this.link = link;
     this.targetOpener = targetOpener;
     bundles = new BundleCache(workerDirectory.resolve("bundles"), link, cacheLimit);
@@ -87,10 +90,16 @@ public final class Builds implements AutoCloseable {
     }
     return new Build(
         definition,
-        targetOpener
-            .apply(spec, instanceDirectory)
-            .withInstanceLimit(
-                instanceLimits.computeIfAbsent(spec.getMaxInstanceCount(), InstanceLimit::new)));
+        targetOpener.apply(spec, instanceDirectory).withInstanceLimit(chooseInstanceLimit(spec)));
+  }
+
+  /**
+   * A cluster in every slot can exceed the memory, and the kernel's kills would count as crashes.
+   */
+  private InstanceLimit chooseInstanceLimit(TargetSpec spec) {
+    return spec.nodes() > 1 && spec.maxInstances() == null
+        ? InstanceLimit.forMemory(memoryBudgetBytes, spec.nodes())
+        : instanceLimits.computeIfAbsent(spec.getMaxInstanceCount(), InstanceLimit::new);
   }
 
   @Override

@@ -74,7 +74,7 @@ public final class SlotInstances implements AutoCloseable {
 
   /** Replays on the calling thread. */
   public Replay replaySchedule(List<Step> schedule, ReplayMode mode) throws InterruptedException {
-    if (mode == ReplayMode.FRESH) {
+    if (LocalReplayer.needsFreshInstance(schedule, mode)) {
       startConcurrency.startBatch(MAX_BATCH_FOR_REPLAYS, pool::prepareFreshInstances);
     }
     return replayer.runReplay(schedule, mode);

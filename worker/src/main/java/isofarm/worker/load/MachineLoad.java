@@ -56,6 +56,16 @@ public final class MachineLoad {
         : machineShare;
   }
 
+  /**
+   * Returns the bytes for the instances of a worker with {@code slotCount} of the machine's cores.
+   */
+  public static long computeMemoryBudget(int slotCount) {
+    double coreShare = Math.min(1, (double) slotCount / Runtime.getRuntime().availableProcessors());
+    long totalBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return (long) ((1 - SlotScaler.GROWTH_MEMORY_FLOOR) * coreShare * totalBytes);
+  }
+
   static List<String> readLines(String file) {
     try {
       return Files.readAllLines(Path.of(file));

@@ -1,0 +1,36 @@
+package isofarm.execution;
+
+import isofarm.config.FaultType;
+import isofarm.config.TargetSpec;
+import isofarm.history.step.Action;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a target has the nodes and faults that an action needs. */
+public final class ActionSupport {
+  private ActionSupport() {}
+
+  /** Returns why {@code spec} does not allow {@code action}. */
+  public static Optional<String> findProblem(TargetSpec spec, Action action) {
+    FaultType fault = findFaultType(action);
+    if (fault != null && !spec.faults().contains(fault)) {
+      return Optional.of("a step needs the fault '" + fault + "', but faults is " + spec.faults());
+    }
+    List<Integer> nodes =
+        action instanceof Action.Connect connect ? List.of(connect.node()) : action.listNodes();
+    return nodes.stream()
+        .filter(node -> node < 1 || node > spec.nodes())
+        .findFirst()
+        .map(node -> "a step names node " + node + ", but target.nodes is " + spec.nodes());
+  }
+
+  private static @Nullable FaultType findFaultType(Action action) {
+    if (action instanceof Action.Kill) {
+      return FaultType.KILL;
+    } else if (action instanceof Action.Pause) {
+      return FaultType.PAUSE;
+    }
+    return action instanceof Action.LinkAction ? FaultType.PARTITION : null;
+  }
+}
