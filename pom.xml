@@ -33,6 +33,7 @@
     <module>worker</module>
     <module>examples/etcd-shim</module>
     <module>examples/mongodb-shim</module>
+    <module>examples/je-shim</module>
     <module>examples/rocksdb-shim</module>
     <module>cli</module>
     <module>benchmarks</module>

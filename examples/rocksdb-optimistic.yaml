@@ -1,5 +1,5 @@
 # RocksDB's OptimisticTransactionDB with snapshots. Expected: no anomaly.
-# Build the shim first:  mvn -q -Dquick -DskipTests -pl examples/rocksdb-shim package
+# Build the shim first:  mvn -q -Dquick -DskipTests -pl examples/rocksdb-shim -am package
 target:
   command: [rocksdb-shim/serve, optimistic, "{port}", "{data_dir}"]
 isolation: snapshot-isolation

@@ -1,5 +1,5 @@
 # RocksDB's TransactionDB, checked against more than its snapshots promise. Expected: write skew.
-# Build the shim first:  mvn -q -Dquick -DskipTests -pl examples/rocksdb-shim package
+# Build the shim first:  mvn -q -Dquick -DskipTests -pl examples/rocksdb-shim -am package
 target:
   command: [rocksdb-shim/serve, pessimistic, "{port}", "{data_dir}"]
 isolation: snapshot-isolation

@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>isofarm</groupId>
+      <artifactId>isofarm-shim</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>isofarm</groupId>
       <artifactId>isofarm-checker</artifactId>
       <scope>test</scope>
     </dependency>

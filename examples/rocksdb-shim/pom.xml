@@ -9,13 +9,17 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>isofarm-rocksdb-shim</artifactId>
-  <description>Serves RocksDB's transactions over the target protocol. It uses no isofarm code.</description>
+  <description>Serves RocksDB's transactions over the target protocol.</description>
 
   <properties>
     <rocksdb.version>11.8.1</rocksdb.version>
   </properties>
 
   <dependencies>
+    <dependency>
+      <groupId>isofarm</groupId>
+      <artifactId>isofarm-shim</artifactId>
+    </dependency>
     <dependency>
       <groupId>org.rocksdb</groupId>
       <artifactId>rocksdbjni</artifactId>
@@ -42,8 +46,8 @@
               <goal>unpack-dependencies</goal>
             </goals>
             <configuration>
-              <includeArtifactIds>rocksdbjni</includeArtifactIds>
-              <includes>org/**,librocksdbjni-linux64.so,librocksdbjni-linux-aarch64.so</includes>
+              <includeArtifactIds>rocksdbjni,isofarm-shim</includeArtifactIds>
+              <includes>org/**,isofarm/**,librocksdbjni-linux64.so,librocksdbjni-linux-aarch64.so</includes>
               <outputDirectory>${project.build.directory}/rocksdb</outputDirectory>
             </configuration>
           </execution>

@@ -67,13 +67,24 @@ class ArchitectureTest {
   }
 
   @Test
-  void standinNeedsOnlyJdk() {
+  void shimLibraryNeedsOnlyJdk() {
+    classes()
+        .that()
+        .resideInAPackage("isofarm.shim..")
+        .should()
+        .onlyDependOnClassesThat()
+        .resideInAnyPackage("isofarm.shim..", "java..", "org.jspecify..", "")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void standinNeedsOnlyJdkAndShimLibrary() {
     classes()
         .that()
         .resideInAPackage("isofarm.standin..")
         .should()
         .onlyDependOnClassesThat()
-        .resideInAnyPackage("isofarm.standin..", "java..", "org.jspecify..", "")
+        .resideInAnyPackage("isofarm.standin..", "isofarm.shim..", "java..", "org.jspecify..", "")
         .check(PRODUCT);
   }
 

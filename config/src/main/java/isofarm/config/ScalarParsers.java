@@ -30,6 +30,7 @@ final class ScalarParsers {
           "maintain",
           "yield",
           "read-only",
+          "batch",
           "mixed-levels");
 
   private ScalarParsers() {}

@@ -57,6 +57,16 @@ public final class ContentionGuard implements StatementSource {
   }
 
   @Override
+  public boolean needsReply() {
+    return source.needsReply();
+  }
+
+  @Override
+  public void acceptSkippedRequest(Request request) {
+    source.acceptSkippedRequest(request);
+  }
+
+  @Override
   public @Nullable Release chooseRelease() {
     if (awaitedSession != 0) {
       isTracking = true;

@@ -8,6 +8,7 @@ import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
+import isofarm.target.BatchStep;
 import isofarm.target.Driver;
 import isofarm.target.Feature;
 import isofarm.target.Instance;
@@ -34,6 +35,7 @@ public final class Executor {
   private final Driver driver;
   private final StatementSource source;
   private final Sessions sessions;
+  private final BatchSender batches;
   private final QuiescenceDetector detector;
 
   /** Null if the target has one node and no faults. */
@@ -61,6 +63,7 @@ public final class Executor {
     driver = instance.getDriver();
     this.source = source;
     sessions = new Sessions(driver);
+    batches = new BatchSender(driver, source);
     QuiescenceDetector lockDetector =
         driver.getInfo().features().contains(Feature.WAITS)
             ? new ProbingDetector(driver, sessions, source)
@@ -115,6 +118,10 @@ public final class Executor {
     } catch (TargetFailureException e) {
       terminalFailure = e.getFailure();
       isFinished = true;
+    }
+    for (Step step : batches.takeUnansweredSteps()) {
+      steps.reserveStep();
+      steps.setStep(steps.getSize() - 1, step);
     }
     return !isFinished;
   }
@@ -177,18 +184,7 @@ public final class Executor {
     if (release != null && !release.isRequest()) {
       executeAction(release.session(), release.action());
     } else if (release != null) {
-      if (faults != null) {
-        faults.acceptRelease(sessions.getSession(release.session()));
-      }
-      sessions.sendRelease(release, steps.getSize());
-      steps.reserveStep();
-      interner.rememberRequest(release.request());
-      Session released = sessions.getSession(release.session());
-      if (release.raced()) {
-        racing = released;
-      } else {
-        settleTarget(released);
-      }
+      executeRequest(release);
     } else if (racing != null) {
       // No step followed, so this one did not race after all.
       racing.isRaced = false;
@@ -207,6 +203,32 @@ public final class Executor {
     } else {
       awaitBlockedStatements();
       settleTarget(null);
+    }
+  }
+
+  private void executeRequest(Release release) throws InterruptedException {
+    if (faults != null) {
+      faults.acceptRelease(sessions.getSession(release.session()));
+    }
+    Reply batchedReply = racing != null || release.raced() ? null : batches.takeReply(release);
+    if (batches.isUnanswered()) {
+      isFinished = true;
+      return;
+    }
+    sessions.startRelease(release, steps.getSize(), batchedReply != null);
+    steps.reserveStep();
+    interner.rememberRequest(release.request());
+    Session released = sessions.getSession(release.session());
+    if (batchedReply != null && !BatchStep.PENDING.equals(batchedReply)) {
+      sessions.acceptReply(released.number, batchedReply);
+    }
+    if (release.raced()) {
+      racing = released;
+    } else if (batches.hasReplies()
+        || (batchedReply != null && sessions.getOutstanding().isEmpty())) {
+      recordReplies();
+    } else {
+      settleTarget(released);
     }
   }
 

@@ -1,16 +1,17 @@
 package isofarm.execution;
 
+import static isofarm.execution.AccessSet.haveCommonKey;
+
 import isofarm.history.step.Request;
-import isofarm.history.step.Verb;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Predicts lock waits from the keys that open transactions have accessed. Which accesses conflict
@@ -20,8 +21,8 @@ import java.util.Set;
 final class LockModel {
   private static final int LOCK_MODE_COUNT = 2;
 
-  /** By session, the completed operations of its open transaction. */
-  private final Map<Integer, List<Request>> accesses = new HashMap<>();
+  /** The completed operations of the open transactions. */
+  private final List<AccessSet> transactions = new ArrayList<>();
 
   /** By session, its unanswered operation, in release order. */
   private final Map<Integer, Request> pendingRequests = new LinkedHashMap<>();
@@ -45,32 +46,65 @@ final class LockModel {
     if (request == null) {
       return;
     }
-    int strongestMode = -1;
-    for (Map.Entry<Integer, List<Request>> holder : accesses.entrySet()) {
-      if (holder.getKey() == session) {
-        continue;
-      }
-      for (Request held : holder.getValue()) {
-        if (haveCommonKey(request, held)) {
-          strongestMode = Math.max(strongestMode, getLockMode(held));
-        }
-      }
+    int heldModes = findHeldModes(session, request);
+    if (heldModes != 0) {
+      blockingBalance[getLockMode(request)][heldModes == AccessSet.READ ? 0 : 1] +=
+          hasBlocked ? 1 : -1;
     }
-    if (strongestMode >= 0) {
-      blockingBalance[getLockMode(request)][strongestMode] += hasBlocked ? 1 : -1;
+  }
+
+  /** Returns the modes in which other transactions have accessed a key of {@code request}. */
+  int findHeldModes(int session, Request request) {
+    int modes = 0;
+    for (AccessSet holder : transactions) {
+      modes |= holder.session == session ? 0 : holder.findModes(request);
     }
+    return modes;
+  }
+
+  /** Returns the union of {@link #findHeldModes} over the writes of {@code session}. */
+  int findHeldModesOfWrites(int session) {
+    AccessSet own = findTransaction(session);
+    int modes = 0;
+    for (Request request : own == null ? List.<Request>of() : own.requests) {
+      modes |= request.verb().isWrite() ? findHeldModes(session, request) : 0;
+    }
+    return modes;
+  }
+
+  boolean hasWritten(int session) {
+    AccessSet own = findTransaction(session);
+    return own != null && own.hasWritten();
   }
 
   void completeRequest(int session) {
     Request request = pendingRequests.remove(session);
     if (request != null) {
-      accesses.computeIfAbsent(session, unused -> new ArrayList<>()).add(request);
+      addAccess(session, request);
     }
+  }
+
+  void addAccess(int session, Request request) {
+    AccessSet own = findTransaction(session);
+    if (own == null) {
+      own = new AccessSet(session);
+      transactions.add(own);
+    }
+    own.addRequest(request);
   }
 
   void endTransaction(int session) {
     pendingRequests.remove(session);
-    accesses.remove(session);
+    transactions.remove(findTransaction(session));
+  }
+
+  private @Nullable AccessSet findTransaction(int session) {
+    for (AccessSet transaction : transactions) {
+      if (transaction.session == session) {
+        return transaction;
+      }
+    }
+    return null;
   }
 
   /**
@@ -92,13 +126,14 @@ final class LockModel {
 
   private List<Integer> listHolders(int waiter, Request request) {
     List<Integer> holders = new ArrayList<>();
-    accesses.forEach(
-        (holder, heldRequests) -> {
-          if (holder != waiter
-              && heldRequests.stream().anyMatch(held -> areConflicting(request, held))) {
-            holders.add(holder);
-          }
-        });
+    for (AccessSet holder : transactions) {
+      int modes = holder.session == waiter ? 0 : holder.findModes(request);
+      int[] balances = blockingBalance[getLockMode(request)];
+      if (((modes & AccessSet.READ) != 0 && balances[0] >= 0)
+          || (modes > AccessSet.READ && balances[1] >= 0)) {
+        holders.add(holder.session);
+      }
+    }
     // A new lock request also queues behind earlier conflicting ones; an upgrade does not.
     for (Map.Entry<Integer, Request> earlier : pendingRequests.entrySet()) {
       if (earlier.getKey() == waiter || hasAccessed(waiter, request)) {
@@ -132,8 +167,8 @@ final class LockModel {
   }
 
   private boolean hasAccessed(int session, Request request) {
-    return accesses.getOrDefault(session, List.of()).stream()
-        .anyMatch(held -> haveCommonKey(request, held));
+    AccessSet own = findTransaction(session);
+    return own != null && own.findModes(request) != 0;
   }
 
   private boolean areConflicting(Request request, Request held) {
@@ -142,10 +177,6 @@ final class LockModel {
   }
 
   private static int getLockMode(Request request) {
-    return request.verb().isWrite() || request.verb() == Verb.GETFORUPDATE ? 1 : 0;
-  }
-
-  private static boolean haveCommonKey(Request first, Request second) {
-    return first.coversKey(second.first()) || second.coversKey(first.first());
+    return AccessSet.getMode(request) == AccessSet.READ ? 0 : 1;
   }
 }

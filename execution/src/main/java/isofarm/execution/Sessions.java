@@ -55,7 +55,8 @@ final class Sessions implements ReplyConsumer {
     return false;
   }
 
-  void sendRelease(Release release, int stepIndex) throws InterruptedException {
+  /** Makes {@code release} outstanding, and sends it unless a batch has done so. */
+  void startRelease(Release release, int stepIndex, boolean isSent) throws InterruptedException {
     Session session = getSession(release.session());
     if (session.isOutstanding || session.reply != null || session.state.isClosed()) {
       throw new IllegalStateException(
@@ -69,7 +70,9 @@ final class Sessions implements ReplyConsumer {
     }
     session.isRaced = release.raced();
     session.releaseNanos = System.nanoTime();
-    driver.sendRequest(session.number, release.request());
+    if (!isSent) {
+      driver.sendRequest(session.number, release.request());
+    }
     session.isOutstanding = true;
     session.state.acceptRequest(release.request());
     outstanding.add(session);

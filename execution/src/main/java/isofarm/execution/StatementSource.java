@@ -1,6 +1,9 @@
 package isofarm.execution;
 
 import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.target.BatchStep;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +25,21 @@ public interface StatementSource {
 
   /** Called before the first release if the target has several nodes or lists faults. */
   default void acceptFaultState(FaultState state) {}
+
+  /**
+   * Adds the requests that follow the latest release, provided that each step replies at once
+   * without a pause or an error, and wakes no other. After ABORTED the source must omit exactly the
+   * steps that a batch skips.
+   */
+  default void addPlannedSteps(List<BatchStep> steps) {}
+
+  /** Returns whether a {@link Lookahead} must not assume that the latest release succeeds. */
+  default boolean needsReply() {
+    return false;
+  }
+
+  /** Reports that a {@link Lookahead} has not sent {@code request}, which was released earlier. */
+  default void acceptSkippedRequest(Request request) {}
 
   /**
    * Reports that the target left a deadlock to a timeout, so that a source may avoid further ones.

@@ -4,6 +4,7 @@ import isofarm.base.EnumNames;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
 import isofarm.execution.ContentionGuard;
+import isofarm.execution.Lookahead;
 import isofarm.execution.StatementSource;
 import isofarm.history.run.RunFeedback;
 import isofarm.history.run.RunParameters;
@@ -30,14 +31,19 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The statements of one run, and the statistics and feedback of their replies. Does no I/O. */
 final class RunGenerator implements PlanListener {
+  /** Some runs send each statement on its own connection, so that this path stays tested. */
+  private static final int UNBATCHED_SEED_INTERVAL = 64;
+
   private final PatternCoverage coverage = new PatternCoverage();
   private final RoundLog rounds = new RoundLog();
   private final List<Integer> clearingSteps = new ArrayList<>();
   private final @Nullable Dispatcher dispatcher;
+  private final @Nullable Lookahead lookahead;
   private final RunTally tally;
 
   RunGenerator(Campaign campaign, TargetInfo info, long seed, RunParameters parameters) {
@@ -61,23 +67,40 @@ final class RunGenerator implements PlanListener {
                 workload, sampler::drawRoundSpec, strategy, limits.operationCount(), this)
             : new ContinuousPlan(workload, sampler, strategy, limits);
     dispatcher = new Dispatcher(plan, limits, random);
-    tally = new RunTally(new ContentionGuard(dispatcher), coverage);
+    StatementSource source = new ContentionGuard(dispatcher);
+    lookahead =
+        info.features().contains(Feature.BATCH) && strategy.isScheduled()
+            ? new Lookahead(
+                source,
+                target.features().contains(Feature.BATCH) && seed % UNBATCHED_SEED_INTERVAL != 0)
+            : null;
+    tally = new RunTally(lookahead != null ? lookahead : source, coverage);
   }
 
   /** Creates a run whose statements come from external clients. */
   RunGenerator(ProxySource proxy) {
     dispatcher = null;
+    lookahead = null;
     tally = new RunTally(proxy, coverage);
   }
 
   @Override
   public void acceptRound(Settings settings, int stepIndex) {
-    rounds.addRound(settings, stepIndex);
+    resolveStepIndex(stepIndex, index -> rounds.addRound(settings, index));
   }
 
   @Override
   public void acceptClearing(int stepIndex) {
-    clearingSteps.add(stepIndex);
+    resolveStepIndex(stepIndex, clearingSteps::add);
+  }
+
+  /** The dispatcher's count includes the steps that a lookahead has yet to skip. */
+  private void resolveStepIndex(int dispatcherIndex, IntConsumer consumer) {
+    if (lookahead == null) {
+      consumer.accept(dispatcherIndex);
+    } else {
+      lookahead.resolveNextStepIndex(consumer);
+    }
   }
 
   /**

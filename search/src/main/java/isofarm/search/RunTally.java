@@ -9,6 +9,7 @@ import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Verb;
 import isofarm.search.feedback.PatternCoverage;
+import isofarm.target.BatchStep;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -124,6 +125,11 @@ final class RunTally implements StatementSource {
       }
     }
     source.acceptReply(session, reply);
+  }
+
+  @Override
+  public void addPlannedSteps(List<BatchStep> steps) {
+    source.addPlannedSteps(steps);
   }
 
   @Override

@@ -2,6 +2,7 @@ package isofarm.shim;
 
 import isofarm.shim.server.EventLoop;
 import java.io.IOException;
+import java.nio.channels.Selector;
 
 /** The library's entry points. */
 public final class Shim {
@@ -14,7 +15,7 @@ public final class Shim {
 
   /** Returns a server of {@code store} that is bound to {@code port} but not yet serving. */
   public static EventLoop createServer(Store store, int port) throws IOException {
-    return new EventLoop(new StoreService(store), port);
+    return new EventLoop(new StoreService(store), port, Selector.open());
   }
 
   /**

@@ -1,8 +1,8 @@
 package isofarm.standin;
 
+import isofarm.shim.Feature;
 import isofarm.standin.engine.Bug;
 import isofarm.standin.engine.EngineKind;
-import isofarm.standin.server.Feature;
 import java.io.File;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package isofarm.standin;
 
+import isofarm.shim.Shim;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,20 +20,21 @@ public final class StandinCommand {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(Resources.readText("jvm.options").lines().toList());
-    Path classPath = findClassPath();
+    Path classPath = findClassPath(StandinMain.class);
     Path archive = classPath.resolveSibling("standin.jsa");
     if (Files.exists(archive)) {
       command.add("-XX:SharedArchiveFile=" + archive);
     }
-    Collections.addAll(command, "-cp", classPath.toString(), StandinMain.class.getName());
+    Collections.addAll(
+        command, "-cp", classPath + ":" + findClassPath(Shim.class), StandinMain.class.getName());
     Collections.addAll(command, "--port", "{port}", "--data-dir", "{data_dir}");
     Collections.addAll(command, arguments);
     return List.copyOf(command);
   }
 
-  private static Path findClassPath() {
+  private static Path findClassPath(Class<?> type) {
     try {
-      return Path.of(StandinMain.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+      return Path.of(type.getProtectionDomain().getCodeSource().getLocation().toURI());
     } catch (URISyntaxException e) {
       throw new IllegalStateException("the stand-in's code source is not a valid URI", e);
     }

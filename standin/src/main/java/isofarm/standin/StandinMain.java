@@ -9,7 +9,7 @@ import isofarm.standin.engine.EngineKind;
 import isofarm.standin.replicated.PeerNetwork;
 import isofarm.standin.replicated.ReplicatedEngine;
 import isofarm.standin.server.Database;
-import isofarm.standin.server.EventLoop;
+import isofarm.standin.server.StandinServer;
 import isofarm.standin.server.StatisticsWriter;
 import isofarm.standin.storage.DirectoryDisk;
 import isofarm.standin.storage.Disk;
@@ -80,18 +80,18 @@ public final class StandinMain {
       PeerNetwork network =
           options.engine == EngineKind.REPLICATED ? joinPeers(options, selector) : null;
       Database database = openDatabase(options, network);
-      EventLoop eventLoop = new EventLoop(database, options.noise, options.port, selector);
+      StandinServer server = new StandinServer(database, options.noise, options.port, selector);
       if (network != null) {
-        eventLoop.repeatTask(
+        server.repeatTask(
             TimeUnit.MILLISECONDS.toNanos(ReplicatedEngine.TICK_MILLIS), network::advanceTick);
       }
       if (options.port == 0) {
-        System.out.println(eventLoop.getPort());
+        System.out.println(server.getPort());
       }
       if (dataDirectory != null) {
         StatisticsWriter.startThread(database, dataDirectory);
       }
-      eventLoop.serveForever();
+      server.serveForever();
     } catch (IOException e) {
       String peerAddress = options.peerPort == 0 ? "" : " and 127.0.0.1:" + options.peerPort;
       System.err.println(

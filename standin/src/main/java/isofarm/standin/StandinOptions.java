@@ -4,9 +4,9 @@ import static isofarm.standin.OptionValues.parseDurationNanos;
 import static isofarm.standin.OptionValues.parsePercentage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import isofarm.shim.Feature;
 import isofarm.standin.engine.Bug;
 import isofarm.standin.engine.EngineKind;
-import isofarm.standin.server.Feature;
 import isofarm.standin.server.Noise;
 import java.io.File;
 import java.net.InetSocketAddress;
@@ -64,7 +64,7 @@ final class StandinOptions {
       if (node == 0 || peerPort == 0 || peers.isEmpty()) {
         throw new UsageException("--engine replicated needs --node, --peer-port and --peers");
       }
-      features.removeAll(List.of(Feature.LOCK, Feature.WAITS, Feature.YIELD));
+      features.removeAll(List.of(Feature.LOCK, Feature.WAITS, Feature.YIELD, Feature.BATCH));
     } else if (node != 0 || peerPort != 0 || !peers.isEmpty()) {
       throw new UsageException("--node, --peer-port and --peers need --engine replicated");
     }

@@ -1,12 +1,12 @@
 package isofarm.standin;
 
+import isofarm.shim.Feature;
 import isofarm.standin.durable.DurableEngine;
 import isofarm.standin.engine.Bug;
 import isofarm.standin.engine.Engine;
 import isofarm.standin.engine.EngineKind;
 import isofarm.standin.replicated.ReplicatedEngine;
 import isofarm.standin.server.Database;
-import isofarm.standin.server.Feature;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumSet;

@@ -2,11 +2,11 @@ package isofarm.standin;
 
 import static java.util.stream.Collectors.joining;
 
+import isofarm.shim.Feature;
 import isofarm.standin.engine.Bug;
 import isofarm.standin.engine.EngineKind;
 import isofarm.standin.engine.Reply;
 import isofarm.standin.server.Database;
-import isofarm.standin.server.Feature;
 import java.util.EnumSet;
 import java.util.Objects;
 import java.util.Set;

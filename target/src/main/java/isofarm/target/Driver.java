@@ -1,8 +1,10 @@
 package isofarm.target;
 
+import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,16 @@ public interface Driver extends AutoCloseable {
 
   /** Sends {@code request} without waiting for its reply. */
   void sendRequest(int session, Request request) throws InterruptedException;
+
+  /**
+   * Executes a prefix of {@code steps} in order, and returns an element for each step of it. The
+   * target is quiescent after each but the last. Requires {@link Feature#BATCH}.
+   *
+   * @return null if the connection was lost, so that any prefix may have been executed
+   */
+  default @Nullable List<Reply> executeBatch(List<BatchStep> steps) throws InterruptedException {
+    return List.of();
+  }
 
   /**
    * Passes the replies that have arrived to {@code consumer}. If there are none, waits up to {@code

@@ -10,5 +10,6 @@ public enum Feature {
   RESET,
   MAINTAIN,
   YIELD,
-  READ_ONLY
+  READ_ONLY,
+  BATCH
 }

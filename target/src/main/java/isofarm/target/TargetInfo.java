@@ -1,5 +1,6 @@
 package isofarm.target;
 
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 
@@ -13,5 +14,11 @@ public record TargetInfo(
     String build, Set<Feature> features, List<String> tasks, StatementForms forms) {
   public TargetInfo(String build, Set<Feature> features, List<String> tasks) {
     this(build, features, tasks, StatementForms.SINGLE);
+  }
+
+  public TargetInfo withoutFeature(Feature feature) {
+    Set<Feature> remaining = EnumSet.complementOf(EnumSet.of(feature));
+    remaining.retainAll(features);
+    return new TargetInfo(build, remaining, tasks, forms);
   }
 }

@@ -13,6 +13,7 @@ import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -20,6 +21,11 @@ import picocli.CommandLine.Parameters;
 /** {@code isofarm doctor}: examines the target of a campaign. */
 @Command(description = "Check a campaign's target against the protocol, and measure it.")
 public final class DoctorCommand implements Callable<Integer> {
+  /** A tenth of the rate of the slowest SQL server that has an adapter. */
+  private static final double SLOW_STATEMENTS_PER_SECOND = 200;
+
+  private static final double MIN_PRINTED_TIME_SHARE = 0.05;
+
   @Parameters(paramLabel = "CAMPAIGN", description = "The campaign file.")
   private Path campaignFile = Path.of("");
 
@@ -52,6 +58,37 @@ public final class DoctorCommand implements Callable<Integer> {
     }
   }
 
+  private static void printSpeedDetails(Diagnosis.Measurements measurements) {
+    for (Diagnosis.Activity activity : measurements.activities()) {
+      if (activity.timeShare() >= MIN_PRINTED_TIME_SHARE) {
+        System.out.printf(
+            Locale.ROOT,
+            "%21.0f%% of the time in %s: %,d times %.3f ms%n",
+            100 * activity.timeShare(),
+            activity.name(),
+            activity.count(),
+            activity.meanMillis());
+      }
+    }
+    if (measurements.batchedStatementsPerSecond() != null) {
+      System.out.printf(
+          Locale.ROOT,
+          "With batches:      %,.0f per second%n",
+          measurements.batchedStatementsPerSecond());
+    }
+  }
+
+  private static String describeReadiness(Diagnosis.@Nullable Measurements measurements) {
+    if (measurements == null || measurements.statementsPerSecond() >= SLOW_STATEMENTS_PER_SECOND) {
+      return "\nThe target is ready for a campaign.";
+    }
+    return String.format(
+        Locale.ROOT,
+        "%nThe target follows the protocol, but it is slow: a rare bug can take a million statements, or %.1f core-hours at this rate. The largest cost is %s.",
+        1e6 / measurements.statementsPerSecond() / 3600,
+        measurements.activities().get(0).name());
+  }
+
   private static void printSummary(Diagnosis diagnosis) {
     System.out.println("\nBuild:             " + diagnosis.build().replaceAll("\\p{Cc}", "?"));
     System.out.println(
@@ -65,6 +102,7 @@ public final class DoctorCommand implements Callable<Integer> {
           "Statement rate:    %,.0f per second, %.1f%% blocked%n",
           measurements.statementsPerSecond(),
           100 * measurements.blockedShare());
+      printSpeedDetails(measurements);
       System.out.printf(
           Locale.ROOT,
           "Replay drift:      %d of %d replays diverged%n",
@@ -79,7 +117,7 @@ public final class DoctorCommand implements Callable<Integer> {
     }
     System.out.println(
         diagnosis.countProblems() == 0
-            ? "\nThe target is ready for a campaign."
+            ? describeReadiness(measurements)
             : "\n"
                 + diagnosis.countProblems()
                 + " of "

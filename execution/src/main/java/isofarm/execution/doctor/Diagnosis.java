@@ -30,6 +30,7 @@ public record Diagnosis(
    * @param startMillis the median time from launch to readiness
    * @param divergedReplayCount how many of {@code replayCount} replays differed from their
    *     recording
+   * @param batchedStatementsPerSecond null if the target lacks batches
    */
   public record Measurements(
       double startMillis,
@@ -37,7 +38,12 @@ public record Diagnosis(
       double statementsPerSecond,
       double blockedShare,
       int replayCount,
-      int divergedReplayCount) {}
+      int divergedReplayCount,
+      List<Activity> activities,
+      @Nullable Double batchedStatementsPerSecond) {}
+
+  /** One thing that the client waited for, {@code count} times, while the rate was measured. */
+  public record Activity(String name, double timeShare, long count, double meanMillis) {}
 
   public long countProblems() {
     return checks.stream().filter(check -> check.problem() != null).count();

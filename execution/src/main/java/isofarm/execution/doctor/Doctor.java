@@ -155,7 +155,7 @@ public final class Doctor {
       Diagnosis.Measurements measurements = meter.measureTarget();
       recordCheck(rule, null);
       return measurements;
-    } catch (TargetFailureException e) {
+    } catch (RuleViolation | TargetFailureException e) {
       recordCheck(rule, e.getMessage());
       return null;
     }

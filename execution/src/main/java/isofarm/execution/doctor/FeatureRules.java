@@ -31,6 +31,7 @@ final class FeatureRules {
           "list workloads, whose reads reveal the whole version order, so that more anomalies can be proved";
       case DELETE -> "bugs in tombstones and in re-inserting keys";
       case SCAN -> "phantoms and other predicate anomalies";
+      case BATCH -> "several times as many statements per second, if statements take microseconds";
       case LOCK -> "bugs in locking reads";
       case READ_ONLY -> "bugs in the optimizations for declared read-only transactions";
       case WAITS ->
@@ -51,6 +52,10 @@ final class FeatureRules {
       case DELETE -> new Rule("DELETE removes the key", FeatureRules::checkDelete);
       case SCAN ->
           new Rule("SCAN returns start <= key < end in ascending order", FeatureRules::checkScan);
+      case BATCH ->
+          new Rule(
+              "BATCH executes in order, and ends at a lock wait or a wake-up",
+              BatchRule::checkBatches);
       case LOCK -> new Rule("GETFORUPDATE reads as GET does", FeatureRules::checkLockingRead);
       case WAITS ->
           new Rule(

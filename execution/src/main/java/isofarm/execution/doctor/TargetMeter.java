@@ -3,12 +3,14 @@ package isofarm.execution.doctor;
 import isofarm.config.Campaign;
 import isofarm.execution.ContentionGuard;
 import isofarm.execution.Executor;
+import isofarm.execution.Lookahead;
 import isofarm.execution.RandomTransactionSource;
 import isofarm.execution.StatementSource;
 import isofarm.execution.replay.ReplayObserver;
 import isofarm.execution.replay.ScheduleReplay;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Step;
+import isofarm.target.Feature;
 import isofarm.target.Instance;
 import isofarm.target.Target;
 import isofarm.target.TargetFailureException;
@@ -50,31 +52,54 @@ final class TargetMeter {
     return instance;
   }
 
-  Diagnosis.Measurements measureTarget() throws InterruptedException {
-    List<Step> steps;
-    double seconds;
+  private record TimedRun(List<Step> steps, double statementsPerSecond) {}
+
+  Diagnosis.Measurements measureTarget() throws RuleViolation, InterruptedException {
+    TimeProfile profile = new TimeProfile(createRateSource());
+    TimedRun run;
+    List<Diagnosis.Activity> activities;
+    boolean supportsBatches;
     try (Instance instance = startInstance()) {
-      long startNanos = System.nanoTime();
-      steps =
-          recordSchedule(
-              instance,
-              new RandomTransactionSource(
-                  0, campaign.isolation(), RATE_SESSION_COUNT, RATE_KEY_COUNT, Integer.MAX_VALUE),
-              RATE_TIME_LIMIT);
-      seconds = (System.nanoTime() - startNanos) / 1e9;
+      run = timeRun(instance, profile, RATE_TIME_LIMIT);
+      activities = profile.listActivities();
+      supportsBatches = instance.getInfo().features().contains(Feature.BATCH);
     }
+    List<Step> steps = run.steps();
     measureDrift();
     Collections.sort(startNanosSamples);
     return new Diagnosis.Measurements(
         startNanosSamples.get(startNanosSamples.size() / 2) / 1e6,
         steps.size(),
-        steps.size() / seconds,
+        run.statementsPerSecond(),
         (double) steps.stream().filter(Step::isBlocked).count() / steps.size(),
         replayCount,
-        divergedReplayCount);
+        divergedReplayCount,
+        activities,
+        supportsBatches ? measureBatchedRate() : null);
   }
 
-  private void measureDrift() throws InterruptedException {
+  private double measureBatchedRate() throws RuleViolation, InterruptedException {
+    try (Instance instance = startInstance()) {
+      return timeRun(
+              instance, new Lookahead(createRateSource(), true), RATE_TIME_LIMIT.dividedBy(2))
+          .statementsPerSecond();
+    }
+  }
+
+  private StatementSource createRateSource() {
+    return new ContentionGuard(
+        new RandomTransactionSource(
+            0, campaign.isolation(), RATE_SESSION_COUNT, RATE_KEY_COUNT, Integer.MAX_VALUE));
+  }
+
+  private static TimedRun timeRun(Instance instance, StatementSource source, Duration timeLimit)
+      throws RuleViolation, InterruptedException {
+    long startNanos = System.nanoTime();
+    List<Step> steps = recordSchedule(instance, source, timeLimit);
+    return new TimedRun(steps, steps.size() * 1e9 / (System.nanoTime() - startNanos));
+  }
+
+  private void measureDrift() throws RuleViolation, InterruptedException {
     long deadlineNanos = System.nanoTime() + DRIFT_TIME_LIMIT.toNanos();
     for (int seed = 1;
         seed <= DRIFT_SCHEDULE_COUNT && System.nanoTime() - deadlineNanos < 0;
@@ -106,12 +131,19 @@ final class TargetMeter {
   }
 
   private static List<Step> recordSchedule(
-      Instance instance, StatementSource source, Duration timeLimit) throws InterruptedException {
-    Executor executor = new Executor(instance, new ContentionGuard(source));
+      Instance instance, StatementSource source, Duration timeLimit)
+      throws RuleViolation, InterruptedException {
+    Executor executor = new Executor(instance, source);
     executor.executeSteps(Integer.MAX_VALUE, timeLimit);
     TargetFailure failure = executor.getFailure();
     if (failure != null) {
-      throw new TargetFailureException(failure);
+      throw new RuleViolation(
+          String.join(
+              "\n",
+              new TargetFailureException(failure).getMessage(),
+              FailureContext.describeSchedule(executor.getSteps()),
+              FailureContext.describeWaits(instance.getDriver())),
+          false);
     }
     return executor.getSteps();
   }

@@ -163,6 +163,19 @@ public final class Dispatcher implements StatementSource {
     }
   }
 
+  @Override
+  public boolean needsReply() {
+    return lastReleased != null
+        && lastReleased.isInTransaction()
+        && lastReleased.getNextStatement().request().verb() == Verb.COMMIT
+        && lifetimeLimit.needsOutcome(lastReleased.computeAge());
+  }
+
+  @Override
+  public void acceptSkippedRequest(Request request) {
+    operationCount -= request.verb().isOperation() && !isEnding() ? 1 : 0;
+  }
+
   /** Returns the number of steps that {@code task} stays at {@code point}, and may probe it. */
   private int startPause(RunningProgram task, String point) {
     int pauseSteps = pausePolicy.drawPauseSteps(point);

@@ -31,6 +31,16 @@ final class LifetimeLimit {
     return limit;
   }
 
+  /** Returns false once a commit at {@code age} is so clearly possible that it may be assumed. */
+  boolean needsOutcome(int age) {
+    for (int bucket = 0; bucket < BUCKET_AGES.length && BUCKET_AGES[bucket] <= age; bucket++) {
+      if (limit != 0 || commitCounts[bucket] < MINIMUM_SAMPLE_COUNT) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   void recordOutcome(int age, boolean isCommitted) {
     if (age < BUCKET_AGES[0]) {
       return;

@@ -23,6 +23,8 @@ final class BatchExecutor implements Encodable {
   /** Bounds the time for which other connections are not served. */
   private static final long TIMEOUT_NANOS = 20_000_000;
 
+  private static final int MAX_REPLY_BYTES = 1 << 20;
+
   private final Map<Integer, Connection> connectionsBySessionId;
   private final ReplyBuffer replies = new ReplyBuffer();
   private final RequestDecoder steps = new RequestDecoder();
@@ -104,7 +106,7 @@ final class BatchExecutor implements Encodable {
         return null;
       }
     }
-    while (steps.hasInput()) {
+    while (steps.hasInput() && replies.getSize() < MAX_REPLY_BYTES) {
       boolean expectsPause = steps.pollPrefix("+YIELD\r\n");
       int sessionId = steps.pollInteger();
       List<String> request = sessionId < 0 ? null : steps.pollRequest();

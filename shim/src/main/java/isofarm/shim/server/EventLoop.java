@@ -31,11 +31,14 @@ public final class EventLoop {
   private final Queue<Runnable> postedTasks = new ConcurrentLinkedQueue<>();
   private volatile boolean isStopped;
 
-  /** Listens on 127.0.0.1 at {@code port}; 0 lets the system choose. */
-  public EventLoop(Service service, int port) throws IOException {
+  /**
+   * Listens on 127.0.0.1 at {@code port}; 0 lets the system choose. The service may register its
+   * own channels in {@code selector}, each with a {@link Runnable} that handles its readiness.
+   */
+  public EventLoop(Service service, int port, Selector selector) throws IOException {
     this.service = service;
     batchExecutor = new BatchExecutor(connectionsBySessionId);
-    selector = Selector.open();
+    this.selector = selector;
     listener = ServerSocketChannel.open();
     listener.bind(
         new InetSocketAddress(InetAddress.getByAddress(new byte[] {127, 0, 0, 1}), port),
@@ -57,6 +60,7 @@ public final class EventLoop {
         for (Runnable task = postedTasks.poll(); task != null; task = postedTasks.poll()) {
           task.run();
         }
+        service.finishIteration();
       }
       for (Connection connection : List.copyOf(connectionsBySessionId.values())) {
         connection.closeConnection();
@@ -106,6 +110,10 @@ public final class EventLoop {
     public void accept(SelectionKey key) {
       if (key.attachment() instanceof Connection connection) {
         connection.handleReadiness();
+        return;
+      }
+      if (key.attachment() instanceof Runnable handler) {
+        handler.run();
         return;
       }
       try {

@@ -7,4 +7,7 @@ public interface Service {
 
   /** Returns whether the event loop executes {@code BATCH}; otherwise a handler receives it. */
   boolean supportsBatches();
+
+  /** Runs after the handlers and tasks of each iteration of the event loop. */
+  default void finishIteration() {}
 }

@@ -1,5 +1,7 @@
 package isofarm.standin.engine;
 
+import isofarm.shim.server.Encodable;
+import isofarm.shim.server.ReplyBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -8,7 +10,7 @@ import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** A RESP reply. */
-public sealed interface Reply extends Outcome {
+public sealed interface Reply extends Outcome, Encodable {
   /** A status ({@code +}), error ({@code -}) or integer ({@code :}) line, with its type prefix. */
   record Line(String text) implements Reply {
     public static final Line OK = new Line("+OK");
@@ -20,13 +22,31 @@ public sealed interface Reply extends Outcome {
     public static Line ofInteger(int value) {
       return new Line(":" + value);
     }
+
+    @Override
+    public void writeTo(ReplyBuffer buffer) {
+      buffer.writeLine(text);
+    }
   }
 
   /** A bulk string, or nil if {@code value} is null. */
-  record Bulk(@Nullable String value) implements Reply {}
+  record Bulk(@Nullable String value) implements Reply {
+    @Override
+    public void writeTo(ReplyBuffer buffer) {
+      buffer.writeBulk(value);
+    }
+  }
 
   /** An array of replies. */
   record Array(List<Reply> elements) implements Reply {
+    @Override
+    public void writeTo(ReplyBuffer buffer) {
+      buffer.writeArrayHeader(elements.size());
+      for (Reply element : elements) {
+        element.writeTo(buffer);
+      }
+    }
+
     public static Array ofStrings(Collection<String> strings) {
       List<Reply> elements = new ArrayList<>(strings.size());
       for (String string : strings) {

@@ -1,5 +1,6 @@
 package isofarm.standin.server;
 
+import isofarm.shim.Feature;
 import isofarm.standin.engine.Bug;
 import isofarm.standin.engine.Engine;
 import isofarm.standin.engine.EngineKind;

@@ -1,5 +1,8 @@
 package isofarm.standin.server;
 
+import isofarm.shim.Command;
+import isofarm.shim.server.Connection;
+import isofarm.shim.server.RequestHandler;
 import isofarm.standin.engine.Reply;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -36,9 +39,15 @@ final class NoisySession implements RequestHandler, ReplySink {
   }
 
   @Override
+  public int getSessionId() {
+    return session.getSessionId();
+  }
+
+  @Override
   public void handleRequest(List<String> request) {
     Command command = Command.findByName(request.get(0));
-    if (command == null || (command != Command.BEGIN && command.statementKind == null)) {
+    if (command == null
+        || (command != Command.BEGIN && Session.findStatementKind(command) == null)) {
       session.handleRequest(request);
       return;
     }

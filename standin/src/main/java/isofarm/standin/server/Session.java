@@ -2,6 +2,8 @@ package isofarm.standin.server;
 
 import static java.util.Objects.requireNonNull;
 
+import isofarm.shim.Command;
+import isofarm.shim.server.RequestHandler;
 import isofarm.standin.engine.IsolationLevel;
 import isofarm.standin.engine.Outcome;
 import isofarm.standin.engine.Reply;
@@ -32,39 +34,48 @@ public final class Session implements RequestHandler {
   }
 
   @Override
+  public int getSessionId() {
+    return sessionId;
+  }
+
+  @Override
   public void handleRequest(List<String> request) {
     database.countRequest();
-    Command command = Command.findByName(request.get(0));
-    if (command == null
-        || (command.feature != null && !database.features.contains(command.feature))) {
-      sendError("unknown command '" + request.get(0) + "'");
-    } else if (request.size() - 1 != command.argumentCount && !declaresReadOnly(command, request)) {
-      sendError(
-          command + " takes " + command.argumentCount + " arguments, not " + (request.size() - 1));
-    } else if ((statement != null) != (command == Command.RESUME)) {
-      sendError(
-          statement != null
-              ? "only RESUME is valid while a statement is paused"
-              : "no statement is paused");
-    } else if (command == Command.RESUME) {
+    Command command;
+    try {
+      command = Command.parseRequest(request, database.features, statement != null);
+    } catch (IllegalArgumentException e) {
+      sendError(String.valueOf(e.getMessage()));
+      return;
+    }
+    Statement.Kind statementKind = findStatementKind(command);
+    if (command == Command.RESUME) {
       continueStatement();
     } else if (command == Command.BEGIN) {
-      replySink.sendReply(beginTransaction(request.get(1), declaresReadOnly(command, request)));
+      replySink.sendReply(beginTransaction(request.get(1), Command.declaresReadOnly(request)));
     } else if (command == Command.RESET) {
       removeAllKeys();
-    } else if (command.statementKind != null) {
-      startStatement(command.statementKind, request);
+    } else if (statementKind != null) {
+      startStatement(statementKind, request);
     } else {
       replySink.sendReply(executeControlCommand(command, getArgument(request, 1)));
     }
     database.continueRunnableStatements();
   }
 
-  private boolean declaresReadOnly(Command command, List<String> request) {
-    return command == Command.BEGIN
-        && request.size() == 3
-        && database.features.contains(Feature.READ_ONLY)
-        && request.get(2).equalsIgnoreCase(Feature.READ_ONLY.getProtocolName());
+  /** Returns null unless {@code command} executes inside a transaction. */
+  static Statement.@Nullable Kind findStatementKind(Command command) {
+    return switch (command) {
+      case GET -> Statement.Kind.GET;
+      case PUT -> Statement.Kind.PUT;
+      case APPEND -> Statement.Kind.APPEND;
+      case DELETE -> Statement.Kind.DELETE;
+      case SCAN -> Statement.Kind.SCAN;
+      case GETFORUPDATE -> Statement.Kind.GET_FOR_UPDATE;
+      case COMMIT -> Statement.Kind.COMMIT;
+      case ROLLBACK -> Statement.Kind.ROLLBACK;
+      default -> null;
+    };
   }
 
   private static String getArgument(List<String> request, int index) {
@@ -88,7 +99,7 @@ public final class Session implements RequestHandler {
           transaction == null
               ? database.runTask(argument)
               : Reply.Line.ofError("MAINTAIN inside a transaction");
-      case YIELDS -> enableYields(argument);
+      case YIELDS -> enableYields();
       default -> throw new IllegalArgumentException("not a control command: " + command);
     };
   }
@@ -124,10 +135,7 @@ public final class Session implements RequestHandler {
     }
   }
 
-  private Reply enableYields(String argument) {
-    if (!argument.equalsIgnoreCase("ON")) {
-      return Reply.Line.ofError("YIELDS takes ON, not '" + argument + "'");
-    }
+  private Reply enableYields() {
     yieldsEnabled = true;
     return Reply.Line.OK;
   }

@@ -1,5 +1,6 @@
 package isofarm.standin.server;
 
+import isofarm.shim.server.EventLoop;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

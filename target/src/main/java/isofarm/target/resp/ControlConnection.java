@@ -12,6 +12,7 @@ import isofarm.target.process.TargetProcess;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
@@ -82,6 +83,20 @@ final class ControlConnection {
           "WAITS", "an array of even length", new Reply.Rows(identifiers));
     }
     return identifiers;
+  }
+
+  /** Returns the elements of the reply, or null if the connection was lost. It is never retried. */
+  @Nullable List<Reply> callBatch(String encodedSteps) throws InterruptedException {
+    List<Reply> elements = new ArrayList<>();
+    connection.collectArrayElements(elements);
+    Reply reply = client.callCommand(connection, List.of("BATCH", encodedSteps), timeout);
+    if (reply.equals(Reply.CLOSED)) {
+      checkHealth();
+      return null;
+    } else if (!(reply instanceof Reply.Rows)) {
+      throw ReplyShapes.createViolation("BATCH", "an array", reply);
+    }
+    return elements;
   }
 
   void checkHealth() throws InterruptedException {

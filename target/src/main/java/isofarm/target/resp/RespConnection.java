@@ -12,14 +12,20 @@ import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One connection with at most one outstanding request. A lost connection replies CLOSED. */
 final class RespConnection {
+  private static final String SURPLUS_REPLY =
+      "there are more replies than requests on a connection";
+
   private final SocketChannel channel;
   private final RespDecoder decoder = new RespDecoder();
   private boolean isAwaitingReply;
   private @Nullable Reply reply;
+  private @Nullable List<Reply> arrayElements;
+  private String sessionIdentifier = "";
 
   RespConnection(SocketChannel channel) {
     this.channel = channel;
@@ -53,8 +59,7 @@ final class RespConnection {
         decodeInput(readBuffer.flip());
       }
     } catch (ProtocolException e) {
-      throw new TargetFailureException(
-          new TargetFailure.ErrorReply("the target sent an invalid reply: " + e.getMessage()));
+      throw createInvalidReply(e.getMessage());
     } catch (IOException e) {
       closeChannel();
     }
@@ -62,15 +67,49 @@ final class RespConnection {
 
   private void decodeInput(ByteBuffer input) throws ProtocolException {
     decoder.appendInput(input);
-    Reply value = decoder.pollValue();
+    Reply value =
+        arrayElements == null ? decoder.pollValue() : decoder.pollNestedArray(arrayElements);
     if (value == null) {
       return;
     }
     if (!isAwaitingReply || decoder.hasInput()) {
-      throw new ProtocolException("there are more replies than requests on a connection");
+      throw new ProtocolException(SURPLUS_REPLY);
     }
     isAwaitingReply = false;
+    arrayElements = null;
     reply = value;
+  }
+
+  /** Accepts a reply to a step of a batch, which can arrive before the batch's own reply. */
+  void expectBatchedReply() {
+    isAwaitingReply = true;
+  }
+
+  /** Undoes {@link #expectBatchedReply} if the batch left no step of this connection pending. */
+  void cancelBatchedReply() {
+    if (reply != null && !reply.equals(Reply.CLOSED)) {
+      throw createInvalidReply(SURPLUS_REPLY);
+    }
+    isAwaitingReply = false;
+    reply = null;
+  }
+
+  private static TargetFailureException createInvalidReply(@Nullable String cause) {
+    return new TargetFailureException(
+        new TargetFailure.ErrorReply("the target sent an invalid reply: " + cause));
+  }
+
+  /** If the next reply is an array, its elements go to {@code elements}, and it appears empty. */
+  void collectArrayElements(List<Reply> elements) {
+    arrayElements = elements;
+  }
+
+  String getSessionIdentifier() {
+    return sessionIdentifier;
+  }
+
+  void setSessionIdentifier(String identifier) {
+    sessionIdentifier = identifier;
   }
 
   boolean isOpen() {

@@ -32,6 +32,9 @@ public final class RespDecoder {
   private int elementCount;
   private int messageByteCount;
 
+  /** The length of the nested array that has not arrived completely, or -1. */
+  private int nestedValueCount = -1;
+
   /** Consumes the remaining bytes of {@code input}. */
   public void appendInput(ByteBuffer input) throws ProtocolException {
     int length = input.remaining();
@@ -60,8 +63,14 @@ public final class RespDecoder {
 
   /** Returns the next value, or null if it has not arrived completely. */
   public @Nullable Reply pollValue() throws ProtocolException {
-    Reply value =
-        elements != null || (hasInput() && buffer[position] == '*') ? pollArray() : pollScalar();
+    return finishMessage(pollFlatValue());
+  }
+
+  private @Nullable Reply pollFlatValue() throws ProtocolException {
+    return elements != null || (hasInput() && buffer[position] == '*') ? pollArray() : pollScalar();
+  }
+
+  private @Nullable Reply finishMessage(@Nullable Reply value) {
     if (value != null) {
       messageByteCount = limit - position;
       if (buffer.length > MAX_RETAINED_BUFFER_BYTES && !hasInput()) {
@@ -69,6 +78,33 @@ public final class RespDecoder {
       }
     }
     return value;
+  }
+
+  /**
+   * Like {@link #pollValue}, but adds the values of an array to {@code values} as they arrive, and
+   * returns the array as empty. Pass the same list until the result is not null.
+   */
+  @Nullable Reply pollNestedArray(List<Reply> values) throws ProtocolException {
+    if (nestedValueCount < 0) {
+      if (!hasInput() || buffer[position] != '*') {
+        return pollValue();
+      }
+      int lineEnd = findLineEnd();
+      if (lineEnd < 0) {
+        return null;
+      }
+      nestedValueCount = Math.max(0, parseLength(lineEnd));
+      position = lineEnd + 2;
+    }
+    while (values.size() < nestedValueCount) {
+      Reply value = pollFlatValue();
+      if (value == null) {
+        return null;
+      }
+      values.add(value);
+    }
+    nestedValueCount = -1;
+    return finishMessage(new Reply.Rows(List.of()));
   }
 
   private @Nullable Reply pollArray() throws ProtocolException {

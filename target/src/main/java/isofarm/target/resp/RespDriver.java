@@ -4,6 +4,7 @@ import isofarm.history.step.KeyPrefix;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
+import isofarm.target.BatchStep;
 import isofarm.target.Driver;
 import isofarm.target.Feature;
 import isofarm.target.RawCommandSupport;
@@ -39,6 +40,7 @@ final class RespDriver implements Driver, RawCommandSupport {
   private final Map<String, Integer> sessionNumbersByIdentifier = new HashMap<>();
 
   private final CoreHandoff handoff = new CoreHandoff();
+  private final RespEncoder batchEncoder = new RespEncoder();
   private boolean hasUnpolledRequest;
 
   /** Set once a commit may take effect at any later time, even after RESET. */
@@ -101,6 +103,43 @@ final class RespDriver implements Driver, RawCommandSupport {
         session.connection(), keyPrefix.addToRequest(request).listWords(), statementTimeout);
   }
 
+  @Override
+  public @Nullable List<Reply> executeBatch(List<BatchStep> steps) throws InterruptedException {
+    for (BatchStep step : steps) {
+      RespConnection connection = findOrOpenSession(step.session()).connection();
+      connection.expectBatchedReply();
+      batchEncoder.appendBatchStep(
+          connection.getSessionIdentifier(), keyPrefix.addToRequest(step.request()).listWords());
+    }
+    List<Reply> replies = control.callBatch(batchEncoder.takeText());
+    if (replies == null) {
+      return null;
+    }
+    BatchRules.checkReplies(steps, replies);
+    int pendingSession = 0;
+    for (int index = 0; index < replies.size(); index++) {
+      Reply reply = replies.get(index);
+      if (BatchStep.SKIPPED.equals(reply)) {
+        continue;
+      }
+      Session session = findOrOpenSession(steps.get(index).session());
+      session.state().acceptRequest(steps.get(index).request());
+      if (BatchStep.PENDING.equals(reply)) {
+        pendingSession = session.number();
+        outstandingSessions.add(session);
+      } else {
+        replies.set(index, acceptReply(session, reply));
+      }
+    }
+    for (BatchStep step : steps) {
+      Session session = findOrOpenSession(step.session());
+      if (step.session() != pendingSession) {
+        session.connection().cancelBatchedReply();
+      }
+    }
+    return replies;
+  }
+
   private @Nullable Session findSession(int sessionNumber) {
     return sessionNumber < sessions.size() ? sessions.get(sessionNumber) : null;
   }
@@ -108,12 +147,13 @@ final class RespDriver implements Driver, RawCommandSupport {
   private RespConnection connectSession(int sessionNumber) throws InterruptedException {
     for (int attempt = 0; attempt < ControlConnection.MAX_CONNECTION_ATTEMPTS; attempt++) {
       RespConnection connection = control.openConnection();
-      if (!info.features().contains(Feature.WAITS)) {
+      if (!info.features().contains(Feature.WAITS) && !info.features().contains(Feature.BATCH)) {
         return connection;
       }
       Reply reply = client.callCommand(connection, SESSION, statementTimeout);
       if (reply instanceof Reply.Value identifier) {
         sessionNumbersByIdentifier.put(identifier.text(), sessionNumber);
+        connection.setSessionIdentifier(identifier.text());
         return connection;
       } else if (!reply.equals(Reply.CLOSED)) {
         throw ReplyShapes.createViolation("SESSION", "an integer", reply);
@@ -163,14 +203,19 @@ final class RespDriver implements Driver, RawCommandSupport {
       Session session = outstandingSessions.get(index);
       if (session.connection().hasReply()) {
         outstandingSessions.remove(index);
-        Reply reply = session.connection().takeReply();
-        ReplyShapes.checkReply(session.state().getStatementVerb(), reply);
-        updateState(session, reply);
-        consumer.acceptReply(session.number(), keyPrefix.removeFromReply(reply));
+        consumer.acceptReply(
+            session.number(), acceptReply(session, session.connection().takeReply()));
         hasDelivered = true;
       }
     }
     return hasDelivered;
+  }
+
+  /** Checks and applies {@code reply}, and returns it without the key prefix. */
+  private Reply acceptReply(Session session, Reply reply) {
+    ReplyShapes.checkReply(session.state().getStatementVerb(), reply);
+    updateState(session, reply);
+    return keyPrefix.removeFromReply(reply);
   }
 
   private void updateState(Session session, Reply reply) {

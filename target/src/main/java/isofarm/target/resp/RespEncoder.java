@@ -1,5 +1,7 @@
 package isofarm.target.resp;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import isofarm.history.step.Reply;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -31,6 +33,19 @@ public final class RespEncoder {
     return finishMessage();
   }
 
+  /** Adds one step to the argument of BATCH. */
+  void appendBatchStep(String sessionIdentifier, List<String> words) {
+    appendLine(':', sessionIdentifier);
+    appendArray(words);
+  }
+
+  /** Removes and returns the bytes appended so far. */
+  String takeText() {
+    String text = new String(bytes, 0, length, ISO_8859_1);
+    length = 0;
+    return text;
+  }
+
   private void appendArray(List<String> elements) {
     appendHeader('*', elements.size());
     for (int index = 0; index < elements.size(); index++) {
@@ -60,11 +75,11 @@ public final class RespEncoder {
     appendText(text.replace('\r', ' ').replace('\n', ' '));
   }
 
+  @SuppressWarnings("deprecation") // The only method that copies ISO-8859-1 without allocating.
   private void appendText(String text) {
     reserveBytes(text.length() + 2);
-    for (int index = 0; index < text.length(); index++) {
-      bytes[length++] = (byte) text.charAt(index);
-    }
+    text.getBytes(0, text.length(), bytes, length);
+    length += text.length();
     bytes[length++] = '\r';
     bytes[length++] = '\n';
   }
@@ -72,11 +87,13 @@ public final class RespEncoder {
   private void reserveBytes(int count) {
     if (length + count > bytes.length) {
       bytes = Arrays.copyOf(bytes, 2 * (length + count));
-      output = ByteBuffer.allocateDirect(bytes.length);
     }
   }
 
   private ByteBuffer finishMessage() {
+    if (length > output.capacity()) {
+      output = ByteBuffer.allocateDirect(bytes.length);
+    }
     output.clear().put(bytes, 0, length).flip();
     length = 0;
     return output;

@@ -9,6 +9,7 @@ import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.target.Driver;
+import isofarm.target.Feature;
 import isofarm.target.NodeState;
 import isofarm.target.ReplyConsumer;
 import isofarm.target.SessionState;
@@ -328,7 +329,8 @@ public final class RoutingDriver implements Driver {
 
   @Override
   public TargetInfo getInfo() {
-    return firstDriver.getInfo();
+    // A batch would hide the moments between its steps, at which faults are injected.
+    return firstDriver.getInfo().withoutFeature(Feature.BATCH);
   }
 
   @Override

@@ -5,9 +5,10 @@ import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import isofarm.shim.Shim;
+import isofarm.shim.server.EventLoop;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,18 +30,20 @@ import redis.clients.jedis.util.SafeEncoder;
 
 /** Conflicts and lock waits, which {@code isofarm doctor} checks only in part. */
 @Timeout(120)
-class SessionTest {
+class RocksStoreTest {
+  private static final String ABORTED = "-ABORTED RocksDBException";
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   @TempDir Path directory;
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<Jedis> clients = new ArrayList<>();
-  private ServerSocket listener;
+  private EventLoop server;
+  private int port;
 
   @AfterEach
-  void stopServer() throws IOException {
+  void stopServer() {
     clients.forEach(Jedis::close);
-    listener.close();
+    server.stopServing();
     threads.shutdown();
   }
 
@@ -58,8 +61,8 @@ class SessionTest {
     assertThat(List.of(callCommand(loser, "PUT x 3"), callCommand(loser, "COMMIT")))
         .isEqualTo(
             optimistic
-                ? List.of("OK", "-ABORTED Busy")
-                : List.of("-ABORTED Busy", "-ERR no transaction is open"));
+                ? List.of("OK", ABORTED)
+                : List.of(ABORTED, "-ERR COMMIT outside a transaction"));
     assertThat(callCommand(beginTransaction("read-committed"), "SCAN a z")).isEqualTo("[x, 2]");
   }
 
@@ -104,7 +107,7 @@ class SessionTest {
     Future<String> blocked = sendBlockedCommand(first, "PUT y 3", second, openSession());
 
     assertThat(List.of(callCommand(second, "PUT x 4"), blocked.get()))
-        .containsExactlyInAnyOrder("OK", "-ABORTED Busy(Deadlock)");
+        .containsExactlyInAnyOrder("OK", ABORTED);
   }
 
   @Test
@@ -127,26 +130,26 @@ class SessionTest {
     Jedis session = openSession();
 
     assertThat(callCommand(session, "BEGIN serializable")).startsWith("-ERR level must be");
-    assertThat(callCommand(session, "BEGIN")).isEqualTo("-ERR argument 1 is missing");
+    assertThat(callCommand(session, "BEGIN")).isEqualTo("-ERR BEGIN takes 1 arguments, not 0");
     assertThat(callCommand(session, "MAINTAIN a\r\nb")).startsWith("-ERR task must be");
     assertThat(callCommand(session, "PING")).isEqualTo("PONG");
   }
 
   private void startServer(boolean optimistic) throws IOException, RocksDBException {
-    Store store = new Store(optimistic, directory);
-    listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+    server = Shim.createServer(new RocksStore(optimistic, directory, true), 0);
+    port = server.getPort();
     threads.execute(
         () -> {
           try {
-            ShimServer.acceptConnections(listener, store);
-          } catch (IOException closed) {
-            // stopServer closed the listener.
+            server.serveConnections();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
           }
         });
   }
 
   private Jedis openSession() {
-    Jedis client = new Jedis("127.0.0.1", listener.getLocalPort(), (int) TIMEOUT.toMillis());
+    Jedis client = new Jedis("127.0.0.1", port, (int) TIMEOUT.toMillis());
     clients.add(client);
     return client;
   }

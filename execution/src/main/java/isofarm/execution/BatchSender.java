@@ -1,0 +1,102 @@
+package isofarm.execution;
+
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
+import isofarm.target.BatchStep;
+import isofarm.target.Driver;
+import isofarm.target.Feature;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes a release together with those that its source has planned next, and then hands out their
+ * replies one at a time. Where a batch ends therefore has no effect on the recorded run.
+ */
+final class BatchSender {
+  /** Leaves room below the protocol's limit of 1 MiB for framing and key prefixes. */
+  private static final int MAX_ARGUMENT_BYTES = 256 << 10;
+
+  /** Not CLOSED, after which a replay would roll the transaction back. */
+  private static final Reply UNANSWERED = new Reply.Failure("UNKNOWN the batch got no reply");
+
+  private final Driver driver;
+  private final StatementSource source;
+  private final boolean isSupported;
+  private final List<BatchStep> steps = new ArrayList<>();
+  private List<Reply> replies = List.of();
+  private int nextIndex;
+  private boolean isUnanswered;
+
+  BatchSender(Driver driver, StatementSource source) {
+    this.driver = driver;
+    this.source = source;
+    isSupported = driver.getInfo().features().contains(Feature.BATCH);
+  }
+
+  /**
+   * Returns the reply to {@code release}, {@link BatchStep#PENDING} if it is outstanding, or null
+   * if it has not been sent or {@link #isUnanswered}.
+   */
+  @Nullable Reply takeReply(Release release) throws InterruptedException {
+    if (!isSupported) {
+      return null;
+    }
+    BatchStep step = new BatchStep(release.session(), release.request());
+    if (!hasReplies()) {
+      sendBatch(step);
+    }
+    if (!hasReplies()) {
+      return null;
+    } else if (!steps.get(nextIndex).equals(step)) {
+      throw new IllegalStateException(
+          "the source planned " + steps.get(nextIndex) + " but released " + step);
+    }
+    return replies.get(nextIndex++);
+  }
+
+  /** Returns whether the target has executed steps that the source has not released yet. */
+  boolean hasReplies() {
+    while (nextIndex < replies.size() && BatchStep.SKIPPED.equals(replies.get(nextIndex))) {
+      nextIndex++;
+    }
+    return nextIndex < replies.size();
+  }
+
+  /** Returns whether the latest batch got no reply, which ends the run. */
+  boolean isUnanswered() {
+    return isUnanswered;
+  }
+
+  /** Returns the steps of the batch without a reply; the target may have executed any prefix. */
+  List<Step> takeUnansweredSteps() {
+    if (!isUnanswered) {
+      return List.of();
+    }
+    isUnanswered = false;
+    return steps.stream()
+        .map(step -> new Step(step.session(), step.request(), UNANSWERED, 0))
+        .toList();
+  }
+
+  private void sendBatch(BatchStep first) throws InterruptedException {
+    steps.clear();
+    steps.add(first);
+    source.addPlannedSteps(steps);
+    int byteCount = 0;
+    for (int index = 0; index < steps.size(); index++) {
+      byteCount += steps.get(index).request().first().length();
+      byteCount += steps.get(index).request().second().length();
+      if (byteCount > MAX_ARGUMENT_BYTES) {
+        steps.subList(index, steps.size()).clear();
+      }
+    }
+    if (steps.size() > 1) {
+      isUnanswered = true;
+      List<Reply> received = driver.executeBatch(steps);
+      isUnanswered = received == null;
+      replies = received == null ? List.of() : received;
+      nextIndex = 0;
+    }
+  }
+}

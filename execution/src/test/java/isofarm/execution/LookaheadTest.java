@@ -1,0 +1,84 @@
+package isofarm.execution;
+
+import static isofarm.execution.TestTargets.createStandinSpec;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.config.IsolationLevel;
+import isofarm.execution.replay.ReplayObserver;
+import isofarm.execution.replay.ScheduleReplay;
+import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import isofarm.target.Instance;
+import isofarm.target.Target;
+import isofarm.target.Targets;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(300)
+class LookaheadTest {
+  private static final int TRANSACTION_COUNT = 600;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"serializable", "locking"})
+  void runIsSameBatchedUnbatchedAndReplayed(String engine) throws Exception {
+    try (Target target = openStandin("--engine " + engine);
+        Instance instance = target.startInstance()) {
+      List<Step> batched = executeRun(target, true, TRANSACTION_COUNT).getSteps();
+
+      assertThat(batched).anyMatch(step -> Reply.isAborted(step.reply()));
+      assertThat(executeRun(target, false, TRANSACTION_COUNT).getSteps()).isEqualTo(batched);
+      assertThat(ScheduleReplay.replaySchedule(instance, batched, ReplayObserver.NONE).steps())
+          .isEqualTo(batched);
+    }
+  }
+
+  @Test
+  void sendsOnlyValidStatementsDespiteUnpredictableReplies() throws Exception {
+    try (Target target =
+        openStandin(
+            "--engine locking --timer-aborts 2 --jitter 2 --unknown-commits 2 --dropped-connections 0.5")) {
+      Executor executor = executeRun(target, true, TRANSACTION_COUNT);
+
+      assertThat(executor.listFailures()).isEmpty();
+      assertThat(executor.getSteps())
+          .noneMatch(
+              step -> step.reply() instanceof Reply.Failure error && error.text().startsWith("ERR"))
+          .filteredOn(step -> step.hasVerb(Verb.BEGIN))
+          .hasSizeGreaterThan(TRANSACTION_COUNT / 2);
+    }
+  }
+
+  @Test
+  void recordsStepsOfBatchInWhichTargetCrashes() throws Exception {
+    try (Target target = openStandin("--engine serializable --crashes 0.05")) {
+      Reply lastReply;
+      do {
+        Executor executor = executeRun(target, true, Integer.MAX_VALUE);
+        assertThat(executor.getFailure()).isInstanceOf(TargetFailure.Crash.class);
+        lastReply = executor.getSteps().get(executor.getStepCount() - 1).reply();
+      } while (lastReply.equals(Reply.CLOSED)); // That crash hit a statement that was sent alone.
+
+      assertThat(lastReply).isEqualTo(new Reply.Failure("UNKNOWN the batch got no reply"));
+    }
+  }
+
+  private static Target openStandin(String arguments) throws Exception {
+    return Targets.openTemporaryTarget(createStandinSpec(arguments));
+  }
+
+  private static Executor executeRun(Target target, boolean sendsBatches, int transactionCount)
+      throws InterruptedException {
+    StatementSource source =
+        new RandomTransactionSource(1, IsolationLevel.SERIALIZABLE, 8, 24, transactionCount);
+    try (Instance instance = target.startInstance()) {
+      Executor executor = new Executor(instance, new Lookahead(source, sendsBatches));
+      executor.executeAllSteps();
+      return executor;
+    }
+  }
+}

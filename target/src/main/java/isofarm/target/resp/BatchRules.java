@@ -1,0 +1,46 @@
+package isofarm.target.resp;
+
+import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.Reply;
+import isofarm.target.BatchStep;
+import isofarm.target.TargetFailureException;
+import java.util.BitSet;
+import java.util.List;
+
+/** Rejects a reply to BATCH that skips or continues where the protocol does not. */
+final class BatchRules {
+  private BatchRules() {}
+
+  static void checkReplies(List<BatchStep> steps, List<Reply> replies) {
+    if (replies.size() > steps.size()) {
+      throw createViolation("has more elements than the batch has steps");
+    }
+    BitSet abortedSessions = new BitSet();
+    for (int index = 0; index < replies.size(); index++) {
+      BatchStep step = steps.get(index);
+      Reply reply = replies.get(index);
+      boolean mustSkip =
+          abortedSessions.get(step.session())
+              && BatchStep.continuesTransaction(step.request().verb());
+      if (mustSkip != BatchStep.SKIPPED.equals(reply)) {
+        throw createViolation("must have +SKIPPED for exactly the rest of an aborted transaction");
+      }
+      boolean isAborted = Reply.isAborted(reply);
+      abortedSessions.set(step.session(), mustSkip || isAborted);
+      if (index < replies.size() - 1 && !isAborted && endsBatch(reply)) {
+        throw createViolation("continues after +PENDING, +YIELD or an error other than -ABORTED");
+      }
+    }
+  }
+
+  private static boolean endsBatch(Reply reply) {
+    return reply instanceof Reply.Failure
+        || Reply.isYield(reply)
+        || BatchStep.PENDING.equals(reply);
+  }
+
+  private static TargetFailureException createViolation(String description) {
+    return new TargetFailureException(
+        new TargetFailure.ErrorReply("the target's reply to BATCH " + description));
+  }
+}
