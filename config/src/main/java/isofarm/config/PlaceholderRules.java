@@ -13,7 +13,7 @@ final class PlaceholderRules {
   private static final Pattern MISSPELLED_DATA_DIRECTORY =
       Pattern.compile("(?<!\\$)\\{(data-?dir|data[-_]?directory|DATA_?DIR)}");
 
-  private static final Pattern PROXY = Pattern.compile("(?<!\\$)\\{prox(?:y|ies)(?::[^{}]*)?}");
+  private static final Pattern PROXY = Pattern.compile("(?<!\\$)\\{prox(?:y|ies):[^{}]*}");
   private static final Pattern VALID_PROXY =
       Pattern.compile("\\{(?:proxy|proxies(?=:[^:]*$)):([\\w.-]+)(?::([1-9]\\d{0,8}))?}");
 

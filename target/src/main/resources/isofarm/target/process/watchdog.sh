@@ -22,7 +22,10 @@ list_processes() {
       rm -f -- "$pid_file"
     fi
   done
-  grep -lsF "$marker" /proc/[0-9]*/environ /proc/[0-9]*/limits | cut -d/ -f3 | sort -u
+  grep -lsF "$marker" /proc/[0-9]*/environ /proc/[0-9]*/limits | cut -d/ -f3 | sort -u | while read -r pid; do
+    # A zombie keeps its limits until init reaps it, but no thread of it has memory.
+    if grep -qs '^VmSize:' "/proc/$pid"/task/*/status; then echo "$pid"; fi
+  done
 }
 
 processes=$(list_processes)

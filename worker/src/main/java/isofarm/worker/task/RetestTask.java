@@ -1,5 +1,8 @@
 package isofarm.worker.task;
 
+import isofarm.execution.ActionSupport;
+import java.util.Optional;
+import isofarm.history.finding.ReplayCounts;
 import isofarm.api.finding.FindingUpload;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
@@ -24,8 +27,9 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
   TaskResult retestCase(Replayer replayer, HeldTask held) throws IOException, InterruptedException {
     Case stored =
         runner.link().awaitCall(api -> api.getRetestCase(task.findingId(), task.retained()));
-    RetestResult result;
-    String controlId = task.controlCampaignId();
+    Optional<String> problem = stored.counterexample().steps().stream().flatMap(step -> ActionSupport.findProblem(instances.getCampaign().target(), step.action()).stream()).findFirst();
+ if (problem.isPresent()) { return new TaskResult.Retested(Verdict.UNUSABLE, problem.get(), new ReplayCounts(0, 0), null, null); }
+ RetestResult result; String controlId = task.controlCampaignId();
     try (SpreadReplayer control =
         controlId == null ? null : runner.openOtherBuild(controlId, held)) {
       result = Retest.retestCase(stored, replayer, control);

@@ -90,7 +90,7 @@ class SlotInstancesTest {
         (Driver)
             Proxy.newProxyInstance(
                 Driver.class.getClassLoader(),
-                new Class<?>[] {Instance.class},
+                new Class<?>[] {Driver.class},
                 (proxy, method, arguments) -> {
                   if (method.getName().equals("sendRequest")) {
                     Thread.sleep(1);
