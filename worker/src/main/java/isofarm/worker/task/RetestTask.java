@@ -1,17 +1,16 @@
 package isofarm.worker.task;
 
-import isofarm.execution.ActionSupport;
-import java.util.Optional;
-import isofarm.history.finding.ReplayCounts;
 import isofarm.api.finding.FindingUpload;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
+import isofarm.execution.ActionSupport;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.Fingerprint;
+import isofarm.history.finding.ReplayCounts;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.format.FindingFormat;
 import isofarm.shrinker.retest.Retest;
@@ -20,6 +19,7 @@ import isofarm.worker.build.SlotInstances;
 import isofarm.worker.replay.SpreadReplayer;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /** Replays an earlier campaign's schedule on the build of {@code instances}. */
 record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) {
@@ -27,9 +27,19 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
   TaskResult retestCase(Replayer replayer, HeldTask held) throws IOException, InterruptedException {
     Case stored =
         runner.link().awaitCall(api -> api.getRetestCase(task.findingId(), task.retained()));
-    Optional<String> problem = stored.counterexample().steps().stream().flatMap(step -> ActionSupport.findProblem(instances.getCampaign().target(), step.action()).stream()).findFirst();
- if (problem.isPresent()) { return new TaskResult.Retested(Verdict.UNUSABLE, problem.get(), new ReplayCounts(0, 0), null, null); }
- RetestResult result; String controlId = task.controlCampaignId();
+    Optional<String> problem =
+        stored.counterexample().steps().stream()
+            .flatMap(
+                step ->
+                    ActionSupport.findProblem(instances.getCampaign().target(), step.action())
+                        .stream())
+            .findFirst();
+    if (problem.isPresent()) {
+      return new TaskResult.Retested(
+          Verdict.UNUSABLE, problem.get(), new ReplayCounts(0, 0), null, null);
+    }
+    RetestResult result;
+    String controlId = task.controlCampaignId();
     try (SpreadReplayer control =
         controlId == null ? null : runner.openOtherBuild(controlId, held)) {
       result = Retest.retestCase(stored, replayer, control);
