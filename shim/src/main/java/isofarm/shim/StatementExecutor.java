@@ -109,6 +109,9 @@ final class StatementExecutor {
       };
     } finally {
       callListener.accept(null);
+      if (transaction == null) {
+        open.closeTransaction();
+      }
     }
   }
 
@@ -145,6 +148,7 @@ final class StatementExecutor {
     transaction = null;
     if (open != null) {
       open.rollBackTransaction();
+      open.closeTransaction();
     }
   }
 

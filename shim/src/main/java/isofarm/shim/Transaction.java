@@ -18,6 +18,9 @@ public interface Transaction {
 
   void rollBackTransaction() throws Exception;
 
+  /** Frees resources after the end. No call from another thread overlaps or follows this one. */
+  default void closeTransaction() {}
+
   /** Must be one atomic write, not a read followed by a write. */
   default void appendValue(byte[] key, byte[] suffix) throws Exception {
     throw new UnsupportedOperationException("appendValue");

@@ -84,12 +84,11 @@ final class RocksTransaction implements Transaction {
   @Override
   public void commitTransaction() throws RocksDBException {
     handle.commit();
-    closeHandles();
   }
 
   @Override
-  public void rollBackTransaction() {
-    closeHandles();
+  public void rollBackTransaction() throws RocksDBException {
+    handle.rollback();
   }
 
   /** A thread in a native lock wait has the Java state RUNNABLE. */
@@ -106,8 +105,8 @@ final class RocksTransaction implements Transaction {
         .toList();
   }
 
-  /** Discards uncommitted writes and releases the locks. */
-  private void closeHandles() {
+  @Override
+  public void closeTransaction() {
     sessionIdsByTransactionId.remove(handle.getID());
     handle.close();
     readOptions.close();
