@@ -28,7 +28,11 @@ final class RunningStage {
 
   /** A parked lock waiter would cost a probe at every step, and might time out. */
   boolean canPark() {
-    return hasOpenTransaction()
-        && tasks.stream().noneMatch(task -> task.isOutstanding() || task.hasContinuation());
+    for (RunningProgram task : tasks) {
+      if (task.isOutstanding() || task.hasContinuation()) {
+        return false;
+      }
+    }
+    return hasOpenTransaction();
   }
 }

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** A RESP reply. */
@@ -55,8 +54,8 @@ public sealed interface Reply extends Outcome, Encodable {
       return new Array(elements);
     }
 
-    /** Returns the flat array key, value, key, value of {@code rows}. */
-    public static Array ofRows(SortedMap<String, String> rows) {
+    /** Returns the flat array key, value, key, value of {@code rows}, which are sorted. */
+    public static Array ofRows(Map<String, String> rows) {
       List<Reply> elements = new ArrayList<>(2 * rows.size());
       for (Map.Entry<String, String> row : rows.entrySet()) {
         elements.add(new Bulk(row.getKey()));

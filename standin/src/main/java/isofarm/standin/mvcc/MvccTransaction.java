@@ -12,7 +12,6 @@ import isofarm.standin.engine.Transaction;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -104,10 +103,11 @@ final class MvccTransaction extends Transaction {
   }
 
   private Reply scanRange(KeyRange range) {
-    SortedMap<String, String> rows = new TreeMap<>();
+    Map<String, String> rows = new LinkedHashMap<>();
     for (String key : engine.store.listKeys(range)) {
       addVisibleRow(rows, key);
     }
+    int storedRowCount = rows.size();
     for (String key : writes.keySet()) {
       if (range.containsKey(key)) {
         addVisibleRow(rows, key);
@@ -116,10 +116,10 @@ final class MvccTransaction extends Transaction {
     if (level == IsolationLevel.SERIALIZABLE) {
       readMarkers.markRange(range, rows.keySet());
     }
-    return Reply.Array.ofRows(rows);
+    return Reply.Array.ofRows(rows.size() == storedRowCount ? rows : new TreeMap<>(rows));
   }
 
-  private void addVisibleRow(SortedMap<String, String> rows, String key) {
+  private void addVisibleRow(Map<String, String> rows, String key) {
     boolean isRefreshed =
         engine.bugs.contains(Bug.SCAN_PAGE_REFRESH) && rows.size() >= SCAN_PAGE_ROWS;
     String value = readValue(key, isRefreshed ? engine.getVisibleTimestamp() : snapshot);

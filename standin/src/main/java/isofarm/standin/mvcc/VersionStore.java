@@ -3,6 +3,8 @@ package isofarm.standin.mvcc;
 import isofarm.standin.engine.Bug;
 import isofarm.standin.engine.KeyRange;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -27,7 +29,8 @@ final class VersionStore {
   }
 
   private final Set<Bug> bugs;
-  private final TreeMap<String, Version> newestVersions = new TreeMap<>();
+  private final Map<String, Version> newestVersions = new HashMap<>();
+  private final TreeMap<String, Boolean> sortedKeys = new TreeMap<>();
 
   /** The versions that garbage collection has not visited, in timestamp order. */
   private final Queue<Version> uncollected = new ArrayDeque<>();
@@ -50,12 +53,15 @@ final class VersionStore {
 
   /** Returns the keys in {@code range} that have any version, in ascending order. */
   Set<String> listKeys(KeyRange range) {
-    return range.selectEntries(newestVersions).keySet();
+    return range.selectEntries(sortedKeys).keySet();
   }
 
   void installVersion(String key, long timestamp, @Nullable String value) {
     Version version = new Version(key, timestamp, value);
     Version older = newestVersions.put(key, version);
+    if (older == null) {
+      sortedKeys.put(key, true);
+    }
     version.older = older;
     uncollected.add(version);
     if (bugs.contains(Bug.LARGE_VALUE_OVERWRITE)
@@ -79,8 +85,8 @@ final class VersionStore {
       Version version = uncollected.remove();
       version.older = null;
       version.timestamp = 0;
-      if (version.value == null) {
-        newestVersions.remove(version.key, version);
+      if (version.value == null && newestVersions.remove(version.key, version)) {
+        sortedKeys.remove(version.key);
       }
     }
   }

@@ -1,8 +1,8 @@
 package isofarm.standin.mvcc;
 
 import isofarm.standin.engine.Bug;
-import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -22,8 +22,10 @@ final class WriteConflictDetector {
   private final VersionStore store;
   private final SplittableRandom random;
   private final boolean isUninitializedFlagSet;
-  private final Map<String, Long> recentStamps = new HashMap<>();
-  private final Map<String, Long> flushedStamps = new HashMap<>();
+
+  // Both are in timestamp order.
+  private Map<String, Long> recentStamps = new LinkedHashMap<>();
+  private final Map<String, Long> flushedStamps = new LinkedHashMap<>();
   private long lastStamp;
 
   /** {@code random} is used only by the coin-toss bugs. */
@@ -96,6 +98,7 @@ final class WriteConflictDetector {
 
   void recordWrite(String key, long timestamp, boolean isDelete) {
     lastStamp = timestamp;
+    recentStamps.remove(key);
     recentStamps.put(key, timestamp);
     if (bugs.contains(Bug.DELETE_ERASES_STAMP) && isDelete) {
       recentStamps.remove(key);
@@ -113,8 +116,11 @@ final class WriteConflictDetector {
     if (bugs.contains(Bug.FLUSH_DROPS_STAMPS)) {
       flushedStamps.clear();
     }
-    flushedStamps.putAll(recentStamps);
-    recentStamps.clear();
+    for (Map.Entry<String, Long> stamp : recentStamps.entrySet()) {
+      flushedStamps.remove(stamp.getKey());
+      flushedStamps.put(stamp.getKey(), stamp.getValue());
+    }
+    recentStamps = new LinkedHashMap<>();
   }
 
   void collectGarbage(long horizon) {
@@ -123,10 +129,9 @@ final class WriteConflictDetector {
   }
 
   private static void removeStamps(Map<String, Long> generation, long horizon) {
-    for (Iterator<Long> stamps = generation.values().iterator(); stamps.hasNext(); ) {
-      if (stamps.next() <= horizon) {
-        stamps.remove();
-      }
+    Iterator<Long> stamps = generation.values().iterator();
+    while (stamps.hasNext() && stamps.next() <= horizon) {
+      stamps.remove();
     }
   }
 }
