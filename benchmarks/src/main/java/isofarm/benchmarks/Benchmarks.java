@@ -13,6 +13,7 @@ import isofarm.benchmarks.grouping.GroupingBenchmark;
 import isofarm.benchmarks.replication.ReplicationBenchmark;
 import isofarm.benchmarks.search.SearchBenchmark;
 import isofarm.benchmarks.shrinker.CaseBenchmark;
+import isofarm.benchmarks.shrinker.FaultBugBenchmark;
 import isofarm.benchmarks.shrinker.KillBenchmark;
 import isofarm.benchmarks.shrinker.LargeHistoryBenchmark;
 import isofarm.benchmarks.standin.StandinBenchmark;
@@ -49,6 +50,7 @@ public final class Benchmarks {
     commandLine.addSubcommand(new GroupingBenchmark());
     commandLine.addSubcommand(new CaseBenchmark());
     commandLine.addSubcommand(new KillBenchmark());
+    commandLine.addSubcommand(new FaultBugBenchmark());
     commandLine.addSubcommand(new LargeHistoryBenchmark());
     // Real databases.
     commandLine.addSubcommand(new AnomalyTableBenchmark());

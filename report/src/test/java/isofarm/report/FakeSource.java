@@ -173,7 +173,8 @@ public final class FakeSource implements ReportSource {
                 Map.of(Verb.GET, 5_000L, Verb.PUT, 15_000L),
                 List.of(
                     ConsistencyModel.STRONG_SNAPSHOT_ISOLATION,
-                    ConsistencyModel.STRICT_SERIALIZABLE)));
+                    ConsistencyModel.STRICT_SERIALIZABLE),
+                Map.of("kill", 12L)));
     CampaignTotals totals =
         new CampaignTotals(
             seeds.completed(),

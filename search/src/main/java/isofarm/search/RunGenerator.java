@@ -12,6 +12,7 @@ import isofarm.history.run.RunStatistics;
 import isofarm.search.dispatch.DispatchLimits;
 import isofarm.search.dispatch.Dispatcher;
 import isofarm.search.dispatch.Plan;
+import isofarm.search.fault.FaultSource;
 import isofarm.search.feedback.PatternCoverage;
 import isofarm.search.feedback.RoundLog;
 import isofarm.search.plan.ContinuousPlan;
@@ -44,6 +45,7 @@ final class RunGenerator implements PlanListener {
   private final List<Integer> clearingSteps = new ArrayList<>();
   private final @Nullable Dispatcher dispatcher;
   private final @Nullable Lookahead lookahead;
+  private final @Nullable FaultSource faults;
   private final RunTally tally;
 
   RunGenerator(Campaign campaign, TargetInfo info, long seed, RunParameters parameters) {
@@ -68,19 +70,25 @@ final class RunGenerator implements PlanListener {
             : new ContinuousPlan(workload, sampler, strategy, limits);
     dispatcher = new Dispatcher(plan, limits, random);
     StatementSource source = new ContentionGuard(dispatcher);
+    faults =
+        campaign.target().nodes() == 1 && campaign.target().faults().isEmpty()
+            ? null
+            : new FaultSource(source, campaign, target, seed, limits.operationCount());
     lookahead =
-        info.features().contains(Feature.BATCH) && strategy.isScheduled()
+        faults == null && info.features().contains(Feature.BATCH) && strategy.isScheduled()
             ? new Lookahead(
                 source,
                 target.features().contains(Feature.BATCH) && seed % UNBATCHED_SEED_INTERVAL != 0)
             : null;
-    tally = new RunTally(lookahead != null ? lookahead : source, coverage);
+    tally =
+        new RunTally(lookahead != null ? lookahead : faults != null ? faults : source, coverage);
   }
 
   /** Creates a run whose statements come from external clients. */
   RunGenerator(ProxySource proxy) {
     dispatcher = null;
     lookahead = null;
+    faults = null;
     tally = new RunTally(proxy, coverage);
   }
 
@@ -94,9 +102,14 @@ final class RunGenerator implements PlanListener {
     resolveStepIndex(stepIndex, clearingSteps::add);
   }
 
-  /** The dispatcher's count includes the steps that a lookahead has yet to skip. */
+  /**
+   * The dispatcher's count includes the steps that a lookahead has yet to skip, and omits fault
+   * rounds.
+   */
   private void resolveStepIndex(int dispatcherIndex, IntConsumer consumer) {
-    if (lookahead == null) {
+    if (faults != null) {
+      consumer.accept(faults.getStepCount());
+    } else if (lookahead == null) {
       consumer.accept(dispatcherIndex);
     } else {
       lookahead.resolveNextStepIndex(consumer);

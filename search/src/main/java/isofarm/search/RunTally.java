@@ -1,6 +1,7 @@
 package isofarm.search;
 
 import isofarm.config.ConsistencyModel;
+import isofarm.execution.FaultState;
 import isofarm.execution.Release;
 import isofarm.execution.StatementSource;
 import isofarm.history.run.RunEvidence;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,7 @@ final class RunTally implements StatementSource {
   private final long[] effectiveCounts = new long[Verb.values().length];
 
   private final long[] verbCounts = new long[Verb.values().length];
+  private final Map<String, Long> faultCounts = new TreeMap<>();
   private int statementCount;
   private long operationCount;
   private long committedCount;
@@ -77,6 +80,8 @@ final class RunTally implements StatementSource {
       countRequest(release);
     } else if (release.action() instanceof Action.Disconnect) {
       countDisconnect(release.session());
+    } else if (release.action().startsFault()) {
+      faultCounts.merge(release.action().getName(), 1L, Long::sum);
     }
     return release;
   }
@@ -133,6 +138,11 @@ final class RunTally implements StatementSource {
   }
 
   @Override
+  public void acceptFaultState(FaultState state) {
+    source.acceptFaultState(state);
+  }
+
+  @Override
   public boolean isAwaitingInput() {
     return source.isAwaitingInput();
   }
@@ -153,7 +163,10 @@ final class RunTally implements StatementSource {
         unknownCount,
         blockedCount,
         collectCounts(verbCounts, verb -> true),
-        new RunEvidence(collectCounts(effectiveCounts, Verb::isOperation), violatedModels));
+        new RunEvidence(
+            collectCounts(effectiveCounts, Verb::isOperation),
+            violatedModels,
+            new TreeMap<>(faultCounts)));
   }
 
   private Map<Verb, Long> collectCounts(long[] countsByOrdinal, Predicate<Verb> filter) {

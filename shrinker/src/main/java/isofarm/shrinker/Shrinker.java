@@ -5,12 +5,15 @@ import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.run.ReplayMode;
 import isofarm.shrinker.cause.CauseClassifier;
+import isofarm.shrinker.cause.FaultCause;
 import isofarm.shrinker.publication.CauseCache;
 import isofarm.shrinker.publication.ProgressTracker;
 import isofarm.shrinker.publication.Publisher;
+import isofarm.shrinker.reduction.FaultReducer;
 import isofarm.shrinker.reduction.Reducer;
 import isofarm.shrinker.reduction.SearchContext;
 import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.trial.BudgetExceededException;
 import isofarm.shrinker.trial.ReplayCost;
 import isofarm.shrinker.trial.TrialRunner;
@@ -44,7 +47,12 @@ public final class Shrinker {
       ShrinkListener listener) {
     this.model = model;
     this.target = target;
-    causes = new CauseCache(reduced -> classifier.classifyCounterexample(reduced, replayer));
+    causes =
+        new CauseCache(
+            reduced ->
+                Schedule.fromSteps(reduced.steps()).hasFault()
+                    ? FaultCause.describeCause(reduced)
+                    : classifier.classifyCounterexample(reduced, replayer));
     progress = new ProgressTracker(listener);
     runner = new TrialRunner(replayer, progress::reportCost);
   }
@@ -148,8 +156,15 @@ public final class Shrinker {
   private Optional<Recording> reduceInModes(
       Counterexample finding, int effort, List<ReplayMode> modes) throws InterruptedException {
     progress.enterStage(ShrinkProgress.Stage.REDUCING);
-    return new Reducer(
-            new SearchContext(runner, model, target, effort), finding, progress::saveCheckpoint)
-        .reduceFinding(modes);
+    SearchContext context = new SearchContext(runner, model, target, effort);
+    Recording start = Recording.fromCounterexample(finding);
+    if (!start.schedule().hasFault()) {
+      return new Reducer(context, finding, progress::saveCheckpoint).reduceFinding(modes);
+    }
+    Optional<Recording> reduced =
+        new FaultReducer(context, start, progress::saveCheckpoint).reduceFinding();
+    return reduced.isEmpty() || reduced.get().schedule().hasFault()
+        ? reduced
+        : reduceInModes(reduced.get().toCounterexample(), effort, modes);
   }
 }

@@ -15,9 +15,13 @@ import java.util.stream.Stream;
  *     transactions that wrote, or that read data before their transaction's first write and thus
  *     saw another's commit
  * @param violatedModels the models, beyond the campaign's, that a sample of the steps violated
+ * @param faultCounts the steps {@code kill}, {@code pause} and {@code stall}, by name
  */
-public record RunEvidence(Map<Verb, Long> effectiveCounts, List<ConsistencyModel> violatedModels) {
-  public static final RunEvidence NONE = new RunEvidence(Map.of(), List.of());
+public record RunEvidence(
+    Map<Verb, Long> effectiveCounts,
+    List<ConsistencyModel> violatedModels,
+    Map<String, Long> faultCounts) {
+  public static final RunEvidence NONE = new RunEvidence(Map.of(), List.of(), Map.of());
 
   /** Returns the models that held and that no other such model implies. */
   public List<ConsistencyModel> listStrongestModels() {
@@ -28,10 +32,11 @@ public record RunEvidence(Map<Verb, Long> effectiveCounts, List<ConsistencyModel
 
   RunEvidence addEvidence(RunEvidence other) {
     return new RunEvidence(
-        RunStatistics.addVerbCounts(effectiveCounts, other.effectiveCounts),
+        RunStatistics.mergeCounts(effectiveCounts, other.effectiveCounts),
         Stream.concat(violatedModels.stream(), other.violatedModels.stream())
             .distinct()
             .sorted()
-            .toList());
+            .toList(),
+        RunStatistics.mergeCounts(faultCounts, other.faultCounts));
   }
 }

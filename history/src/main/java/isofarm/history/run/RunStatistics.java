@@ -34,9 +34,9 @@ public record RunStatistics(
     evidence = Objects.requireNonNullElse(evidence, RunEvidence.NONE);
   }
 
-  static Map<Verb, Long> addVerbCounts(Map<Verb, Long> first, Map<Verb, Long> second) {
-    Map<Verb, Long> sums = new TreeMap<>(first);
-    second.forEach((verb, count) -> sums.merge(verb, count, Long::sum));
+  static <K> Map<K, Long> mergeCounts(Map<K, Long> first, Map<K, Long> second) {
+    Map<K, Long> sums = new TreeMap<>(first);
+    second.forEach((key, count) -> sums.merge(key, count, Long::sum));
     return sums;
   }
 
@@ -51,7 +51,7 @@ public record RunStatistics(
         rolledBackCount + other.rolledBackCount,
         unknownCount + other.unknownCount,
         blockedCount + other.blockedCount,
-        addVerbCounts(verbCounts, other.verbCounts),
+        mergeCounts(verbCounts, other.verbCounts),
         evidence.addEvidence(other.evidence));
   }
 

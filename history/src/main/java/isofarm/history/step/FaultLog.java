@@ -1,7 +1,12 @@
 package isofarm.history.step;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** The nodes and faults of a list of steps. */
@@ -9,11 +14,18 @@ public final class FaultLog {
   private final NavigableSet<Integer> killIndexes = new TreeSet<>();
   private final Int2IntOpenHashMap nodesBySession = new Int2IntOpenHashMap();
   private int highestNode = 1;
-  private int faultCount;
+  private final NavigableMap<Integer, Integer> endIndexesByFault = new TreeMap<>();
+  private final Map<List<Integer>, Integer> activeFaultsByNodes = new HashMap<>();
 
   void recordAction(int index, Step step) {
     Action action = step.action();
-    faultCount += action.startsFault() ? 1 : 0;
+    if (action.startsFault()) {
+      endIndexesByFault.put(index, Integer.MAX_VALUE);
+      activeFaultsByNodes.put(action.listNodes(), index);
+    } else if (!(action instanceof Action.AwaitRecovery)
+        && activeFaultsByNodes.containsKey(action.listNodes())) {
+      endIndexesByFault.put(activeFaultsByNodes.remove(action.listNodes()), index);
+    }
     if (action instanceof Action.Connect connect) {
       nodesBySession.put(step.session(), connect.node());
       highestNode = Math.max(highestNode, connect.node());
@@ -39,7 +51,12 @@ public final class FaultLog {
 
   /** Returns the number of kills, pauses and stalls. */
   public int getFaultCount() {
-    return faultCount;
+    return endIndexesByFault.size();
+  }
+
+  /** Returns the index of each fault with that of its end, or with {@link Integer#MAX_VALUE}. */
+  public NavigableMap<Integer, Integer> getEndIndexesByFault() {
+    return endIndexesByFault;
   }
 
   /**

@@ -112,6 +112,14 @@ public final class CampaignTables {
     if (includesCommands && statistics.statementCount() > 0) {
       facts.add(new Fact("Commands", describeVerbs(statistics)));
     }
+    if (!statistics.evidence().faultCounts().isEmpty()) {
+      facts.add(
+          new Fact(
+              "Faults",
+              statistics.evidence().faultCounts().entrySet().stream()
+                  .map(entry -> formatCount(entry.getValue(), entry.getKey()))
+                  .collect(joining(", "))));
+    }
     if (!statistics.evidence().effectiveCounts().isEmpty()) {
       facts.add(new Fact("Models", describeModels(statistics.evidence())));
     }

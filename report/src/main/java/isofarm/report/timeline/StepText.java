@@ -9,7 +9,6 @@ import isofarm.history.step.Request;
 import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.StringJoiner;
 
@@ -23,13 +22,25 @@ public final class StepText {
   private StepText() {}
 
   public static String formatAction(Action action) {
-    String name = action.getClass().getSimpleName().toLowerCase(Locale.ROOT);
+    String name = action.getName();
     if (action instanceof Request request) {
       return formatRequest(request);
     } else if (action instanceof Action.Sleep sleep) {
       return "sleep " + sleep.millis() + " ms";
     } else if (action instanceof Action.Connect connect) {
       return "connect to node " + connect.node();
+    } else if (action instanceof Action.AwaitRecovery await) {
+      return "await node " + await.node();
+    } else if (action instanceof Action.NodeAction fault) {
+      return name + " node " + fault.node();
+    } else if (action instanceof Action.LinkAction link) {
+      int messageCount = link instanceof Action.Stall stall ? stall.afterMessageCount() : 0;
+      return name
+          + " link "
+          + link.from()
+          + "->"
+          + link.to()
+          + (messageCount == 0 ? "" : " after message " + messageCount);
     }
     return name;
   }

@@ -6,6 +6,7 @@ import isofarm.shrinker.LabeledSchedule;
 import isofarm.shrinker.MinimalCase;
 import isofarm.shrinker.ShrinkProgress;
 import isofarm.shrinker.reduction.DeltaDebugger;
+import isofarm.shrinker.reduction.FaultReducer;
 import isofarm.shrinker.reduction.Reduction;
 import isofarm.shrinker.reduction.SearchContext;
 import isofarm.shrinker.reduction.Stabilizer;
@@ -89,6 +90,13 @@ public final class Publisher {
    */
   public Optional<Recording> findCandidate(Recording start) throws InterruptedException {
     progress.enterStage(ShrinkProgress.Stage.SIMPLIFYING);
+    if (start.schedule().hasFault()) {
+      Optional<Recording> verified = context.verifyRecording(start);
+      return verified.isEmpty()
+          ? verified
+          : Optional.of(
+              new FaultReducer(context, verified.get(), unused -> {}).simplifyRecording());
+    }
     if (isReuseTrusted) {
       Optional<Recording> candidate =
           new CandidateSearch(context, causes, ReplayMode.ACCELERATED).findCandidate(start);

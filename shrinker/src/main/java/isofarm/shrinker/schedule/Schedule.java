@@ -62,6 +62,10 @@ public final class Schedule {
     return steps.size() <= SHORT_STEP_COUNT;
   }
 
+  public boolean hasFault() {
+    return steps.stream().anyMatch(step -> step.action().startsFault());
+  }
+
   public int getId(int index) {
     return ids[index];
   }
@@ -129,18 +133,43 @@ public final class Schedule {
                 .mapToObj(steps::get)
                 .filter(step -> !isSetUp(step))
                 .mapToInt(Step::session));
-    return IntStream.range(0, steps.size())
-        .filter(
-            index ->
-                isSetUp(steps.get(index))
-                    ? sessions.contains(steps.get(index).session())
-                    : indexes.get(index))
-        .toArray();
+    boolean hasKill =
+        indexes.stream().anyMatch(index -> steps.get(index).action() instanceof Action.Kill);
+    IntList kept = new IntArrayList();
+    IntSet awaitedNodes = null;
+    for (int index = 0; index < steps.size(); index++) {
+      Step step = steps.get(index);
+      boolean isKept =
+          isSetUp(step)
+              ? sessions.contains(step.session()) || (hasKill && isNodeMarker(step))
+              : indexes.get(index);
+      if (step.action() instanceof Action.AwaitRecovery await) {
+        isKept = awaitedNodes != null && awaitedNodes.add(await.node());
+      } else if (isKept && !step.action().listNodes().isEmpty()) {
+        awaitedNodes = new IntOpenHashSet();
+      }
+      if (isKept) {
+        kept.add(index);
+      }
+    }
+    return kept.toIntArray();
   }
 
-  /** Returns whether {@code step} only configures its session. */
+  /**
+   * Returns whether {@code step} is the unused first connection that shows a target to have several
+   * nodes.
+   */
+  boolean isNodeMarker(Step step) {
+    return step.action() instanceof Action.Connect
+        && step.equals(steps.get(0))
+        && steps.stream().skip(1).noneMatch(other -> other.session() == step.session());
+  }
+
+  /** Returns whether {@code step} only configures its session, or awaits the effect of a fault. */
   static boolean isSetUp(Step step) {
-    return step.hasVerb(Verb.YIELDS) || step.action() instanceof Action.Connect;
+    return step.hasVerb(Verb.YIELDS)
+        || step.action() instanceof Action.AwaitRecovery
+        || step.action() instanceof Action.Connect;
   }
 
   /** Returns the steps at {@code indexes}, in that order. */

@@ -19,6 +19,14 @@ public record Unit(
     boolean isRepeated,
     List<Unit> children) {
 
+  public int getFirstIndex() {
+    return stepIndexes.getInt(0);
+  }
+
+  public int getLastIndex() {
+    return stepIndexes.getInt(stepIndexes.size() - 1);
+  }
+
   /** What the steps of a unit do. */
   public enum Kind {
     TRANSACTION,

@@ -134,7 +134,6 @@ public final class UnitTree {
     return step.hasVerb(Verb.RESUME)
         || action instanceof Action.Start
         || action instanceof Action.Resume
-        || action instanceof Action.AwaitRecovery
         || action instanceof Action.Heal
         || action instanceof Action.Reset;
   }
@@ -142,8 +141,7 @@ public final class UnitTree {
   private static String formatSubject(Step step) {
     if (step.action() instanceof Action.NodeAction action) {
       return "node " + action.node();
-    } else if (step.action() instanceof Action.AwaitRecovery action) {
-      return "node " + action.node();
+
     } else if (step.action() instanceof Action.LinkAction action) {
       return "link " + action.from() + " " + action.to();
     }

@@ -100,7 +100,10 @@ class EditTest {
 
     assertThat(listUnits(schedule))
         .extracting(Unit::stepIndexes)
-        .containsExactly(IntList.of(0, 2, 4), IntList.of(1, 5), IntList.of(3), IntList.of(6, 7));
+        .containsExactly(IntList.of(0, 2), IntList.of(1, 5), IntList.of(3), IntList.of(6, 7));
+    // The wait for recovery belongs to all faults before it, and goes with the last of them.
+    assertThat(removeUnits(schedule, 0).getSteps()).contains(schedule.getStep(4));
+    assertThat(removeUnits(schedule, 0, 1).getSteps()).doesNotContain(schedule.getStep(4));
   }
 
   @Test

@@ -1,0 +1,135 @@
+package isofarm.history.finding;
+
+import isofarm.history.proof.Failure;
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
+import isofarm.history.step.Transaction;
+import isofarm.history.step.Transactions;
+import isofarm.history.step.Verb;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Where the faults of a schedule lie, relative to the transactions of a failure. */
+public final class FaultContext {
+  /** A longer value may be part of a trigger. */
+  public static final int LONG_VALUE_SIZE = 32;
+
+  private static final int PAUSE_SEARCH_STEP_COUNT = 256;
+
+  /** In descending order of significance. */
+  public enum Position {
+    AT_PAUSE_POINT,
+    DURING_STATEMENT,
+    INSIDE_COMMIT,
+    DURING_TRANSACTION,
+    AROUND_COMMIT,
+    AFTER_COMMIT,
+    BEFORE_TRANSACTIONS
+  }
+
+  /**
+   * One kill, pause or stall.
+   *
+   * @param endIndex the step that ends the fault, or the number of steps
+   * @param pausePoint the point at which a statement is paused, or empty
+   */
+  public record Fault(
+      Action action, int index, int endIndex, Position position, String pausePoint) {}
+
+  private final List<Step> steps;
+  private final Transactions transactions;
+  private final List<Transaction> cited;
+
+  private FaultContext(List<Step> steps, Transactions transactions, Failure failure) {
+    this.steps = steps;
+    this.transactions = transactions;
+    cited = failure.proof().listTransactions().stream().map(transactions::getTransaction).toList();
+  }
+
+  /** Returns the faults that begin before the proof's last step, in order. */
+  public static List<Fault> listFaults(
+      List<Step> steps, Transactions transactions, Failure failure) {
+    FaultContext context = new FaultContext(steps, transactions, failure);
+    int lastIndex =
+        context.cited.stream().mapToInt(Transaction::endIndex).max().orElse(steps.size());
+    return transactions
+        .getFaults()
+        .getEndIndexesByFault()
+        .headMap(lastIndex, true)
+        .entrySet()
+        .stream()
+        .map(
+            entry ->
+                context.describeFault(entry.getKey(), Math.min(entry.getValue(), steps.size())))
+        .toList();
+  }
+
+  /** Returns a name that the anomalies of one defect share, whichever reads happen to expose it. */
+  public static String nameSymptom(Failure failure) {
+    return switch (failure.anomaly()) {
+      case "aborted-read", "dirty-update", "intermediate-read" -> "uncommitted write";
+      case "partial-commit", "read-skew" -> "partial commit";
+      case "lost-commit", "lost-append", "vanished-write", "incompatible-order" -> "missing write";
+      default ->
+          failure.proof().cycle().isEmpty()
+              ? failure.anomaly().replace('-', ' ')
+              : failure.isConfirmable() ? "missed conflict" : "missing write";
+    };
+  }
+
+  private Fault describeFault(int index, int endIndex) {
+    String pausePoint = findPausePoint(index);
+    Position position =
+        cited.stream()
+            .map(transaction -> findPosition(transaction, index, endIndex))
+            .min(Comparator.naturalOrder())
+            .orElse(Position.AFTER_COMMIT);
+    if (!pausePoint.isEmpty()) {
+      position = Position.AT_PAUSE_POINT;
+    } else if (steps.subList(Math.max(0, index - 2), index).stream().anyMatch(Step::raced)) {
+      position = Position.DURING_STATEMENT;
+    }
+    return new Fault(steps.get(index).action(), index, endIndex, position, pausePoint);
+  }
+
+  private String findPausePoint(int faultIndex) {
+    Set<Integer> seenSessions = new HashSet<>();
+    for (int index = faultIndex - 1;
+        index >= Math.max(0, faultIndex - PAUSE_SEARCH_STEP_COUNT)
+            && !(steps.get(index).action() instanceof Action.Start);
+        index--) {
+      Step step = steps.get(index);
+      if (seenSessions.add(step.session())
+          && step.reply() instanceof Reply.Status status
+          && Reply.isYield(status)) {
+        return status.text().replaceFirst("YIELD +", "");
+      }
+    }
+    return "";
+  }
+
+  private Position findPosition(Transaction transaction, int index, int endIndex) {
+    boolean writes =
+        transaction.operations().stream()
+            .anyMatch(operation -> operation.request().verb().isWrite());
+    int lastIndex =
+        transactions.getStatementStart(
+            transaction.stepIndexes().getInt(transaction.stepIndexes().size() - 1));
+    Step last = steps.get(lastIndex);
+    boolean hasEnd =
+        last.hasVerb(Verb.COMMIT) || last.hasVerb(Verb.ROLLBACK) || Reply.isAborted(last.reply());
+    if (endIndex < transaction.id() || (!writes && index < transaction.id())) {
+      return Position.BEFORE_TRANSACTIONS;
+    } else if (hasEnd && transaction.endIndex() < index) {
+      return Position.AFTER_COMMIT;
+    } else if (writes && last.hasVerb(Verb.COMMIT) && lastIndex < endIndex) {
+      return last.isBlocked() || !transaction.isCommitted()
+          ? Position.INSIDE_COMMIT
+          : Position.AROUND_COMMIT;
+    }
+    return Position.DURING_TRANSACTION;
+  }
+}

@@ -1,0 +1,364 @@
+package isofarm.search.fault;
+
+import isofarm.config.FaultType;
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Verb;
+import isofarm.search.swarm.SeededRandom;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * One set of overlapping faults: their position relative to a statement, the traffic during them,
+ * and their end.
+ */
+final class Outage {
+  /** Where the first fault lies. */
+  private enum Position {
+    AFTER_ACKNOWLEDGEMENT,
+    /** Directly after the request of a commit or maintenance task. */
+    DURING_STATEMENT,
+    AT_PAUSE_POINT,
+    /** Links stall before the transactions begin. */
+    BEFORE_TRANSACTIONS,
+    /** Links stall between the messages of a commit. */
+    BETWEEN_MESSAGES
+  }
+
+  private final FaultRound round;
+  private final FaultTarget target;
+  private final FaultScript script;
+  private final RoundTransactions transactions;
+  private final SeededRandom random;
+  private final List<Integer> nodes;
+
+  /** The node and the keys of the transaction that the fault interrupts. */
+  private final int node;
+
+  private final List<String> keys;
+
+  /** For each further writer, the key that it reads and then those that it writes. */
+  private final List<List<String>> stalledWriterKeys = new ArrayList<>();
+
+  private List<Action.Stall> stalls = List.of();
+  private List<Integer> stoppedNodes = List.of();
+
+  Outage(FaultRound round) {
+    this.round = round;
+    target = round.target;
+    script = round.script;
+    transactions = round.transactions;
+    random = round.random;
+    nodes = target.listNodes();
+    node = random.drawElement(nodes);
+    keys = transactions.drawSharedKeys(1, random.drawChance(15) ? 1 : 5);
+  }
+
+  /**
+   * Adds the faults and their ends. With {@code followsDirectly}, no statement precedes a process
+   * fault.
+   */
+  void addInstructions(boolean followsDirectly) {
+    if (!followsDirectly || !allowsProcessFault()) {
+      switch (drawPosition()) {
+        case AFTER_ACKNOWLEDGEMENT -> addAcknowledgedCommit();
+        case DURING_STATEMENT -> addRacedStatement();
+        case AT_PAUSE_POINT -> addPausedStatement();
+        case BEFORE_TRANSACTIONS -> addPartition();
+        case BETWEEN_MESSAGES -> addStalledCommit();
+      }
+    }
+    script.addInstruction(this::addProcessFaultAndRecovery);
+  }
+
+  private boolean allowsProcessFault() {
+    return target.allowsFault(FaultType.KILL) || target.allowsFault(FaultType.PAUSE);
+  }
+
+  private Position drawPosition() {
+    int process = allowsProcessFault() ? 1 : 0;
+    int link = target.allowsFault(FaultType.PARTITION) && nodes.size() > 1 ? 1 : 0;
+    int pausePoint = process * Math.min(3, script.listPausePoints().size());
+    return Position.values()[
+        random.drawWeightedIndex(
+            new int[] {15 * process, 3 * process, 7 * pausePoint, 28 * link, 54 * link})];
+  }
+
+  private List<Request> createWriter() {
+    return RoundTransactions.appendRequest(transactions.openWriter(keys), Request.COMMIT);
+  }
+
+  private void addAcknowledgedCommit() {
+    ScriptClient client = script.addClient(node, transactions.openWriter(keys));
+    round.addBystanders(0);
+    round.addTask(node, 20);
+    script.addRequests(client, List.of(Request.COMMIT));
+    round.addTask(node, 20);
+  }
+
+  private void addRacedStatement() {
+    ScriptClient client = new ScriptClient(node, false);
+    client.racesLastRequest = true;
+    script.addRequests(client, round.drawTask(30).map(List::of).orElseGet(this::createWriter));
+    script.addSleep(random.drawChance(50) ? 0 : random.drawLogUniform(1, 16));
+  }
+
+  /**
+   * The statement may also complete before the fault, since the traffic during its pause can be
+   * lost.
+   */
+  private void addPausedStatement() {
+    Map.Entry<Reply, Request> point = random.drawElement(script.listPausePoints());
+    ScriptClient client = new ScriptClient(node, true);
+    client.holdingReply = point.getKey();
+    boolean isTask = point.getValue().verb() == Verb.MAINTAIN;
+    script.addRequests(client, isTask ? List.of(point.getValue()) : createWriter());
+    if (random.drawChance(40)) {
+      script.addClient(random.drawElement(nodes), transactions.createReader(keys));
+    }
+    if (random.drawChance(isTask ? 70 : 40)) {
+      script.addClient(node, isTask ? createWriter() : transactions.createInserter());
+    }
+    round.addTask(node, isTask ? 10 : 35);
+    if (random.drawChance(35)) {
+      script.addInstruction(client::releaseHold);
+    }
+    round.addCleanUp(client::releaseHold);
+  }
+
+  private void addPartition() {
+    ScriptClient client = script.addClient(node, transactions.openWriter(keys));
+    stallLinks(LinkSelection.drawPartition(nodes, node, random));
+    script.addRequests(client, List.of(random.drawChance(50) ? Request.COMMIT : Request.ROLLBACK));
+    if (random.drawChance(50)) {
+      transactions
+          .drawSharedKeys(2, 6)
+          .forEach(key -> script.addClient(node, transactions.createUpdater(key)));
+    }
+  }
+
+  /** A first commit of the same keys shows which links the second will use, and how often. */
+  private void addStalledCommit() {
+    ScriptClient measured = script.addClient(node, transactions.openWriter(keys));
+    script.addInstruction(
+        () -> {
+          List<Action.Stall> before = LinkSelection.countMessages(target);
+          script.addRequests(measured, List.of(Request.COMMIT));
+          // Messages can follow the acknowledgement.
+          script.addSleep(2);
+          script.addInstruction(
+              () -> {
+                List<Action.Stall> used =
+                    LinkSelection.drawUsedLinks(
+                        before, LinkSelection.countMessages(target), random);
+                ScriptClient client = script.addClient(node, transactions.openWriter(keys));
+                stallLinks(
+                    used.isEmpty() ? LinkSelection.drawPartition(nodes, node, random) : used);
+                script.addRequests(client, List.of(Request.COMMIT));
+              });
+        });
+  }
+
+  private void stallLinks(List<Action.Stall> links) {
+    stalls = links;
+    stalls.forEach(script::addAction);
+  }
+
+  private void addProcessFaultAndRecovery() {
+    boolean kills =
+        target.allowsFault(FaultType.KILL)
+            && (!target.allowsFault(FaultType.PAUSE) || random.drawChance(80));
+    if (!stalls.isEmpty() && random.drawChance(60)) {
+      addStalledWriters();
+    }
+    if (allowsProcessFault() && (stalls.isEmpty() || random.drawChance(45))) {
+      if (!stalls.isEmpty() && random.drawChance(35)) {
+        addReaders();
+      }
+      stoppedNodes = drawStoppedNodes(kills);
+      if (!stalls.isEmpty()) {
+        stoppedNodes.forEach(each -> round.addTask(each, 40));
+      }
+    }
+    stoppedNodes.forEach(
+        each -> script.addAction(kills ? new Action.Kill(each) : new Action.Pause(each)));
+    if (!kills || stoppedNodes.size() < nodes.size()) {
+      addWait();
+      addTraffic();
+    }
+    script.addInstruction(() -> addRecovery(kills));
+  }
+
+  /** Further commits stop at other phases of the protocol, so that one outage tests many. */
+  private void addStalledWriters() {
+    for (int count = 0; count < 2 * nodes.size(); count++) {
+      List<String> ownKeys =
+          Stream.generate(transactions::createKey).limit(random.drawInteger(2, 3)).toList();
+      script.addClient(
+          nodes.get(count % nodes.size()),
+          transactions.createDependentWriter(ownKeys.get(0), ownKeys.subList(1, ownKeys.size())));
+      stalledWriterKeys.add(ownKeys);
+    }
+  }
+
+  /** Each rival forms a write skew with a stalled writer, unless that one's locks have survived. */
+  private void addRivals(List<Integer> rivalNodes) {
+    for (List<String> ownKeys : stalledWriterKeys) {
+      script.addClient(
+          random.drawElement(rivalNodes),
+          ownKeys.size() == 2
+              ? transactions.createDependentWriter(ownKeys.get(1), ownKeys.subList(0, 1))
+              : transactions.createReader(ownKeys.subList(1, 3)));
+    }
+    stalledWriterKeys.clear();
+  }
+
+  private List<Integer> drawStoppedNodes(boolean kills) {
+    List<Integer> shuffled = new ArrayList<>(nodes);
+    random.shuffleElements(shuffled);
+    Integer preferred = stalls.isEmpty() || random.drawChance(50) ? node : stalls.get(0).from();
+    if (random.drawChance(60)) {
+      Collections.swap(shuffled, 0, shuffled.indexOf(preferred));
+    }
+    int count =
+        !kills || random.drawChance(70)
+            ? 1
+            : random.drawInteger(nodes.size() / 2 + 1, nodes.size());
+    return shuffled.subList(0, count);
+  }
+
+  private List<Integer> listRunningNodes() {
+    return nodes.stream().filter(each -> !stoppedNodes.contains(each)).toList();
+  }
+
+  /** Returns the running nodes with the fewest stalled links, which most likely have a quorum. */
+  private List<Integer> listConnectedNodes() {
+    NavigableMap<Long, List<Integer>> nodesByStallCount =
+        listRunningNodes().stream()
+            .collect(
+                Collectors.groupingBy(
+                    each ->
+                        stalls.stream()
+                            .filter(link -> link.from() == each || link.to() == each)
+                            .count(),
+                    TreeMap::new,
+                    Collectors.toList()));
+    return nodesByStallCount.isEmpty() ? List.of() : nodesByStallCount.firstEntry().getValue();
+  }
+
+  private void addWait() {
+    int limitMillis = listRunningNodes().isEmpty() ? 0 : round.timeouts.startOutage();
+    if (limitMillis > 0) {
+      List<ScriptClient> probes = addUpdaters(transactions.drawSharedKeys(4, 4));
+      script.addInstruction(() -> measureTimeouts(probes, 0, limitMillis));
+      return;
+    }
+    if (random.drawChance(35)) {
+      addReaders();
+    }
+    int millis = round.timeouts.drawOutageMillis(random);
+    if (millis > 0
+        && !listRunningNodes().isEmpty()
+        && random.drawChance(stoppedNodes.isEmpty() && stalls.size() < 2 ? 0 : 50)) {
+      // A failover is awaited as a condition, which also holds in a replay on a slower machine.
+      script.addAction(
+          new Action.AwaitRecovery(random.drawElement(listConnectedNodes()), 2 * millis));
+    } else {
+      script.addSleep(millis);
+    }
+  }
+
+  /** Sleeps for growing durations while a client is blocked or one of {@code probes} is refused. */
+  private void measureTimeouts(List<ScriptClient> probes, int elapsedMillis, int limitMillis) {
+    long refusedCount = probes.stream().filter(ScriptClient::hasFailed).count();
+    long pendingCount = script.countBlockedClients() + refusedCount;
+    if (pendingCount == 0 || elapsedMillis >= limitMillis) {
+      return;
+    }
+    int totalMillis = Math.max(2 * TargetTimeouts.RESOLUTION_MILLIS, 2 * elapsedMillis);
+    script.addSleep(totalMillis - elapsedMillis);
+    List<ScriptClient> retries =
+        addUpdaters(refusedCount == 0 ? List.of() : transactions.drawSharedKeys(4, 4));
+    script.addInstruction(
+        () -> {
+          if (script.countBlockedClients()
+                  + retries.stream().filter(ScriptClient::hasFailed).count()
+              < pendingCount) {
+            round.timeouts.recordTimeout(totalMillis);
+          }
+          measureTimeouts(retries, totalMillis, limitMillis);
+        });
+  }
+
+  private List<ScriptClient> addUpdaters(List<String> updatedKeys) {
+    List<Integer> candidates = random.drawChance(85) ? listConnectedNodes() : listRunningNodes();
+    return updatedKeys.stream()
+        .map(
+            key ->
+                script.addClient(random.drawElement(candidates), transactions.createUpdater(key)))
+        .toList();
+  }
+
+  private void addReaders() {
+    listRunningNodes().forEach(each -> script.addClient(each, transactions.createReader(keys)));
+  }
+
+  /** Each transaction has one key, so that an unavailable shard blocks no other. */
+  private void addTraffic() {
+    if (listRunningNodes().isEmpty() || random.drawChance(15)) {
+      return;
+    }
+    if (random.drawChance(50)) {
+      addReaders();
+    }
+    List<String> updatedKeys = transactions.drawSharedKeys(0, 6);
+    addUpdaters(updatedKeys);
+    addKeyReaders(listRunningNodes(), updatedKeys);
+    round.addTask(random.drawElement(listRunningNodes()), 25);
+    if (random.drawChance(50)) {
+      round.finishBystanders();
+      addRivals(listConnectedNodes());
+    }
+  }
+
+  private void addKeyReaders(List<Integer> readerNodes, List<String> readKeys) {
+    for (int readerNode : readerNodes) {
+      readKeys.forEach(
+          key -> script.addClient(readerNode, transactions.createReader(List.of(key))));
+    }
+  }
+
+  /**
+   * A node may return while its links are still stalled, and so serve requests with its old state.
+   */
+  private void addRecovery(boolean kills) {
+    List<Action> linkEnds = new ArrayList<>();
+    boolean resets = random.drawChance(stoppedNodes.isEmpty() ? 50 : 75);
+    stalls.forEach(
+        link ->
+            linkEnds.add(
+                resets
+                    ? new Action.Reset(link.from(), link.to())
+                    : new Action.Heal(link.from(), link.to())));
+    boolean returnsFirst = !stalls.isEmpty() && random.drawChance(kills ? 40 : 70);
+    if (!returnsFirst) {
+      linkEnds.forEach(script::addAction);
+    }
+    stoppedNodes.forEach(
+        each -> script.addAction(kills ? new Action.Start(each) : new Action.Resume(each)));
+    if (!kills || returnsFirst) {
+      addKeyReaders(stoppedNodes, transactions.drawSharedKeys(6, 6));
+    }
+    if (returnsFirst) {
+      addRivals(nodes);
+      linkEnds.forEach(script::addAction);
+    }
+  }
+}

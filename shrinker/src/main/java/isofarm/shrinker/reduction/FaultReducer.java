@@ -1,0 +1,282 @@
+package isofarm.shrinker.reduction;
+
+import isofarm.checker.Checker;
+import isofarm.execution.replay.Replay;
+import isofarm.history.finding.FaultContext;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.Observation;
+import isofarm.history.step.Step;
+import isofarm.shrinker.schedule.FaultCuts;
+import isofarm.shrinker.schedule.FaultEdits;
+import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Renaming;
+import isofarm.shrinker.schedule.Reordering;
+import isofarm.shrinker.schedule.Rewrites;
+import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.schedule.Unit;
+import isofarm.shrinker.schedule.UnitTree;
+import isofarm.shrinker.trial.BudgetExceededException;
+import isofarm.shrinker.trial.FailureMatcher;
+import isofarm.shrinker.trial.ReplayCost;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Reduces a finding whose history has faults. Each replay starts every node and waits for the
+ * target's timeouts, so this search minimizes their number and not their length. It is
+ * probabilistic delta debugging (Wang et al., FSE 2021): each unit has a probability of being
+ * needed, each replay removes the set with the highest expected gain, and a miss raises that set's
+ * probabilities.
+ */
+public final class FaultReducer {
+  /** Above this probability a unit is kept. A miss of a single removal gives 1. */
+  private static final double SETTLED_PROBABILITY = 0.9;
+
+  /** Allows 150 replays at effort 0. */
+  private static final long FIRST_BUDGET = 150 * ReplayCost.STATEMENTS_PER_START;
+
+  /** From this size on, any anomaly is a hit, as it will be in the check of 1-minimality. */
+  private static final int SMALL_OPERATION_COUNT = 10;
+
+  /** A candidate without a sleep can hit by chance. */
+  private static final int SLEEP_REMOVAL_HIT_COUNT = 3;
+
+  /**
+   * A class of units, with the expected number of them that a failure needs, and the highest
+   * probability for one.
+   */
+  private enum Prior {
+    FAULT(2.5, 0.6),
+    SLEEP(1, 0.5),
+    TASK(0.6, 0.3),
+    WRITER(0.7, 0.15),
+    READER(0.2, 0.05),
+    WRITE(0.6, 0.15),
+    READ(0.1, 0.03);
+
+    private final double expectedCount;
+    private final double highestProbability;
+
+    Prior(double expectedCount, double highestProbability) {
+      this.expectedCount = expectedCount;
+      this.highestProbability = highestProbability;
+    }
+  }
+
+  private final SearchContext context;
+  private final Consumer<Recording> gainListener;
+  private final LongSet triedHashes = new LongOpenHashSet();
+  private Recording current;
+
+  public FaultReducer(SearchContext context, Recording start, Consumer<Recording> gainListener) {
+    this.context = context;
+    this.gainListener = gainListener;
+    current = start;
+  }
+
+  /** Returns nothing if no cut reproduces. Stops early at a recording that has no fault. */
+  public Optional<Recording> reduceFinding() throws InterruptedException {
+    if (!adoptFirstCut()) {
+      return Optional.empty();
+    }
+    context.runner().setBudget(FIRST_BUDGET * context.getEffortFactor(), 0);
+    try {
+      removeUnits(
+          roots -> {
+            List<Unit> outages = FaultCuts.listOutages(current.schedule(), roots);
+            return outages.size() > 1 ? outages.stream() : Stream.empty();
+          });
+      removeUnits(
+          roots ->
+              roots.stream()
+                  .flatMap(root -> root.isCited() ? root.children().stream() : Stream.of(root)));
+      removeUnits(
+          roots ->
+              roots.stream()
+                  .filter(root -> !root.isCited() && root.children().size() > 1)
+                  .flatMap(root -> root.children().stream()));
+      removeCitedUnits();
+      // Whatever these edits leave is part of the cause.
+      for (UnaryOperator<Schedule> edit :
+          List.<UnaryOperator<Schedule>>of(
+              Rewrites::removeRaces,
+              schedule -> Rewrites.removeYields(schedule, session -> true),
+              FaultEdits::replaceDeletes,
+              schedule ->
+                  Renaming.renameValues(
+                      schedule, write -> write.second().length() > FaultContext.LONG_VALUE_SIZE),
+              FaultEdits::replaceResets)) {
+        adoptCandidate(edit.apply(current.schedule()), 1);
+      }
+    } catch (BudgetExceededException e) {
+      // The check of 1-minimality continues from here.
+    } finally {
+      context.runner().clearBudget();
+    }
+    return Optional.of(current);
+  }
+
+  /** Returns the recording with few nodes and short names, as far as it still fails. */
+  public Recording simplifyRecording() throws InterruptedException {
+    boolean isMerged = true;
+    while (isMerged) {
+      isMerged = false;
+      for (Schedule merged : FaultEdits.listNodeMerges(current.schedule())) {
+        isMerged = isMerged || adoptCandidate(merged, 2);
+      }
+    }
+    Schedule renamed =
+        Renaming.renameValues(
+            Reordering.renumberSessions(current.schedule()),
+            write -> write.second().length() <= FaultContext.LONG_VALUE_SIZE);
+    if (!adoptCandidate(Renaming.renameKeys(renamed, key -> true), 2)) {
+      adoptCandidate(renamed, 1);
+    }
+    return current;
+  }
+
+  private boolean adoptFirstCut() throws InterruptedException {
+    List<Supplier<Schedule>> cuts =
+        new FaultCuts(current).listCuts((int) Math.pow(context.getEffortFactor(), 2));
+    for (int attempt = 0; attempt <= context.effort(); attempt++) {
+      triedHashes.clear();
+      for (Supplier<Schedule> cut : cuts) {
+        if (adoptCandidate(cut.get(), 1)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private void removeUnits(Function<List<Unit>, Stream<Unit>> selector)
+      throws InterruptedException {
+    Map<Integer, Double> probabilitiesById = new HashMap<>();
+    while (current.schedule().hasFault()) {
+      Schedule schedule = current.schedule();
+      List<Unit> units =
+          selector.apply(UnitTree.listRoots(current)).filter(unit -> !unit.isCited()).toList();
+      Map<Prior, Long> counts =
+          units.stream().collect(Collectors.groupingBy(this::classifyUnit, Collectors.counting()));
+      ToDoubleFunction<Unit> getProbability =
+          unit -> {
+            Prior prior = classifyUnit(unit);
+            return probabilitiesById.computeIfAbsent(
+                schedule.getId(unit.getFirstIndex()),
+                id ->
+                    Math.min(
+                        prior.highestProbability,
+                        prior.expectedCount / counts.getOrDefault(prior, 1L)));
+          };
+      List<Unit> removed = new ArrayList<>();
+      double hitProbability = 1;
+      for (Unit unit : units.stream().sorted(Comparator.comparingDouble(getProbability)).toList()) {
+        double probability = getProbability.applyAsDouble(unit);
+        if (probability < SETTLED_PROBABILITY
+            && (removed.size() + 1) * (1 - probability) > removed.size()) {
+          removed.add(unit);
+          hitProbability *= 1 - probability;
+        }
+      }
+      if (removed.isEmpty()) {
+        return;
+      }
+      boolean removesSleep = removed.stream().anyMatch(unit -> classifyUnit(unit) == Prior.SLEEP);
+      if (!adoptCandidate(
+          schedule.removeUnits(removed), removesSleep ? SLEEP_REMOVAL_HIT_COUNT : 1)) {
+        for (Unit unit : removed) {
+          probabilitiesById.put(
+              schedule.getId(unit.getFirstIndex()),
+              getProbability.applyAsDouble(unit) / (1 - hitProbability));
+        }
+      }
+    }
+  }
+
+  private Prior classifyUnit(Unit unit) {
+    Step first = current.schedule().getStep(unit.getFirstIndex());
+    return switch (unit.kind()) {
+      case FAULT -> first.action().startsFault() ? Prior.FAULT : Prior.READER;
+      case BACKGROUND -> first.isRequest() ? Prior.TASK : Prior.SLEEP;
+      case TRANSACTION ->
+          unit.children().stream().anyMatch(Unit::changesState) ? Prior.WRITER : Prior.READER;
+      case OPERATION -> unit.changesState() ? Prior.WRITE : Prior.READ;
+    };
+  }
+
+  /** Replays only the removals after which the recorded replies still show an anomaly. */
+  private void removeCitedUnits() throws InterruptedException {
+    for (Unit unit : UnitTree.listUnits(current)) {
+      Schedule candidate = current.schedule().removeUnits(List.of(unit));
+      if (unit.isCited()
+          && current.schedule().hasFault()
+          && Checker.checkSteps(candidate.getSteps(), context.model()).anomalies().stream()
+              .anyMatch(anomaly -> !anomaly.anomaly().equals("garbage-read"))
+          && adoptCandidate(candidate, 1)) {
+        removeUnits(
+            roots ->
+                roots.stream()
+                    .flatMap(root -> root.isCited() ? root.children().stream() : Stream.of(root)));
+        removeCitedUnits();
+        return;
+      }
+    }
+  }
+
+  /** Adopts {@code edited} if it is new and fails {@code hitCount} times in a row. */
+  private boolean adoptCandidate(Schedule edited, int hitCount) throws InterruptedException {
+    Schedule candidate = FaultEdits.mergeSleeps(edited);
+    if (!triedHashes.add(candidate.hashActions())) {
+      return false;
+    }
+    Optional<Recording> hit = Optional.of(current);
+    for (int count = 0; count < hitCount && hit.isPresent(); count++) {
+      hit = matchReplay(candidate, context.runner().collectFreshReplays(candidate, 1).get(0));
+    }
+    hit.ifPresent(
+        recording -> {
+          current = recording;
+          triedHashes.add(recording.schedule().hashActions());
+          gainListener.accept(recording);
+        });
+    return hit.isPresent();
+  }
+
+  /**
+   * Which transactions prove a lost write depends on the reads that remain, so its key identifies
+   * it.
+   */
+  private Optional<Recording> matchReplay(Schedule candidate, Replay replay) {
+    boolean isSmall = current.toCounterexample().countOperations() <= SMALL_OPERATION_COUNT;
+    return new FailureMatcher(context.model(), current, FailureMatcher.Criterion.OWN_PROOF)
+        .matchReplay(candidate, replay)
+        .or(
+            () ->
+                new FailureMatcher(context.model(), current, FailureMatcher.Criterion.ANY)
+                    .matchReplay(candidate, replay)
+                    .filter(
+                        other ->
+                            other.failure() instanceof Anomaly
+                                && (isSmall
+                                    || !Collections.disjoint(
+                                        listCitedKeys(other), listCitedKeys(current)))));
+  }
+
+  private static List<String> listCitedKeys(Recording recording) {
+    return recording.failure().proof().listEvidence().stream().map(Observation::key).toList();
+  }
+}

@@ -1,0 +1,144 @@
+package isofarm.shrinker.schedule;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * The starts of a reduction for a history with faults. An <em>outage</em> is a maximal set of
+ * overlapping faults; a cut has all of an outage or none of it.
+ */
+public final class FaultCuts {
+  private final Schedule history;
+  private final List<Unit> roots;
+  private final List<Unit> outages;
+  private final Set<String> citedKeys = new HashSet<>();
+  private final List<Unit> anchors;
+
+  /** The first step of the proof's transactions, or the last step for a target failure. */
+  private final int windowStart;
+
+  public FaultCuts(Recording finding) {
+    history = finding.schedule();
+    roots = UnitTree.listRoots(finding);
+    outages = listOutages(history, roots);
+    finding.failure().proof().listEvidence().forEach(cited -> citedKeys.add(cited.key()));
+    anchors = roots.stream().filter(Unit::isCited).toList();
+    windowStart =
+        anchors.stream().mapToInt(Unit::getFirstIndex).min().orElse(history.countSteps() - 1);
+  }
+
+  /**
+   * Merges the overlapping faults among {@code roots}. A fault without a recovery lasts until the
+   * end.
+   */
+  public static List<Unit> listOutages(Schedule schedule, List<Unit> roots) {
+    List<Unit> outages = new ArrayList<>();
+    int endIndex = -1;
+    for (Unit root : roots) {
+      if (schedule.getStep(root.getFirstIndex()).action().startsFault()) {
+        if (root.getFirstIndex() > endIndex) {
+          outages.add(new Unit(Unit.Kind.FAULT, new IntArrayList(), false, true, false, List.of()));
+        }
+        IntList indexes = outages.get(outages.size() - 1).stepIndexes();
+        indexes.addAll(root.stepIndexes());
+        indexes.sort(null);
+        endIndex =
+            Math.max(
+                endIndex,
+                root.stepIndexes().size() == 1 ? schedule.countSteps() : root.getLastIndex());
+      }
+    }
+    return outages;
+  }
+
+  /**
+   * Returns the cuts, cheapest first.
+   *
+   * @param earlierOutageLimit how many outages before the proof's transactions a cut may have
+   */
+  public List<Supplier<Schedule>> listCuts(int earlierOutageLimit) {
+    int earlierCount =
+        (int)
+            Math.min(
+                outages.size() - 1,
+                outages.stream().filter(outage -> outage.getLastIndex() < windowStart).count());
+    List<Supplier<Schedule>> cuts = new ArrayList<>();
+    if (!anchors.isEmpty()) {
+      Unit last = outages.get(outages.size() - 1);
+      Predicate<Unit> isNear =
+          outage -> outage.equals(last) || outage.equals(outages.get(earlierCount));
+      int firstWriteIndex =
+          roots.stream()
+              .filter(this::writesCitedKey)
+              .mapToInt(Unit::getFirstIndex)
+              .min()
+              .orElse(windowStart);
+      cuts.add(() -> cutSparsely(isNear, earlierCount));
+      cuts.add(
+          () ->
+              cutSparsely(
+                  isNear.or(outage -> outage.getLastIndex() > firstWriteIndex), earlierCount));
+    }
+    for (int count = 0; count <= earlierOutageLimit; count = 3 * count + 1) {
+      int firstOutage = Math.max(0, earlierCount - count);
+      cuts.add(() -> cutDensely(firstOutage));
+    }
+    return cuts;
+  }
+
+  /** Keeps the writers of the cited keys, and the background steps around the kept outages. */
+  private Schedule cutSparsely(Predicate<Unit> isKeptOutage, int firstOutage) {
+    List<Unit> keptOutages = outages.stream().filter(isKeptOutage).toList();
+    int startIndex = findSegmentStart(Math.min(firstOutage, outages.indexOf(keptOutages.get(0))));
+    Predicate<Unit> isInDroppedOutage =
+        root ->
+            outages.stream()
+                .filter(isKeptOutage.negate())
+                .anyMatch(
+                    outage ->
+                        outage.getFirstIndex() < root.getFirstIndex()
+                            && root.getFirstIndex() < outage.getLastIndex());
+    return selectUnits(
+        keptOutages,
+        root ->
+            root.kind() == Unit.Kind.BACKGROUND
+                && root.getFirstIndex() >= startIndex
+                && !isInDroppedOutage.test(root));
+  }
+
+  /** Keeps all traffic after the outage that precedes outage {@code firstOutage}. */
+  private Schedule cutDensely(int firstOutage) {
+    int startIndex = findSegmentStart(firstOutage);
+    return selectUnits(List.of(), root -> root.getFirstIndex() >= startIndex);
+  }
+
+  private int findSegmentStart(int outageIndex) {
+    return outageIndex == 0 ? 0 : outages.get(outageIndex - 1).getLastIndex() + 1;
+  }
+
+  private Schedule selectUnits(List<Unit> keptOutages, Predicate<Unit> isKept) {
+    BitSet indexes = new BitSet();
+    Stream.concat(
+            keptOutages.stream(),
+            roots.stream().filter(isKept.or(Unit::isCited).or(this::writesCitedKey)))
+        .forEach(unit -> unit.stepIndexes().intStream().forEach(indexes::set));
+    return history.selectWithSetUp(indexes);
+  }
+
+  private boolean writesCitedKey(Unit root) {
+    return root.children().stream()
+        .anyMatch(
+            child ->
+                child.changesState()
+                    && citedKeys.contains(
+                        history.getStep(child.getFirstIndex()).request().first()));
+  }
+}

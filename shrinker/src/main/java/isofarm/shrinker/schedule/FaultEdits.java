@@ -1,0 +1,111 @@
+package isofarm.shrinker.schedule;
+
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.StepJson;
+import isofarm.history.step.Verb;
+import java.util.List;
+import java.util.PrimitiveIterator;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/** Edits of the nodes, faults and sleeps of a schedule. */
+public final class FaultEdits {
+  private FaultEdits() {}
+
+  /** Returns the schedules in which the sessions of one node have joined those of another. */
+  public static List<Schedule> listNodeMerges(Schedule schedule) {
+    List<Integer> nodes = listSessionNodes(schedule.getSteps());
+    return nodes.stream()
+        .flatMap(
+            to ->
+                nodes.stream()
+                    .filter(from -> !from.equals(to))
+                    .map(
+                        from ->
+                            mapActions(
+                                schedule,
+                                action ->
+                                    action.equals(new Action.Connect(from))
+                                        ? new Action.Connect(to)
+                                        : action)))
+        .toList();
+  }
+
+  /** Returns the nodes that receive a request, ascending. */
+  static List<Integer> listSessionNodes(List<Step> steps) {
+    int[] nodes = StepJson.findSessionNodes(steps);
+    return IntStream.range(0, nodes.length)
+        .filter(index -> steps.get(index).isRequest())
+        .map(index -> nodes[index])
+        .distinct()
+        .sorted()
+        .boxed()
+        .toList();
+  }
+
+  /**
+   * Joins adjacent sleeps, so that no removal leaves a duration close to a timeout of the target.
+   */
+  public static Schedule mergeSleeps(Schedule schedule) {
+    Schedule.Builder builder = schedule.createBuilder();
+    int millis = 0;
+    for (int index = 0; index < schedule.countSteps(); index++) {
+      if (!(schedule.getStep(index).action() instanceof Action.Sleep sleep)) {
+        builder.copyStep(index);
+        millis = 0;
+        continue;
+      }
+      millis += sleep.millis();
+      if (index + 1 == schedule.countSteps()
+          || !(schedule.getStep(index + 1).action() instanceof Action.Sleep)) {
+        builder.replaceStep(index, new Step(0, new Action.Sleep(millis), Reply.OK, 0));
+      }
+    }
+    return builder.build();
+  }
+
+  /** Triples each sleep and each timeout of a wait for recovery. */
+  public static Schedule lengthenWaits(Schedule schedule) {
+    return mapActions(
+        schedule,
+        action -> {
+          if (action instanceof Action.AwaitRecovery await) {
+            return new Action.AwaitRecovery(await.node(), 3 * await.timeoutMillis());
+          }
+          return action instanceof Action.Sleep sleep
+              ? new Action.Sleep(3 * sleep.millis())
+              : action;
+        });
+  }
+
+  /** Delivers the stalled messages instead of discarding them. */
+  public static Schedule replaceResets(Schedule schedule) {
+    return mapActions(
+        schedule,
+        action ->
+            action instanceof Action.Reset reset
+                ? new Action.Heal(reset.from(), reset.to())
+                : action);
+  }
+
+  /** Replaces each delete with a write of a new value. */
+  public static Schedule replaceDeletes(Schedule schedule) {
+    PrimitiveIterator.OfInt numbers = IntStream.range(0, schedule.countSteps()).iterator();
+    return schedule.mapRequests(
+        request ->
+            request.verb() == Verb.DELETE
+                ? new Request(Verb.PUT, request.first(), "d" + numbers.nextInt())
+                : request);
+  }
+
+  private static Schedule mapActions(Schedule schedule, UnaryOperator<Action> mapping) {
+    return schedule.mapSteps(
+        step ->
+            step.isRequest() || schedule.isNodeMarker(step)
+                ? step
+                : new Step(step.session(), mapping.apply(step.action()), step.reply(), 0));
+  }
+}
