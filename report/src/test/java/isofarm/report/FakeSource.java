@@ -7,7 +7,7 @@ import isofarm.api.report.CampaignReport;
 import isofarm.api.report.CampaignSummary;
 import isofarm.api.report.CampaignTotals;
 import isofarm.api.report.CaseSummary;
-import isofarm.api.report.CaseVerdict;
+import isofarm.history.finding.CaseVerdict;
 import isofarm.api.report.FindingState;
 import isofarm.api.report.FindingSummary;
 import isofarm.api.report.FindingTimes;

@@ -1,5 +1,6 @@
 package isofarm.shrinker;
 
+import isofarm.history.finding.CaseVerdict;
 import static isofarm.shrinker.Scripts.LOST_UPDATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,7 +21,6 @@ import isofarm.shrinker.retest.ReplayReport.Outcome;
 import isofarm.shrinker.retest.ReplaySeries;
 import isofarm.shrinker.retest.Retest;
 import isofarm.shrinker.retest.RetestResult;
-import isofarm.shrinker.retest.RetestResult.Verdict;
 import isofarm.standin.engine.Bug;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,7 +53,7 @@ class RetestTest {
   void unchangedBuildStillFails() throws Exception {
     RetestResult result = Retest.retestCase(storedCase, oldBuild, oldBuild);
 
-    assertThat(result.verdict()).isEqualTo(Verdict.STILL_FAILING);
+    assertThat(result.verdict()).isEqualTo(CaseVerdict.STILL_FAILING);
     assertThat(result.stored()).isEqualTo(new ReplayCounts(1, 1));
   }
 
@@ -63,12 +63,12 @@ class RetestTest {
 
     RetestResult result = Retest.retestCase(storedCase, fixed, oldBuild);
 
-    assertThat(result.verdict()).isEqualTo(Verdict.FIXED);
+    assertThat(result.verdict()).isEqualTo(CaseVerdict.FIXED);
     assertThat(result.stored()).isEqualTo(new ReplayCounts(20, 0));
     assertThat(result.neighbors().runs()).isPositive();
-    assertThat(Retest.retestCase(storedCase, fixed, null).verdict()).isEqualTo(Verdict.ABSENT);
+    assertThat(Retest.retestCase(storedCase, fixed, null).verdict()).isEqualTo(CaseVerdict.ABSENT);
     assertThat(Retest.retestCase(storedCase, fixed, fixed).verdict())
-        .isEqualTo(Verdict.INCONCLUSIVE);
+        .isEqualTo(CaseVerdict.INCONCLUSIVE);
   }
 
   @Test
@@ -77,7 +77,7 @@ class RetestTest {
       Replayer intermittent = InMemoryBuild.withBugs(Bug.PROCESS_COIN_TOSS).setSeed(seed);
 
       assertThat(Retest.retestCase(storedCase, intermittent, oldBuild).verdict())
-          .isEqualTo(Verdict.STILL_FAILING);
+          .isEqualTo(CaseVerdict.STILL_FAILING);
     }
   }
 
@@ -93,7 +93,7 @@ class RetestTest {
 
     RetestResult result = Retest.retestCase(storedCase, partialFix, oldBuild);
 
-    assertThat(result.verdict()).isEqualTo(Verdict.STILL_FAILING);
+    assertThat(result.verdict()).isEqualTo(CaseVerdict.STILL_FAILING);
     assertThat(result.stored().hits()).isZero();
     assertThat(result.neighbors().hits()).isEqualTo(1);
   }
@@ -103,14 +103,14 @@ class RetestTest {
     assertThat(
             Retest.retestCase(storedCase, SynchronousReplayer.createDiverging(), oldBuild)
                 .verdict())
-        .isEqualTo(Verdict.INCONCLUSIVE);
+        .isEqualTo(CaseVerdict.INCONCLUSIVE);
   }
 
   @Test
   void crashingBuildIsInconclusive() throws Exception {
     assertThat(
             Retest.retestCase(storedCase, SynchronousReplayer.createCrashing(), oldBuild).verdict())
-        .isEqualTo(Verdict.INCONCLUSIVE);
+        .isEqualTo(CaseVerdict.INCONCLUSIVE);
   }
 
   static Stream<Arguments> listUnusableBuilds() {
@@ -156,7 +156,7 @@ class RetestTest {
             });
 
     assertThat(Retest.retestCase(storedCase, broken, oldBuild).verdict())
-        .isIn(Verdict.INCONCLUSIVE, Verdict.STILL_FAILING);
+        .isIn(CaseVerdict.INCONCLUSIVE, CaseVerdict.STILL_FAILING);
     assertThat(replayOnce(broken).outcome()).as(name).isNotEqualTo(Outcome.ABSENT);
   }
 
@@ -174,7 +174,7 @@ class RetestTest {
     for (int trial = 0; trial < 20; trial++) {
       RetestResult result = Retest.retestCase(storedCase, crashing, oldBuild);
 
-      assertThat(result.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+      assertThat(result.verdict()).isEqualTo(CaseVerdict.INCONCLUSIVE);
       assertThat(result.reproduction().failure()).isInstanceOf(TargetFailure.Crash.class);
     }
   }
@@ -226,7 +226,7 @@ class RetestTest {
     for (int seed = 0; seed < 20; seed++) {
       Replayer noisy = oldBuild.withoutBugs().setDrift(0.7).setSeed(seed);
 
-      assertThat(Retest.retestCase(storedCase, noisy, oldBuild).verdict()).isEqualTo(Verdict.FIXED);
+      assertThat(Retest.retestCase(storedCase, noisy, oldBuild).verdict()).isEqualTo(CaseVerdict.FIXED);
     }
   }
 

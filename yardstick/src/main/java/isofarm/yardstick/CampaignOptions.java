@@ -1,6 +1,6 @@
 package isofarm.yardstick;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+
 import isofarm.yardstick.server.EngineType;
 import isofarm.yardstick.server.Server;
 import java.io.File;
@@ -42,40 +42,41 @@ final class CampaignOptions {
   int commitThreshold = 275;
 
   String formatCampaign(Build build) {
-    return formatCampaign(build, drift);
-  }
-
-  String formatCampaign(Build build, double abortProbability) {
+    
     return "name: yardstick\nduration: %s\ndrain_timeout: %s\n".formatted(duration, drainTimeout)
         + switch (build.name()) {
           case Catalog.H2_WRITE_SKEW ->
               "target:\n  protocol: h2\nisolation: serializable\nmodel: serializable\n";
           case Catalog.ROCKSDB_BUG ->
-              formatJavaTarget(
-                  List.of("isofarm.rocksdb.ShimServer", "optimistic", "{port}", "{data_dir}"),
+              formatTarget(buildJavaCommand(List.of("isofarm.rocksdb.ShimServer", "optimistic", "{port}", "{data_dir}")),
                   "snapshot-isolation");
-          default -> formatServerTarget(build, abortProbability);
+          default -> formatTarget(buildServerCommand(build, drift), EngineType.parsePrefix(build.name()).getIsolation());
         };
   }
 
-  private String formatServerTarget(Build build, double abortProbability) {
+  /** Returns a command with the placeholders of a campaign file. */
+List<String> buildServerCommand(Build build, double abortProbability) {
     EngineType engine = EngineType.parsePrefix(build.name());
     var arguments =
         new ArrayList<>(List.of(Server.class.getName(), engine.getName(), "{port}", "{data_dir}"));
     arguments.add(Double.toString(abortProbability));
     arguments.add(Integer.toString(commitThreshold));
     arguments.addAll(build.bugNames());
-    return formatJavaTarget(arguments, engine.getIsolation());
+    return buildJavaCommand(arguments);
   }
 
-  private static String formatJavaTarget(List<String> arguments, String isolation) {
-    var command = JsonNodeFactory.instance.arrayNode();
+  private static List<String> buildJavaCommand(List<String> arguments) {
+    var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    JVM_OPTIONS.forEach(command::add);
+    command.addAll(JVM_OPTIONS);
     // Native libraries are extracted to the temporary directory, and a killed process leaves them.
-    command.add("-Djava.io.tmpdir={data_dir}").add("-cp").add(getAbsoluteClassPath());
-    arguments.forEach(command::add);
-    return "target:\n  command: %s\nisolation: %s\n".formatted(command, isolation);
+    command.addAll(List.of("-Djava.io.tmpdir={data_dir}", "-cp", getAbsoluteClassPath()));
+    command.addAll(arguments);
+    return command;
+  }
+
+  private static String formatTarget(List<String> command, String isolation) {
+    return "target:\n  command: %s\nisolation: %s\n".formatted(Score.MAPPER.valueToTree(command).toString(), isolation);
   }
 
   private static String getAbsoluteClassPath() {

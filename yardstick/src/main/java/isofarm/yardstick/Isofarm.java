@@ -9,8 +9,7 @@ import java.util.List;
 
 /** The isofarm launcher under test, used only through its documented commands. */
 record Isofarm(Path launcher) {
-  /** More than one, because an engine's timer can make a single replay miss. */
-  private static final int REPLAY_COUNT = 3;
+  
 
   /** Runs {@code campaignFile} and returns its report.json. */
   JsonNode runCampaign(Path campaignFile, Path reportDirectory)
@@ -24,25 +23,14 @@ record Isofarm(Path launcher) {
     return Score.MAPPER.readTree(reportFile.toFile());
   }
 
-  /**
-   * Returns whether most replays of {@code caseFile} fail on the target of {@code campaignFile}.
-   */
-  boolean reproducesCase(Path caseFile, Path campaignFile)
-      throws IOException, InterruptedException {
-    Path resultFile = Path.of(campaignFile + ".json");
-    runCommand(
-        resultFile,
-        "replay",
-        caseFile.toString(),
-        "--campaign=" + campaignFile,
-        "--runs=" + REPLAY_COUNT,
-        "--slots=1",
-        "--json");
+  /** Replays {@code caseFile} once on the server at {@code port}, and returns whether it failed. */
+  boolean reproducesCase(Path caseFile, int port, Path resultFile) throws IOException, InterruptedException {
+    runCommand(resultFile, "replay", caseFile.toString(), "--attach=" + port, "--json");
     JsonNode hits = Score.MAPPER.readTree(resultFile.toFile()).path("hits");
     if (!hits.isNumber()) {
       throw new IOException("isofarm replay printed no hit count; see " + resultFile + ".err");
     }
-    return 2 * hits.asInt() > REPLAY_COUNT;
+    return hits.asInt() > 0;
   }
 
   private void runCommand(Path outputFile, String... arguments)

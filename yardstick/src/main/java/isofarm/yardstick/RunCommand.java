@@ -103,14 +103,7 @@ final class RunCommand implements Callable<Integer> {
             .resolve(Score.findBestCase(report, group).required("file").asText());
     Path replayDirectory = Files.createDirectories(directory.resolve("attribution"));
     Attribution.Replayer replayer =
-        bugNames -> {
-          Path campaignFile =
-              Files.createTempFile(replayDirectory, group.required("id").asText() + ".", ".yaml");
-          Build subset = Build.combineBugs(build.engine(), bugNames);
-          Files.writeString(
-              campaignFile, campaignOptions.formatCampaign(subset, /* abortProbability= */ 0));
-          return new Isofarm(launcher).reproducesCase(caseFile, campaignFile);
-        };
+ new CaseReplayer(new Isofarm(launcher), campaignOptions, build.engine(), caseFile, group.required("anomaly").asText().equals("crash"), replayDirectory);
     return Score.Group.readGroup(
         report, group, Attribution.attributeCase(build.bugNames(), replayer));
   }

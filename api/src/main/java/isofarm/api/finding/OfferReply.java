@@ -10,12 +10,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * One decision for each offered fingerprint, in order.
  *
- * @param retryAfter the time after which to offer the {@code ASK_AGAIN} fingerprints again
+ 
  * @param knownGroups null if {@code knownGroupsVersion} equals that of the offer
  */
 public record OfferReply(
     List<Decision> decisions,
-    Duration retryAfter,
+    
     long knownGroupsVersion,
     @Nullable List<KnownGroup> knownGroups) {
   /** What the worker does with a sighting. */
@@ -23,7 +23,7 @@ public record OfferReply(
     UPLOAD,
     /** The sighting is sampled out. A finding with its fingerprint key is durable. */
     DUPLICATE,
-    /** No finding with this key is durable, but uploads are in progress, and may fail. */
+    /** No finding with this key is durable, but uploads are in progress, and may fail. The next offer repeats it. */
     ASK_AGAIN;
 
     @JsonValue

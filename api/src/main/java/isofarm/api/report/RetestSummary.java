@@ -1,5 +1,6 @@
 package isofarm.api.report;
 
+import isofarm.history.finding.CaseVerdict;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import isofarm.history.finding.ReplayCounts;

@@ -18,6 +18,8 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** Every run sights a common bug, while a rare bug with a long history appears repeatedly. */
 final class FloodScenario {
+  private static final long OFFER_INTERVAL_MILLIS = 400;
+
 
   private static final int COMMON_OPERATION_COUNT = 2_000;
   private static final int RARE_OPERATION_COUNT = 500_000;
@@ -90,7 +92,7 @@ final class FloodScenario {
       if (reply.decisions().get(0) != Decision.ASK_AGAIN) {
         return reply.decisions().get(0);
       }
-      Thread.sleep(reply.retryAfter().toMillis());
+      Thread.sleep(OFFER_INTERVAL_MILLIS);
     }
   }
 }

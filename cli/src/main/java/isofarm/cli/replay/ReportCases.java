@@ -2,7 +2,7 @@ package isofarm.cli.replay;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import isofarm.api.report.CaseVerdict;
+import isofarm.history.finding.CaseVerdict;
 import isofarm.base.InputFiles;
 import isofarm.base.InvalidInputException;
 import isofarm.base.Json;

@@ -1,5 +1,6 @@
 package isofarm.cli.replay;
 
+import isofarm.history.finding.CaseVerdict;
 import static isofarm.report.table.ControlCharacters.escapeLine;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -8,7 +9,6 @@ import isofarm.base.Json;
 import isofarm.cli.ExitCodes;
 import isofarm.history.finding.Case;
 import isofarm.shrinker.retest.RetestResult;
-import isofarm.shrinker.retest.RetestResult.Verdict;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -22,16 +22,16 @@ public record RetestOutput(String build, List<Entry> entries, int pendingCount, 
   public record Entry(Case retestedCase, RetestResult result) {}
 
   /** A group has the first of these that one of its cases has. */
-  private static final List<Verdict> PRECEDENCE =
-      List.of(Verdict.STILL_FAILING, Verdict.INCONCLUSIVE, Verdict.ABSENT, Verdict.FIXED);
+  private static final List<CaseVerdict> PRECEDENCE =
+      List.of(CaseVerdict.STILL_FAILING, CaseVerdict.INCONCLUSIVE, CaseVerdict.ABSENT, CaseVerdict.FIXED);
 
   public int getExitCode() {
-    Set<Verdict> verdicts = EnumSet.noneOf(Verdict.class);
+    Set<CaseVerdict> verdicts = EnumSet.noneOf(CaseVerdict.class);
     entries.forEach(entry -> verdicts.add(entry.result().verdict()));
     if (entries.stream().anyMatch(entry -> entry.result().reproduction() != null)) {
       return ExitCodes.ANOMALY;
     }
-    return verdicts.contains(Verdict.INCONCLUSIVE) || skippedCount > 0
+    return verdicts.contains(CaseVerdict.INCONCLUSIVE) || skippedCount > 0
         ? ExitCodes.INCONCLUSIVE
         : ExitCodes.NO_ANOMALY;
   }
@@ -98,22 +98,22 @@ public record RetestOutput(String build, List<Entry> entries, int pendingCount, 
             + entry.result().reason());
   }
 
-  private Map<String, Set<Verdict>> collectGroupVerdicts() {
-    Map<String, Set<Verdict>> groups = new LinkedHashMap<>();
+  private Map<String, Set<CaseVerdict>> collectGroupVerdicts() {
+    Map<String, Set<CaseVerdict>> groups = new LinkedHashMap<>();
     for (Entry entry : entries) {
       groups
-          .computeIfAbsent(entry.retestedCase().group(), group -> EnumSet.noneOf(Verdict.class))
+          .computeIfAbsent(entry.retestedCase().group(), group -> EnumSet.noneOf(CaseVerdict.class))
           .add(entry.result().verdict());
     }
     return groups;
   }
 
-  private static Verdict chooseVerdict(Set<Verdict> verdicts) {
+  private static CaseVerdict chooseVerdict(Set<CaseVerdict> verdicts) {
     return verdicts.stream().min(Comparator.comparingInt(PRECEDENCE::indexOf)).orElseThrow();
   }
 
-  private static boolean isSplit(Set<Verdict> verdicts) {
-    return verdicts.contains(Verdict.STILL_FAILING)
-        && (verdicts.contains(Verdict.FIXED) || verdicts.contains(Verdict.ABSENT));
+  private static boolean isSplit(Set<CaseVerdict> verdicts) {
+    return verdicts.contains(CaseVerdict.STILL_FAILING)
+        && (verdicts.contains(CaseVerdict.FIXED) || verdicts.contains(CaseVerdict.ABSENT));
   }
 }

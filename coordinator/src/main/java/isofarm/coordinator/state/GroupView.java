@@ -1,6 +1,6 @@
 package isofarm.coordinator.state;
 
-import isofarm.api.report.CaseVerdict;
+import isofarm.history.finding.CaseVerdict;
 import isofarm.api.report.GroupSummary;
 import isofarm.api.report.RetestSummary;
 import isofarm.api.work.TaskResult;

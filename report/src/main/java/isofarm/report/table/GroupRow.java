@@ -6,7 +6,7 @@ import isofarm.api.finding.ScheduleSize;
 import isofarm.api.report.BuildSummary;
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.CaseSummary;
-import isofarm.api.report.CaseVerdict;
+import isofarm.history.finding.CaseVerdict;
 import isofarm.api.report.GroupStatus;
 import isofarm.api.report.GroupSummary;
 import isofarm.api.report.RetestSummary;

@@ -3,7 +3,7 @@ package isofarm.report.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.api.report.CampaignReport;
-import isofarm.api.report.CaseVerdict;
+import isofarm.history.finding.CaseVerdict;
 import isofarm.api.report.GroupStatus;
 import isofarm.api.report.RetestSummary;
 import isofarm.api.report.TargetFailureSummary;

@@ -1,5 +1,6 @@
 package isofarm.shrinker.retest;
 
+import isofarm.history.finding.CaseVerdict;
 import isofarm.base.InconclusiveException;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Case;
@@ -9,7 +10,6 @@ import isofarm.history.finding.ReplayCounts;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
 import isofarm.history.run.ReplayMode;
-import isofarm.shrinker.retest.RetestResult.Verdict;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Reordering;
 import isofarm.shrinker.schedule.Schedule;
@@ -60,28 +60,28 @@ public final class Retest {
     Optional<Counterexample> reproduction = findOwnFailure(report);
     if (reproduction.isPresent()) {
       return createResult(
-          Verdict.STILL_FAILING, "the stored schedule gives the anomaly", reproduction.get());
+          CaseVerdict.STILL_FAILING, "the stored schedule gives the anomaly", reproduction.get());
     }
     if (!report.otherFailures().isEmpty()) {
       Counterexample other = report.otherFailures().get(0);
       return createResult(
-          Verdict.INCONCLUSIVE,
+          CaseVerdict.INCONCLUSIVE,
           "the new build shows another failure: " + other.failure().signature(),
           other);
     }
     if (report.doubt() != null) {
-      return createResult(Verdict.INCONCLUSIVE, report.doubt(), null);
+      return createResult(CaseVerdict.INCONCLUSIVE, report.doubt(), null);
     }
     Optional<Recording> neighbor =
         findFailingNeighbor(new TrialRunner(newBuild), series.getAbsenceTest().highRate());
     if (neighbor.isPresent()) {
       return createResult(
-          Verdict.STILL_FAILING,
+          CaseVerdict.STILL_FAILING,
           "a neighbor of the stored schedule gives the anomaly",
           neighbor.get().toCounterexample());
     }
     return control == null
-        ? createResult(Verdict.ABSENT, "absent on the new build; no control was replayed", null)
+        ? createResult(CaseVerdict.ABSENT, "absent on the new build; no control was replayed", null)
         : replayControl(control);
   }
 
@@ -90,12 +90,12 @@ public final class Retest {
       controlCounts = countReplays(createSeries(control).replayUntilDecided());
     } catch (InconclusiveException e) {
       return createResult(
-          Verdict.INCONCLUSIVE, "the control did not start: " + e.getMessage(), null);
+          CaseVerdict.INCONCLUSIVE, "the control did not start: " + e.getMessage(), null);
     }
     return controlCounts.hits() == 0
-        ? createResult(Verdict.INCONCLUSIVE, "the control did not reproduce the anomaly", null)
+        ? createResult(CaseVerdict.INCONCLUSIVE, "the control did not reproduce the anomaly", null)
         : createResult(
-            Verdict.FIXED, "absent on the new build and reproduced on the control", null);
+            CaseVerdict.FIXED, "absent on the new build and reproduced on the control", null);
   }
 
   private ReplaySeries createSeries(Replayer replayer) {
@@ -154,7 +154,7 @@ public final class Retest {
   }
 
   private RetestResult createResult(
-      Verdict verdict, String reason, @Nullable Counterexample reproduction) {
+      CaseVerdict verdict, String reason, @Nullable Counterexample reproduction) {
     return new RetestResult(
         verdict, reason, storedCounts, neighborCounts, controlCounts, reproduction);
   }

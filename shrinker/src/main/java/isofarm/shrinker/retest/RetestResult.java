@@ -1,5 +1,6 @@
 package isofarm.shrinker.retest;
 
+import isofarm.history.finding.CaseVerdict;
 import com.fasterxml.jackson.annotation.JsonValue;
 import isofarm.base.EnumNames;
 import isofarm.history.finding.Counterexample;
@@ -16,27 +17,11 @@ import org.jspecify.annotations.Nullable;
  * @param reproduction the new build's recording, if it still fails or shows another failure
  */
 public record RetestResult(
-    Verdict verdict,
+    CaseVerdict verdict,
     String reason,
     ReplayCounts stored,
     ReplayCounts neighbors,
     @Nullable ReplayCounts control,
     @Nullable Counterexample reproduction) {
-  /** What a retest shows about the new build. */
-  public enum Verdict {
-    /** The stored schedule or a neighbor gives the anomaly. */
-    STILL_FAILING,
-    /** The anomaly is absent on the new build and reproduced on the control. */
-    FIXED,
-    /** The anomaly is absent on the new build, and no control was given. */
-    ABSENT,
-    /** The build fails otherwise or is unusable, or the control did not reproduce the anomaly. */
-    INCONCLUSIVE;
-
-    @JsonValue
-    @Override
-    public String toString() {
-      return EnumNames.formatName(this);
-    }
-  }
+  
 }

@@ -1,10 +1,11 @@
-package isofarm.api.report;
+package isofarm.history.finding;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import isofarm.base.EnumNames;
 
 /** The result of replaying an earlier case on a new build. */
 public enum CaseVerdict {
+  /** The stored schedule or a neighbor fails. */
   STILL_FAILING,
   /** Absent on the new build, and reproduced on the control. */
   FIXED,
