@@ -1,5 +1,10 @@
 package isofarm.execution;
 
+import isofarm.history.step.Request;
+import java.util.WeakHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Verb;
 import isofarm.target.Driver;
@@ -25,6 +30,9 @@ final class TimeoutDetector implements QuiescenceDetector {
 
   private int currentStepIndex = -1;
 
+/** By session, the operations of its latest transaction. */
+private final Map<Session, List<Request>> operations = new WeakHashMap<>();
+
   TimeoutDetector(
       Driver driver, Sessions sessions, StatementSource source, AdaptiveTimeout timeout) {
     this.timeout = timeout;
@@ -38,6 +46,7 @@ final class TimeoutDetector implements QuiescenceDetector {
   public void awaitQuiescence(@Nullable Session released) throws InterruptedException {
     if (released != null) {
       currentStepIndex = released.stepIndex;
+recordRequest(released);
       awaitReleasedStatement(released);
     }
     if (mayHaveWokenWaiters()) {
@@ -134,9 +143,28 @@ final class TimeoutDetector implements QuiescenceDetector {
         : timeout.getTimeoutNanos(verb);
   }
 
-  private void recordLateReply(Session session) {
-    if (session.stepIndex > lastWakingStepIndex) {
-      timeout.recordSlowStatement();
+  private void recordRequest(Session session) {
+ List<Request> requests = operations.computeIfAbsent(session, unused -> new ArrayList<>());
+ if (session.request.verb() == Verb.BEGIN) {
+   requests.clear();
+ } else if (session.request.verb().isOperation()) {
+   requests.add(session.request);
+ }
+}
+
+private boolean sharesKeyWithOpenTransaction(Session waiter) {
+  return waiter.request.verb().isOperation() && operations.entrySet().stream()
+   .filter(entry -> entry.getKey() != waiter && entry.getKey().isActive())
+   .flatMap(entry -> entry.getValue().stream())
+   .anyMatch(held -> LockModel.haveCommonKey(waiter.request, held));
+}
+
+private void recordLateReply(Session session) {
+ if (session.stepIndex > lastWakingStepIndex) {
+  // Otherwise a target that releases locks early would keep the timeout at its maximum.
+  if (!sharesKeyWithOpenTransaction(session)) {
+  timeout.recordSlowStatement();
+  }
     } else if (lastWakingStepIndex == currentStepIndex) {
       timeout.recordBlockedStatement();
     } else if (!(session.reply instanceof Reply.Failure)) {

@@ -1,5 +1,7 @@
 package isofarm.search.feedback;
 
+import java.util.HashSet;
+import java.util.Set;
 import isofarm.history.finding.Fingerprint;
 import isofarm.history.proof.Edge;
 import isofarm.history.proof.Failure;
@@ -49,6 +51,9 @@ public final class Fingerprinter {
   private final RoundLog rounds;
   private final SortedSet<String> features = new TreeSet<>();
 
+/** The transactions of the proof, and concurrent ones that access its keys. */
+private final Set<Long> involvedIds = new HashSet<>();
+
   public Fingerprinter(List<Step> steps, Transactions transactions, RoundLog rounds) {
     this.steps = steps;
     this.rounds = rounds;
@@ -58,6 +63,7 @@ public final class Fingerprinter {
   /** Returns the fingerprint of {@code failure}. A target failure must end the steps. */
   public Fingerprint createFingerprint(Failure failure) {
     features.clear();
+involvedIds.clear();
     String key = failure instanceof TargetFailure ? failure.signature() : failure.anomaly();
     features.add("type:" + key);
     if (failure instanceof TargetFailure) {
@@ -65,11 +71,13 @@ public final class Fingerprinter {
     } else {
       addProof(failure.proof());
     }
-    return new Fingerprint(key, List.copyOf(features));
+    int stepCount = involvedIds.stream().mapToInt(id -> transactions.getTransaction(id).stepIndexes().size()).sum();
+return new Fingerprint(key, List.copyOf(features), stepCount);
   }
 
   private void addProof(Proof proof) {
-    List<Long> coreIds = proof.listCoreTransactions();
+    involvedIds.addAll(proof.listTransactions());
+List<Long> coreIds = proof.listCoreTransactions();
     // The last transaction is often a final read, which runs during a later round.
     features.addAll(rounds.listFeatures(coreIds.get(Math.max(0, coreIds.size() - 2)).intValue()));
     proof.cycle().forEach(this::addEdge);
@@ -123,7 +131,7 @@ public final class Fingerprinter {
   /** Describes two operations on {@code key}, of which the target ordered {@code source} first. */
   private void addConflict(Access source, Access destination, String key) {
     int lag = destination.measureLag(source) - source.measureLag(destination);
-    if (destination.transaction().id() > source.transaction().endIndex()) {
+    if (destination.transaction().id() > source.transaction().endIndex() && source.transaction().isCommitted()) {
       // Every correct target orders consecutive transactions this way.
       return;
     }
@@ -146,6 +154,7 @@ public final class Fingerprinter {
   private void addAccess(String scope, Access access, String key) {
     Statement statement = access.statement();
     features.add(scope + statement.request().verb());
+features.add(scope + "waited:" + steps.get(statement.stepIndex()).isBlocked());
     if (statement.request().verb().isWrite()) {
       addThresholds("value-bytes", statement.request().second().length(), FIRST_BYTE_THRESHOLD);
     } else if (statement.reply() instanceof Reply.Rows rows) {
@@ -187,6 +196,9 @@ public final class Fingerprinter {
       } else if (step.reply() instanceof Reply.Status point && Reply.isYield(point)) {
         features.add(point.text());
       }
+if (Reply.isAborted(step.reply())) {
+ features.add(step.isOperation() ? "aborted-operation" : "aborted-commit");
+}
     }
     int readCount = 0;
     for (Statement operation : transaction.operations()) {
@@ -213,6 +225,7 @@ public final class Fingerprinter {
       } else if (owner != null && !coreIds.contains((long) owner.id())) {
         commitCount += step.hasVerb(Verb.COMMIT) ? 1 : 0;
         if (step.isOperation() && keys.stream().anyMatch(step.request()::coversKey)) {
+involvedIds.add((long) owner.id());
           features.add(
               "third:" + owner.outcome() + (step.request().verb().isWrite() ? ":w" : ":r"));
         }

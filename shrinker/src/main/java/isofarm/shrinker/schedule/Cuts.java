@@ -1,5 +1,6 @@
 package isofarm.shrinker.schedule;
 
+import java.util.Collection;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Observation;
 import isofarm.history.proof.Proof;
@@ -37,6 +38,9 @@ public final class Cuts {
   private static final int WINDOW_GROWTH = 4;
 
   private static final int FIRST_WINDOW_EXTENSION = 64;
+
+/** Bounds the history of a key that the workload uses for long. */
+private static final int RECENT_WRITER_COUNT = 16;
 
   private final Schedule history;
   private final Transactions transactions;
@@ -84,11 +88,26 @@ public final class Cuts {
         () -> history.selectWithSetUp(collectAnchorSteps()),
         () -> cutSparsely(transaction -> false),
         () -> cutSparsely(writesInWindow()),
-        () -> cutSparsely(writesInWindow().or(isNeighbor())),
+        () -> cutSparsely(writesInWindow().or(isNeighbor(anchors))),
         () -> cutSparsely(sharesKey),
-        () -> cutSparsely(sharesKey.or(isNeighbor())),
-        () -> Rewrites.makeAbortsExplicit(cutSparsely(sharesKey)));
-  }
+        () -> cutSparsely(sharesKey.or(isNeighbor(anchors))),
+        () -> Rewrites.makeAbortsExplicit(cutSparsely(sharesKey)),
+ () -> Rewrites.makeAbortsExplicit(cutSparsely(isInKeyHistory())));
+}
+
+/**
+ * Selects the latest writers of the anchors' keys and ranges, aborted ones too, with their neighbors. A key can be damaged long before a read shows it.
+ */
+private Predicate<Transaction> isInKeyHistory() {
+  List<Request> accesses = anchors.stream().flatMap(Cuts::streamRequests).filter(this::coversCitedKey).distinct().toList();
+  Predicate<Request> isRelated = write -> write.verb().isWrite() && accesses.stream().anyMatch(access -> access.coversKey(write.first()));
+  List<Transaction> writers =
+      transactions.listTransactions().stream()
+          .filter(each -> each.id() <= windowEnd && streamRequests(each).anyMatch(isRelated))
+          .toList();
+  List<Transaction> recent = writers.subList(Math.max(0, writers.size() - RECENT_WRITER_COUNT), writers.size());
+  return isAnyOf(recent).or(isNeighbor(recent));
+}
 
   /** Returns sparse cuts that keep the number of commits: in the window, and since the start. */
   public List<Supplier<Schedule>> listFillerCuts() {
@@ -126,18 +145,24 @@ public final class Cuts {
     return overlapsWindow(0).and(each -> streamCommittedKeys(each).anyMatch(citedKeys::contains));
   }
 
-  /** Selects the last writing transaction to commit before each step of the anchors. */
-  private Predicate<Transaction> isNeighbor() {
-    BitSet anchorIndexes = collectAnchorSteps();
+  /** Selects the last writing transaction to commit before each step of the open {@code kept}. */
+  private Predicate<Transaction> isNeighbor(List<Transaction> kept) {
+    BitSet keptIndexes = new BitSet();
+    BitSet openIndexes = new BitSet();
+    openIndexes.set(Math.max(0, windowStart), Math.max(0, windowEnd));
+    for (Transaction transaction : kept) {
+      setIndexes(keptIndexes, transaction.stepIndexes());
+      openIndexes.set(transaction.id(), Math.min(transaction.endIndex(), history.countSteps()));
+    }
     Map<Integer, Transaction> lastByGap = new HashMap<>();
     transactions.listTransactions().stream()
-        .filter(overlapsWindow(0))
-        .filter(each -> each.endIndex() < windowEnd && commitsWrite(each))
-        .forEach(
-            each ->
-                lastByGap.merge(
-                    anchorIndexes.nextSetBit(each.endIndex() + 1), each, Cuts::chooseLater));
-    IntSet ids = IntOpenHashSet.toSet(lastByGap.values().stream().mapToInt(Transaction::id));
+        .filter(each -> each.endIndex() < windowEnd && openIndexes.get(each.endIndex()) && commitsWrite(each))
+        .forEach(each -> lastByGap.merge(keptIndexes.nextSetBit(each.endIndex() + 1), each, Cuts::chooseLater));
+    return isAnyOf(lastByGap.values());
+  }
+
+  private static Predicate<Transaction> isAnyOf(Collection<Transaction> selected) {
+    IntSet ids = IntOpenHashSet.toSet(selected.stream().mapToInt(Transaction::id));
     return transaction -> ids.contains(transaction.id());
   }
 
@@ -146,13 +171,13 @@ public final class Cuts {
   }
 
   private boolean accessesCitedKey(Transaction transaction) {
-    return streamRequests(transaction)
-        .anyMatch(
-            request -> {
-              String ceiling = citedKeys.ceiling(request.first());
-              return ceiling != null && request.coversKey(ceiling);
-            });
-  }
+    return streamRequests(transaction).anyMatch(this::coversCitedKey);
+}
+
+private boolean coversCitedKey(Request request) {
+ String ceiling = citedKeys.ceiling(request.first());
+ return ceiling != null && request.coversKey(ceiling);
+}
 
   private static Stream<Request> streamRequests(Transaction transaction) {
     return transaction.operations().stream().map(Statement::request);

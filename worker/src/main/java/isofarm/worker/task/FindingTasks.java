@@ -32,12 +32,9 @@ record FindingTasks(CoordinatorLink link, SlotInstances instances, Replayer repl
     Counterexample checkpoint = task.hasCheckpoint() ? downloadCheckpoint(task) : null;
     try (CheckpointSender sender = new CheckpointSender(link, task)) {
       Shrinker shrinker = createShrinker(sender);
-      return createResult(
-          task,
-          shrinker,
-          shrinker
-              .resumeReduction(finding, checkpoint, task.missCount())
-              .map(reduced -> new TaskResult.Reduced(reduced.counterexample(), reduced.cause())));
+      Optional<ReducedFinding> reduced = shrinker.resumeReduction(finding, checkpoint, task.missCount());
+reduced.ifPresent(each -> LOGGER.debug("{} has the cause {}", task.getJobId(), each.cause().key()));
+return createResult(task, shrinker, reduced.map(each -> new TaskResult.Reduced(each.counterexample(), each.cause())));
     }
   }
 
