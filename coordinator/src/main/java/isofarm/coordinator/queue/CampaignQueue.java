@@ -27,8 +27,9 @@ public final class CampaignQueue {
   private static final double HORIZON_MILLIS = 120_000;
 
   private static final List<Priority> FUZZING_ORDER = List.of(Priority.values());
-  private static final List<Priority> DRAINING_ORDER =
-      FUZZING_ORDER.stream()
+  /** The result of a retry can be required work, so retries would prolong a drain without bound. */
+private static final List<Priority> DRAINING_ORDER =
+      FUZZING_ORDER.stream().filter(priority -> priority != Priority.RETRY)
           .sorted(Comparator.comparing(priority -> !priority.isRequired()))
           .toList();
 
@@ -94,18 +95,17 @@ public final class CampaignQueue {
     if (!isFuzzing) {
       return slotCount;
     }
-    // On a few cores, one publication can cost several times the budget, so it must be saved first.
-    long reserveMillis =
-        priority == Priority.VARIANT && getUsage(priority).coreCount() == 0
-            ? computeCoreMillis(Priority.FIRST_CASE) / Math.max(1, progress.caseCount())
-            : 0;
-    if (computeCoreMillis(priority) + reserveMillis
-        > priority.getBudget() * slotCount * computeBudgetedMillis(priority)) {
+    if (computeUnspentMillis(priority) < 0) {
       return 0;
+    } else if (priority == Priority.FIRST_CASE) {
+      // Each preempted run costs another start.
+      return progress.caseCount() == 0 ? slotCount : Math.max(1, slotCount / 2);
     }
-    return priority == Priority.FIRST_CASE
-        ? slotCount
-        : (int) Math.ceil(BURST_FACTOR * priority.getBudget() * slotCount);
+    return (int) Math.ceil(BURST_FACTOR * priority.getBudget() * slotCount);
+  }
+
+  private double computeUnspentMillis(Priority priority) {
+    return priority.getBudget() * slotCount * computeBudgetedMillis(priority) - computeCoreMillis(priority);
   }
 
   int countLeasedCores() {
@@ -166,6 +166,11 @@ public final class CampaignQueue {
   private boolean mayStartFindingJob(Priority priority) {
     if (!isFuzzing) {
       return priority.isRequired() || countFindingCores(each -> !each.isRequired()) < slotCount / 4;
+    }
+    // On a few cores, one job on fresh instances can cost several budgets, so it is saved first.
+    if (priority.usesFreshInstances() && progress.caseCount() > 0
+        && computeUnspentMillis(priority) * progress.caseCount() < computeCoreMillis(Priority.FIRST_CASE)) {
+      return false;
     }
     return priority == Priority.FIRST_CASE
         ? countFindingCores(priority::equals) < Math.max(1, slotCount / 4)

@@ -39,6 +39,11 @@ public enum Priority {
     return budget;
   }
 
+  /** Returns whether a job on a finding costs dozens of starts. */
+  boolean usesFreshInstances() {
+    return this != NEW_FINGERPRINT && this != SAMPLE;
+  }
+
   /** Returns whether a drain waits for these jobs. Only such jobs preempt others. */
   public boolean isRequired() {
     return isRequired;

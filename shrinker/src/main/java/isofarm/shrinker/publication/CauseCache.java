@@ -1,5 +1,7 @@
 package isofarm.shrinker.publication;
 
+import java.util.HashSet;
+import java.util.Set;
 import isofarm.base.InconclusiveException;
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.Counterexample;
@@ -22,6 +24,7 @@ public final class CauseCache {
 
   private final Classifier classifier;
   private final Map<Long, Cause> causesByHash = new HashMap<>();
+private final Set<Long> uncheckedHashes = new HashSet<>();
 
   public CauseCache(Classifier classifier) {
     this.classifier = classifier;
@@ -39,16 +42,23 @@ public final class CauseCache {
         LOGGER.warn("the classification of {} failed", recording.failure().signature(), e);
         cause = CauseClassifier.guessCause(recording.toCounterexample());
       }
-      putCause(recording, cause);
+      causesByHash.put(recording.schedule().hashActions(), cause);
     }
     return cause;
   }
 
-  public void putCause(Recording recording, Cause cause) {
+  /** Adds the cause for which a job was started. Of many classifications, a wrong one looks new. */
+public void putCause(Recording recording, Cause cause) {
+uncheckedHashes.add(recording.schedule().hashActions());
     causesByHash.put(recording.schedule().hashActions(), cause);
   }
 
-  boolean haveSameCause(Recording first, Recording second) throws InterruptedException {
-    return first.equals(second) || findCause(first).key().equals(findCause(second).key());
+  /** A difference from a cause of {@link #putCause} is checked by classifying that again. */
+ boolean haveSameCause(Recording first, Recording second) throws InterruptedException {
+    if (first.equals(second) || findCause(first).key().equals(findCause(second).key())) {
+      return true;
+    }
+    long hash = second.schedule().hashActions();
+    return uncheckedHashes.remove(hash) && causesByHash.remove(hash) != null && haveSameCause(first, second);
   }
 }
