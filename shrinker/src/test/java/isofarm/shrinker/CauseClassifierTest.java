@@ -153,7 +153,7 @@ class CauseClassifierTest {
   }
 
   private static CauseClassifier createClassifier(InMemoryBuild build) {
-    return new CauseClassifier(build.getModel(), List.of("gc", "flush"));
+    return new CauseClassifier(build.getModel(), build.getIsolation(), build.startInstance().getInfo());
   }
 
   private static Cause classifyCase(Counterexample reduced, InMemoryBuild build, Replayer replayer)

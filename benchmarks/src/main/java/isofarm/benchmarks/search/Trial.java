@@ -98,7 +98,7 @@ final class Trial implements RunListener {
     Finding finding = new Finding(origin, firstCounterexample);
     ExecutorService thread = Executors.newSingleThreadExecutor();
     try (LocalTarget target = new LocalTarget(subject.openTarget(workDirectory), 1, 0)) {
-      Shrinker shrinker = target.createShrinker(campaign.model(), ShrinkListener.NONE);
+      Shrinker shrinker = target.createShrinker(origin, ShrinkListener.NONE);
       Callable<Boolean> shrink =
           () -> shrinker.shrinkFinding(finding.counterexample(), null).isPresent();
       Future<Boolean> future =

@@ -131,7 +131,7 @@ public final class CaseBenchmark implements Callable<Integer> {
       FindingFormat.writeFinding(findingDirectory.resolve(id + ".finding"), finding);
     }
     try (LocalTarget target = LocalTarget.openTemporary(origin.target(), slotCount, 0)) {
-      Shrinker shrinker = target.createShrinker(origin.model(), ShrinkListener.NONE);
+      Shrinker shrinker = target.createShrinker(origin, ShrinkListener.NONE);
       long startNanos = System.nanoTime();
       Optional<MinimalCase> result = shrinker.shrinkFinding(finding.counterexample(), null);
       double seconds = (System.nanoTime() - startNanos) / 1e9;

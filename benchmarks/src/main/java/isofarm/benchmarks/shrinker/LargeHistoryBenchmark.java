@@ -53,7 +53,7 @@ public final class LargeHistoryBenchmark implements Callable<Integer> {
     long startNanos = System.nanoTime();
     try (LocalTarget target =
         LocalTarget.openTemporary(TargetSpec.forCommand(build.buildCommand()), 1, spareCount)) {
-      Shrinker shrinker = target.createShrinker(finding.origin().model(), ShrinkListener.NONE);
+      Shrinker shrinker = target.createShrinker(finding.origin(), ShrinkListener.NONE);
       LabeledSchedule result =
           shrinker.shrinkFinding(finding.counterexample(), null).orElseThrow().schedule();
       printRow(

@@ -73,7 +73,7 @@ public final class ShrinkCommand implements Callable<Integer> {
     ShrinkDirectory directory = new ShrinkDirectory(outputDirectory, caseId);
     try (LocalTarget target = LocalTarget.openTemporary(campaign.target(), slots.count, 0)) {
       RunOrigin origin = stored.origin().withTarget(campaign.target(), target.readBuild());
-      Shrinker shrinker = target.createShrinker(origin.model(), createListener(directory, origin));
+      Shrinker shrinker = target.createShrinker(origin, createListener(directory, origin));
       Optional<MinimalCase> result;
       try {
         result = shrinker.shrinkFinding(stored.counterexample(), directory.readCheckpoint());

@@ -1,5 +1,6 @@
 package isofarm.cli.replay;
 
+import isofarm.history.finding.RunOrigin;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.TargetSpec;
 import isofarm.execution.replay.LocalReplayer;
@@ -54,10 +55,10 @@ public final class LocalTarget implements AutoCloseable {
     }
   }
 
-  public Shrinker createShrinker(ConsistencyModel model, ShrinkListener listener)
+  public Shrinker createShrinker(RunOrigin origin, ShrinkListener listener)
       throws InterruptedException {
     TargetInfo info = readInfo();
-    return new Shrinker(model, info, new CauseClassifier(model, info.tasks()), replayer, listener);
+    return new Shrinker(origin.model(), info, new CauseClassifier(origin.model(), origin.isolation(), info), replayer, listener);
   }
 
   @Override

@@ -1,5 +1,8 @@
 package isofarm.shrinker.cause;
 
+import java.util.stream.Stream;
+import isofarm.target.Feature;
+import isofarm.target.TargetInfo;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Request;
@@ -27,7 +30,8 @@ final class Analysis {
   private final Experiments experiments;
   private final Experiments freshExperiments;
   private final Effort effort;
-  private final List<String> tasks;
+  private final TargetInfo target;
+private final Request begin;
   private Occurrence current;
   private CandidateTest test;
   private double rate;
@@ -35,11 +39,12 @@ final class Analysis {
   private boolean needsUsedProcess;
 
   Analysis(
-      Occurrence recorded, Oracle oracle, Replayer replayer, Effort effort, List<String> tasks) {
+      Occurrence recorded, Oracle oracle, Replayer replayer, Effort effort, TargetInfo target, Request begin) {
     experiments = new Experiments(replayer, effort.mode(), oracle);
     freshExperiments = new Experiments(replayer, ReplayMode.FRESH, oracle);
     this.effort = effort;
-    this.tasks = tasks;
+    this.target = target;
+this.begin = begin;
     current = recorded;
     test = schedule -> experiments.findHit(schedule, 1);
   }
@@ -72,7 +77,7 @@ final class Analysis {
   private boolean minimizeOccurrence() throws InterruptedException {
     List<Step> recorded = getSteps();
     if (experiments.findHit(recorded, effort.hitCount()).isPresent()) {
-      current = Minimizer.minimizeStructure(current, test);
+      minimizeStructure(current);
       confirmMinimality();
     }
     if (isIntermittent() && !adoptReliableSchedule(List.of(recorded)) && mayNeedTimer(recorded)) {
@@ -82,13 +87,18 @@ final class Analysis {
       return false;
     }
     replaceReads();
-    if (mayTriggerTask() && insertTasks()) {
+replaceRollbacks();
+if (mayTriggerTask() && insertTasks()) {
       replaceReads();
     }
     return true;
   }
 
-  /** Repeats the candidates that missed, as often as the reproduction rate requires. */
+  private void minimizeStructure(Occurrence initial) throws InterruptedException {
+ current = new Minimizer(initial, test, begin).applyEdits(/* replacesReads= */ false);
+}
+
+/** Repeats the candidates that missed, as often as the reproduction rate requires. */
   private void confirmMinimality() throws InterruptedException {
     if (Minimizer.isLong(current)) {
       rate = 1; // Each repetition is expensive, and the result is a volume in any case.
@@ -101,7 +111,7 @@ final class Analysis {
       if (rate > 0) {
         int missLimit = effort.countSignificantMisses(rate);
         test = schedule -> experiments.findHit(schedule, missLimit);
-        current = Minimizer.minimizeStructure(current, test);
+        minimizeStructure(current);
       }
     } while (!current.equals(measured));
   }
@@ -109,7 +119,7 @@ final class Analysis {
   /** A short replay rarely meets a timer, on any process. */
   private boolean mayNeedTimer(List<Step> recorded) throws InterruptedException {
     return rate == 0
-        && !tasks.isEmpty()
+        && !target.tasks().isEmpty()
         && effort.mode() == ReplayMode.ACCELERATED
         && collectKinds(current).stream().noneMatch(kind -> kind.rank == Need.Rank.STATE)
         && freshExperiments.findHit(recorded, 1).isEmpty();
@@ -118,7 +128,7 @@ final class Analysis {
   /** Time can trigger a task, and so can filler that mostly precedes the core transactions. */
   private boolean mayTriggerTask() throws InterruptedException {
     Set<Kind> kinds = collectKinds(current);
-    return !tasks.isEmpty()
+    return !target.tasks().isEmpty()
         && (kinds.contains(Kind.SLEEP)
             || (kinds.contains(Kind.MANY_OPERATIONS)
                 && TaskInsertion.hasFiller(current)
@@ -136,7 +146,7 @@ final class Analysis {
           && reliableTest.testCandidate(schedule).isPresent()) {
         test = reliableTest;
         rate = 1;
-        current = Minimizer.minimizeStructure(hit.get(), test);
+        minimizeStructure(hit.get());
         return true;
       }
     }
@@ -144,7 +154,7 @@ final class Analysis {
   }
 
   private boolean insertTasks() throws InterruptedException {
-    return adoptReliableSchedule(TaskInsertion.listSchedules(current, tasks));
+    return adoptReliableSchedule(TaskInsertion.listSchedules(current, target.tasks()));
   }
 
   private void replaceReads() throws InterruptedException {
@@ -152,20 +162,31 @@ final class Analysis {
       return;
     }
     // Ranges are protected by other code than absent keys, so a phantom is a bug of its own.
-    Optional<List<Step>> preloaded = KeyEdits.preloadPhantoms(current);
+    Optional<List<Step>> preloaded = KeyEdits.preloadPhantoms(current, begin);
     boolean isPhantom = preloaded.isPresent() && !isHit(preloaded.get());
     Occurrence plain =
-        Minimizer.minimizeReads(
-            current,
-            schedule ->
-                test.testCandidate(schedule)
-                    .filter(hit -> !isPhantom || collectKinds(hit).contains(Kind.SCAN)));
+        new Minimizer(current, schedule -> test.testCandidate(schedule).filter(hit -> !isPhantom || collectKinds(hit).contains(Kind.SCAN)), begin).applyEdits(/* replacesReads= */ true);
     Set<Kind> lostKinds = collectKinds(current);
     lostKinds.removeAll(collectKinds(plain));
     areReadsMinimal = lostKinds.stream().noneMatch(Kind::isTrigger);
     if (areReadsMinimal) {
       current = plain;
     }
+  }
+
+  /** A rolled back insert often leaves the same tombstone as a delete. */
+  private void replaceRollbacks() throws InterruptedException {
+    Set<Kind> kinds = collectKinds(current);
+    if (kinds.remove(Kind.ABORT) && kinds.contains(Kind.SCAN) && target.features().contains(Feature.DELETE)) {
+      test.testCandidate(OperationEdits.replaceRollbacks(current, begin)).ifPresent(hit -> current = hit);
+    }
+  }
+
+  /** Returns whether an unrelated commit before the first step prevents the occurrence. */
+  private boolean dependsOnCommitCount() throws InterruptedException {
+    // A key at one end of the key space may be adjacent to a scanned range.
+    return !isHit(KeyEdits.preloadKeys(current.trace(), begin, Stream.of("0")))
+        && !isHit(KeyEdits.preloadKeys(current.trace(), begin, Stream.of("zzzzz")));
   }
 
   private Explanation createExplanation(boolean dependsOnKeys) throws InterruptedException {
@@ -180,7 +201,11 @@ final class Analysis {
       needs.add(new Need(Kind.USED_PROCESS));
     } else if (isIntermittent()) {
       needs.add(new Need(Kind.CHANCE));
-    } else if (dependsOnKeys) {
+    } else if (!Minimizer.isLong(current) && dependsOnCommitCount()) {
+  // Whichever steps set the count are necessary too, but differ between findings.
+  needs.removeIf(need -> need.kind() == Kind.MANY_OPERATIONS);
+  needs.add(new Need(Kind.MANY_OPERATIONS, "", "a particular number of earlier commits"));
+} else if (dependsOnKeys) {
       needs.add(
           new Need(
               findMissingPrefix(LONG_KEY_PADDING).isEmpty()
@@ -197,7 +222,7 @@ final class Analysis {
       index--;
     }
     SortedSet<String> names = new TreeSet<>(List.of(getSteps().get(index).request().first()));
-    for (String task : tasks) {
+    for (String task : target.tasks()) {
       ScheduleEditor editor = new ScheduleEditor(current.trace());
       editor.replaceRequest(index, new Request(Verb.MAINTAIN, task, ""));
       if (!names.contains(task)

@@ -39,8 +39,7 @@ final class Baseline {
           Phenomenon.UNVALIDATED_READ,
           "r1x w2x c2 c1");
 
-  private static final List<String> PLAIN_CYCLES =
-      List.of("r1x r2y w1y c1 w2x c2", "r1x r2y r3z w1y c1 w2z c2 w3x c3");
+  
 
   /** Every other run lacks x, since absent keys often take another path. */
   private static final List<String> PRELOADS = List.of("w9y w9z c9 ", "w9x w9y w9z c9 ");
@@ -51,71 +50,61 @@ final class Baseline {
   /** One wrong result on one of 1,000 workers would add groups. */
   private static final SequentialTest PROBE_TEST = new SequentialTest(0.5, 0.9, 0.01, 1e-5);
 
-  private record Probe(Phenomenon phenomenon, String notation, Request begin) {}
+  private final Request begin;
+private final Map<String, Boolean> resultsByProbe = new ConcurrentHashMap<>();
 
-  private final Map<Probe, Boolean> results = new ConcurrentHashMap<>();
+Baseline(Request begin) { this.begin = begin; }
 
-  /** Returns whether plain transactions that start with {@code begin} show {@code phenomenon}. */
-  boolean isUsual(Phenomenon phenomenon, Request begin, Replayer replayer)
-      throws InterruptedException {
+  /** Returns whether plain transactions show {@code phenomenon}. */
+  boolean isUsual(Phenomenon phenomenon, Replayer replayer) throws InterruptedException {
     String notation = PLAIN_SCHEDULES.get(phenomenon);
-    return notation != null && runProbe(new Probe(phenomenon, notation, begin), replayer);
+    return notation != null && runProbe(phenomenon, notation, replayer);
   }
 
   /** Returns the time from which on a commit is invisible to a transaction or conflicts with it. */
-  SnapshotTime findSnapshotTime(Request begin, Replayer replayer) throws InterruptedException {
-    if (runProbe(new Probe(Phenomenon.SNAPSHOT_READ, "b1 w2x c2 r1x c1", begin), replayer)
-        || !runProbe(
-            new Probe(Phenomenon.CONCURRENT_WRITES, "b1 w2x c2 w1x c1", begin), replayer)) {
+  SnapshotTime findSnapshotTime(Replayer replayer) throws InterruptedException {
+    if (runProbe(Phenomenon.SNAPSHOT_READ, "b1 w2x c2 r1x c1", replayer)
+        || !runProbe(Phenomenon.CONCURRENT_WRITES, "b1 w2x c2 w1x c1", replayer)) {
       return SnapshotTime.BEGIN;
     }
-    return runProbe(
-            new Probe(Phenomenon.READ_AFTER_SNAPSHOT, "w1x w1y w2x c1 r2y c2", begin), replayer)
+    return runProbe(Phenomenon.READ_AFTER_SNAPSHOT, "w1x w1y w2x c1 r2y c2", replayer)
         ? SnapshotTime.FIRST_REPLY
         : SnapshotTime.FIRST_REQUEST;
   }
 
   /** Returns whether write skews of two and of three transactions commit. */
-  boolean ignoresAntiDependencies(Request begin, Replayer replayer) throws InterruptedException {
-    for (String notation : PLAIN_CYCLES) {
-      if (!runProbe(new Probe(Phenomenon.CYCLE, notation, begin), replayer)) {
-        return false;
-      }
-    }
-    return true;
+  boolean ignoresAntiDependencies(Replayer replayer) throws InterruptedException {
+    return runProbe(Phenomenon.CYCLE, "r1x r2y w1y c1 w2x c2", replayer)
+        && runProbe(Phenomenon.CYCLE, "r1x r2y r3z w1y c1 w2z c2 w3x c3", replayer);
   }
 
-  private boolean runProbe(Probe probe, Replayer replayer) throws InterruptedException {
-    Boolean cached = results.get(probe);
-    if (cached != null) {
-      return cached;
+  private boolean runProbe(Phenomenon phenomenon, String notation, Replayer replayer) throws InterruptedException {
+    Boolean isUsual = resultsByProbe.get(phenomenon + notation);
+    if (isUsual == null) {
+      Oracle oracle = new PhenomenonDetector(SnapshotTime.BEGIN).createOracle(phenomenon);
+      // Each run has other keys, so that a bug which depends on keys does not look usual.
+      isUsual = new Experiments(replayer, ReplayMode.ACCELERATED, oracle)
+          .runSeries(PROBE_TEST, index -> buildSchedule(PRELOADS.get(index % PRELOADS.size()) + notation, index))
+          .isPresent();
+      resultsByProbe.put(phenomenon + notation, isUsual);
     }
-    Experiments experiments =
-        new Experiments(
-            replayer,
-            ReplayMode.ACCELERATED,
-            new PhenomenonDetector(SnapshotTime.BEGIN).createOracle(probe.phenomenon()));
-    boolean isUsual =
-        experiments.runSeries(PROBE_TEST, index -> buildSchedule(probe, index)).isPresent();
-    results.put(probe, isUsual);
     return isUsual;
   }
 
-  /** Each run has other keys, so that a bug which depends on keys does not look usual. */
-  private static List<Step> buildSchedule(Probe probe, int runIndex) {
+  /** Returns the steps of {@code notation}, with {@code keySuffix} after each key. */
+  List<Step> buildSchedule(String notation, int keySuffix) {
     List<Step> steps = new ArrayList<>();
     Set<Integer> sessions = new HashSet<>();
-    for (String word :
-        (PRELOADS.get(runIndex % PRELOADS.size()) + probe.notation()).split(" ", -1)) {
+    for (String word : notation.split(" ", -1)) {
       int session = word.charAt(1) - '0';
       if (sessions.add(session)) {
-        steps.add(new Step(session, probe.begin(), Reply.OK, 0));
+        steps.add(new Step(session, begin, Reply.OK, 0));
       }
       Verb verb = VERBS.get(word.charAt(0));
       if (verb == null) {
         continue; // A "b" only begins.
       }
-      String key = verb.isOperation() ? word.substring(2) + runIndex : "";
+      String key = verb.isOperation() ? word.substring(2) + keySuffix : "";
       String value = verb.isWrite() ? Integer.toString(steps.size()) : "";
       steps.add(new Step(session, new Request(verb, key, value), Reply.OK, 0));
     }

@@ -1,5 +1,8 @@
 package isofarm.shrinker.cause;
 
+import java.util.stream.IntStream;
+import isofarm.target.TargetInfo;
+import isofarm.config.IsolationLevel;
 import isofarm.config.ConsistencyModel;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Cause;
@@ -25,13 +28,16 @@ public final class CauseClassifier {
   private static final int PLAIN_TRANSACTION_COUNT = 10;
 
   private final ConsistencyModel model;
-  private final List<String> tasks;
-  private final Baseline baseline = new Baseline();
+  private final TargetInfo target;
+  private final Request begin;
+  private final Baseline baseline;
 
-  /** Creates a classifier for a build whose maintenance tasks are named {@code tasks}. */
-  public CauseClassifier(ConsistencyModel model, List<String> tasks) {
+  /** Creates a classifier for a build whose plain transactions run at {@code isolation}. */
+  public CauseClassifier(ConsistencyModel model, IsolationLevel isolation, TargetInfo target) {
     this.model = model;
-    this.tasks = List.copyOf(tasks);
+    this.target = target;
+    begin = new Request(Verb.BEGIN, isolation.toString(), "");
+    baseline = new Baseline(begin);
   }
 
   /** Returns a provisional cause, without a replay, for a finding that does not reproduce. */
@@ -44,7 +50,7 @@ public final class CauseClassifier {
       throws InterruptedException {
     Failure failure = reduced.failure();
     Trace trace = recordWithoutRandomAborts(reduced, replayer);
-    if (failure instanceof TargetFailure.Crash && failsUnderPlainLoad(failure, trace, replayer)) {
+    if (failure instanceof TargetFailure.Crash && failsUnderPlainLoad(failure, replayer)) {
       return CauseFormatter.formatCause(failure, List.of());
     }
     Optional<Cause> cause = classifyPhenomenon(failure, trace, replayer);
@@ -65,35 +71,15 @@ public final class CauseClassifier {
         .orElse(CauseFormatter.formatCause(failure, result.get().needs()));
   }
 
-  private static Optional<Request> findBegin(Trace trace) {
-    return trace.getSteps().stream()
-        .filter(step -> step.hasVerb(Verb.BEGIN))
-        .map(Step::request)
-        .findFirst();
-  }
+  
 
   /**
    * If any statement can crash the target by chance, every removal lowers the rate, and so every
    * step would seem needed.
    */
-  private boolean failsUnderPlainLoad(Failure failure, Trace trace, Replayer replayer)
-      throws InterruptedException {
-    Optional<Request> begin = findBegin(trace);
-    if (begin.isEmpty()) {
-      return false;
-    }
-    List<Step> steps = new ArrayList<>();
-    for (int index = 0; index < PLAIN_TRANSACTION_COUNT; index++) {
-      for (Request request :
-          List.of(
-              begin.get(),
-              new Request(Verb.GET, "k" + index, ""),
-              new Request(Verb.PUT, "k" + index, "1"),
-              Request.COMMIT)) {
-        steps.add(new Step(1, request, Reply.OK, 0));
-      }
-    }
-    return new Experiments(replayer, ReplayMode.ACCELERATED, Oracle.forFailure(failure, model))
+  private boolean failsUnderPlainLoad(Failure failure, Replayer replayer) throws InterruptedException {
+ List<Step> steps = IntStream.range(0, PLAIN_TRANSACTION_COUNT).boxed().flatMap(index -> baseline.buildSchedule("r1k w1k c1", index).stream()).toList();
+ return new Experiments(replayer, ReplayMode.ACCELERATED, Oracle.forFailure(failure, model))
         .findHit(steps, 1)
         .isPresent();
   }
@@ -115,13 +101,12 @@ public final class CauseClassifier {
   /** Classifies the first phenomenon in {@code trace} that the build usually prevents. */
   private Optional<Cause> classifyPhenomenon(Failure failure, Trace trace, Replayer replayer)
       throws InterruptedException {
-    Optional<Request> begin = findBegin(trace);
-    if (!(failure instanceof Anomaly) || begin.isEmpty()) {
+    if (!(failure instanceof Anomaly)) {
       return Optional.empty();
     }
     PhenomenonDetector detector =
-        new PhenomenonDetector(baseline.findSnapshotTime(begin.get(), replayer));
-    DeviationFinder finder = new DeviationFinder(model, baseline, detector, begin.get(), replayer);
+        new PhenomenonDetector(baseline.findSnapshotTime(replayer));
+    DeviationFinder finder = new DeviationFinder(model, baseline, detector, replayer);
     Optional<Deviation> first = finder.findDeviation(trace);
     return first.isEmpty() ? Optional.empty() : Optional.of(explainDeviation(first.get(), finder));
   }
@@ -130,7 +115,7 @@ public final class CauseClassifier {
       throws InterruptedException {
     Phenomenon phenomenon = first.phenomenon();
     if (phenomenon == Phenomenon.CYCLE
-        && baseline.ignoresAntiDependencies(finder.begin(), finder.replayer())) {
+        && baseline.ignoresAntiDependencies( finder.replayer())) {
       return CauseFormatter.formatUnprotectedReads(first.occurrence());
     }
     Optional<Explanation> analyzed = analyzeDeviation(first, finder);
@@ -147,13 +132,16 @@ public final class CauseClassifier {
           basic.isPresent() && visited.add(basic.get().phenomenon())
               ? analyzeDeviation(basic.get(), finder).filter(result::sharesTrigger)
               : Optional.empty();
-      if (analyzed.isEmpty()) {
-        return CauseFormatter.formatCause(phenomenon, result, first.occurrence());
-      }
+      if (analyzed.isEmpty()) { break; }
       phenomenon = basic.orElseThrow().phenomenon();
       result = analyzed.get();
-    }
-  }
+ }
+ Optional<Deviation> damage = result.mayFollowDamage() ? finder.findEarlierDamage(result.occurrence(), begin) : Optional.empty();
+ analyzed = damage.isPresent() ? analyzeDeviation(damage.get(), finder).filter(result::followsFrom) : Optional.empty();
+ return analyzed.isPresent()
+   ? CauseFormatter.formatCause(damage.orElseThrow().phenomenon(), analyzed.get(), first.occurrence())
+   : CauseFormatter.formatCause(phenomenon, result, first.occurrence());
+ }
 
   private Optional<Explanation> analyzeDeviation(Deviation deviation, DeviationFinder finder)
       throws InterruptedException {
@@ -169,7 +157,7 @@ public final class CauseClassifier {
       throws InterruptedException {
     for (Effort effort : List.of(firstEffort, Effort.FRESH_PROCESSES)) {
       Optional<Explanation> result =
-          new Analysis(recorded, oracle, replayer, effort, tasks).findNeeds();
+          new Analysis(recorded, oracle, replayer, effort, target, begin).findNeeds();
       if (result.isPresent()) {
         return result;
       }

@@ -1,5 +1,6 @@
 package isofarm.shrinker.cause;
 
+import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
@@ -29,7 +30,7 @@ record Complexity(Occurrence occurrence) {
       countSteps(step -> step.isOperation() && !step.hasVerb(Verb.GET) && !step.hasVerb(Verb.PUT))
           + countSteps(step -> step.isOperation() && OperationEdits.hasLongValue(step.request()))
           + countTransactions(transaction -> !transaction.isCommitted())
-          + countIndexes(trace::hasAmbiguousValue)
+          + countIndexes(trace::hasAmbiguousValue) + countSteps(TransactionMode::hasOptions) + countSteps(step -> TransactionMode.findOwnModel(step) != null)
           + countTransactions(trace::reusesSession),
       countSteps(Step::isOperation) - countIndexes(trace::hasPrivateKey),
       trace.listTransactions().stream()

@@ -1,5 +1,7 @@
 package isofarm.shrinker.cause;
 
+import isofarm.history.step.Verb;
+import isofarm.history.step.Step;
 import isofarm.config.ConsistencyModel;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.run.ReplayMode;
@@ -12,14 +14,13 @@ import java.util.stream.Stream;
 
 /**
  * Finds the point at which a trace leaves the rules that its build usually follows.
- *
- * @param begin the BEGIN request for probes
+ 
  */
 record DeviationFinder(
     ConsistencyModel model,
     Baseline baseline,
     PhenomenonDetector detector,
-    Request begin,
+    
     Replayer replayer) {
   /** Drift of 10% hides a graft's phenomenon in one of 1,000 classifications. */
   private static final int GRAFT_ATTEMPT_COUNT = 3;
@@ -30,14 +31,7 @@ record DeviationFinder(
   /** Returns the earliest deviation of a statement, or else the first in declaration order. */
   Optional<Deviation> findDeviation(Trace trace) throws InterruptedException {
     List<Deviation> candidates =
-        Stream.of(Phenomenon.values())
-            .flatMap(
-                phenomenon ->
-                    detector
-                        .findOccurrence(phenomenon, trace)
-                        .map(each -> new Deviation(phenomenon, each))
-                        .stream())
-            .sorted(
+        streamOccurrences(trace, Phenomenon.values()).sorted(
                 Comparator.comparingInt(
                     each ->
                         each.phenomenon().isValidatedAtCommit()
@@ -63,6 +57,37 @@ record DeviationFinder(
   Optional<Deviation> generalizeDeviation(Deviation minimal) throws InterruptedException {
     Optional<Deviation> grafted = testGraft(minimal);
     return grafted.isPresent() ? grafted : findDeviation(minimal.occurrence().trace());
+  }
+
+  /**
+   * Returns the wrong read of a new transaction after the shortest prefix of {@code occurrence} that has one. Damaged data shows in many ways later on, but in one way at first.
+   */
+  Optional<Deviation> findEarlierDamage(Occurrence occurrence, Request begin) throws InterruptedException {
+    Experiments experiments = new Experiments(replayer, ReplayMode.ACCELERATED,
+        replay -> findObservedDamage(new Trace(replay.steps())).map(Deviation::occurrence));
+    for (List<Step> schedule : Grafts.listObservedPrefixes(occurrence.trace(), begin)) {
+      Optional<Occurrence> hit = experiments.findHit(schedule, GRAFT_ATTEMPT_COUNT);
+if (hit.isPresent()) {
+ // Otherwise the occurrence is that read already.
+ return findObservedDamage(hit.get().trace()).filter(unused -> findObservedDamage(occurrence.trace()).isEmpty() || getReaderId(hit.get()) != getReaderId(occurrence));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static int getReaderId(Occurrence occurrence) {
+ return occurrence.core().get(occurrence.core().size() - 1).transaction().id();
+}
+
+/** A read that waited for a lock may show a bug of its own. */
+  private Optional<Deviation> findObservedDamage(Trace trace) {
+    return streamOccurrences(trace, Phenomenon.DIRTY_READ, Phenomenon.CORRUPT_READ, Phenomenon.STALE_READ)
+        .filter(each -> each.occurrence().core().stream().allMatch(access -> access.verb().isWrite() || (access.verb() == Verb.GET && access.replyIndex() == access.stepIndex())))
+        .findFirst();
+  }
+
+  private Stream<Deviation> streamOccurrences(Trace trace, Phenomenon... phenomena) {
+    return Stream.of(phenomena).flatMap(phenomenon -> detector.findOccurrence(phenomenon, trace).map(each -> new Deviation(phenomenon, each)).stream());
   }
 
   private Optional<Deviation> testGraft(Deviation deviation) throws InterruptedException {
@@ -93,6 +118,6 @@ record DeviationFinder(
   }
 
   private boolean isPrevented(Phenomenon phenomenon) throws InterruptedException {
-    return !baseline.isUsual(phenomenon, begin, replayer);
+    return !baseline.isUsual(phenomenon, replayer);
   }
 }

@@ -1,5 +1,10 @@
 package isofarm.shrinker.cause;
 
+import isofarm.history.step.Reply;
+import java.util.stream.IntStream;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.ArrayList;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
@@ -17,6 +22,27 @@ record Grafts(Trace trace, Access write, Access peer) {
     return core.size() == 2
         ? new Grafts(occurrence.trace(), core.get(0), core.get(1)).chooseGraft(phenomenon)
         : Optional.empty();
+  }
+
+  /** Returns each prefix of {@code trace} that ends with a change, followed by a reader of its keys. */
+  static List<List<Step>> listObservedPrefixes(Trace trace, Request begin) {
+    List<List<Step>> schedules = new ArrayList<>();
+    Set<Request> reads = new LinkedHashSet<>();
+    for (int index = 0; index < trace.countSteps(); index++) {
+      Step step = trace.getStep(index);
+      boolean isWrite = step.isOperation() && step.request().verb().isWrite();
+      // After the first write alone, damage would be a bug without needs.
+      boolean isChange = !reads.isEmpty() && !step.hasVerb(Verb.BEGIN) && (isWrite || !step.isOperation() || step.reply() instanceof Reply.Failure);
+      if (isWrite) {
+        reads.add(new Request(Verb.GET, step.request().first(), ""));
+      }
+      if (isChange) {
+        ScheduleEditor editor = new ScheduleEditor(trace);
+        IntStream.range(index + 1, trace.countSteps()).forEach(editor::removeStep);
+        schedules.add(editor.insertTransaction(index, begin, reads).buildSchedule());
+      }
+    }
+    return schedules;
   }
 
   private Optional<Graft> chooseGraft(Phenomenon phenomenon) {
@@ -37,7 +63,8 @@ record Grafts(Trace trace, Access write, Access peer) {
   private Optional<Graft> replaceDelete() {
     return write.verb() == Verb.DELETE
         ? createGraft(
-            new ScheduleEditor(trace).replaceRequest(write.stepIndex(), createPut()),
+            new ScheduleEditor(trace).replaceRequest(write.stepIndex(), trace.createPut(peer.key()))
+ .insertBefore(write.stepIndex(), ScheduleEditor.createStep(write.transaction().session(), new Request(Verb.GET, write.key(), ""))),
             Phenomenon.STALE_READ)
         : Optional.empty();
   }
@@ -59,7 +86,7 @@ record Grafts(Trace trace, Access write, Access peer) {
   /** A write in the position of the read may be unprotected too. */
   private Optional<Graft> replaceRead(Phenomenon phenomenon) {
     return createGraft(
-        new ScheduleEditor(trace).replaceRequest(peer.stepIndex(), createPut()), phenomenon);
+        new ScheduleEditor(trace).replaceRequest(peer.stepIndex(), trace.createPut(peer.key())), phenomenon);
   }
 
   /** A read that waited may keep its earlier position, and miss its blocker's write too. */
@@ -78,13 +105,11 @@ record Grafts(Trace trace, Access write, Access peer) {
         new ScheduleEditor(trace)
             .removeStatement(write.stepIndex())
             .replaceRequest(wakeIndex, Request.COMMIT)
-            .insertBefore(wakeIndex, ScheduleEditor.createStep(blocker.session(), createPut())),
+            .insertBefore(wakeIndex, ScheduleEditor.createStep(blocker.session(), trace.createPut(peer.key()))),
         Phenomenon.SNAPSHOT_READ);
   }
 
-  private Request createPut() {
-    return new Request(Verb.PUT, peer.key(), trace.findUnusedName() + Request.ELEMENT_TERMINATOR);
-  }
+  
 
   private static Optional<Graft> createGraft(ScheduleEditor editor, Phenomenon phenomenon) {
     return Optional.of(new Graft(editor.buildSchedule(), phenomenon));

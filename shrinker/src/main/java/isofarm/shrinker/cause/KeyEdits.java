@@ -1,5 +1,6 @@
 package isofarm.shrinker.cause;
 
+import java.util.stream.Stream;
 import static isofarm.shrinker.cause.ScheduleEditor.createStep;
 
 import isofarm.history.step.Request;
@@ -45,28 +46,19 @@ final class KeyEdits {
    * Returns the schedule after a transaction that creates each key which a scan of the core did not
    * return and a concurrent transaction inserted; or nothing if there is no such key.
    */
-  static Optional<List<Step>> preloadPhantoms(Occurrence occurrence) {
+  static Optional<List<Step>> preloadPhantoms(Occurrence occurrence, Request begin) {
     List<Access> core = occurrence.core();
     List<Access> scans =
         core.stream()
             .filter(scan -> scan.verb() == Verb.SCAN && scan.value() == null)
             .filter(scan -> core.stream().anyMatch(write -> isConcurrentInsert(write, scan)))
             .toList();
-    if (scans.isEmpty()) {
-      return Optional.empty();
-    }
-    Trace trace = occurrence.trace();
-    String value = trace.findUnusedName() + Request.ELEMENT_TERMINATOR;
-    int session = new ScheduleEditor(trace).allocateSession();
-    List<Step> steps = new ArrayList<>();
-    steps.add(createStep(session, trace.getStep(scans.get(0).transaction().id()).request()));
-    scans.stream()
-        .map(Access::key)
-        .distinct()
-        .forEach(key -> steps.add(createStep(session, new Request(Verb.PUT, key, value))));
-    steps.add(createStep(session, Request.COMMIT));
-    steps.addAll(trace.getSteps());
-    return Optional.of(steps);
+    return scans.isEmpty() ? Optional.empty() : Optional.of(preloadKeys(occurrence.trace(), begin, scans.stream().map(Access::key)));
+  }
+
+  /** Returns the schedule after a transaction that writes {@code keys}. */
+  static List<Step> preloadKeys(Trace trace, Request begin, Stream<String> keys) {
+    return new ScheduleEditor(trace).insertTransaction(-1, begin, keys.distinct().map(trace::createPut).toList()).buildSchedule();
   }
 
   private static boolean isConcurrentInsert(Access write, Access scan) {

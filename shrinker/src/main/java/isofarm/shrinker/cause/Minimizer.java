@@ -1,5 +1,6 @@
 package isofarm.shrinker.cause;
 
+import isofarm.history.step.Request;
 import isofarm.history.step.Action;
 import isofarm.history.step.Step;
 import java.util.HashSet;
@@ -24,12 +25,15 @@ final class Minimizer {
   }
 
   private final CandidateTest test;
+private final Request begin;
   private final Set<List<Map.Entry<Integer, Action>>> testedSchedules = new HashSet<>();
   private Occurrence current;
 
   private int remainingStepCount = STEP_BUDGET;
 
-  private Minimizer(Occurrence initial, CandidateTest test) {
+  /** {@code begin} is the BEGIN of a plain transaction. */
+Minimizer(Occurrence initial, CandidateTest test, Request begin) {
+this.begin = begin;
     this.test = test;
     current = initial;
   }
@@ -38,31 +42,14 @@ final class Minimizer {
     return occurrence.trace().countSteps() > MAXIMUM_STEP_COUNT;
   }
 
-  /** Applies every edit that leaves the remaining reads as they are. */
-  static Occurrence minimizeStructure(Occurrence initial, CandidateTest test)
-      throws InterruptedException {
-    return new Minimizer(initial, test)
-        .applyEdits(
-            List.of(
-                Removals::removeUnit,
-                InterleavingEdits::simplifyInterleaving,
-                OperationEdits::replaceWrite));
-  }
-
-  /** Applies every edit. */
-  static Occurrence minimizeReads(Occurrence initial, CandidateTest test)
-      throws InterruptedException {
-    return new Minimizer(initial, test)
-        .applyEdits(
-            List.of(
-                OperationEdits::replaceRead,
-                Removals::removeUnit,
-                InterleavingEdits::simplifyInterleaving,
-                OperationEdits::replaceWrite));
-  }
-
-  private Occurrence applyEdits(List<ObjIntConsumer<Candidates>> edits)
-      throws InterruptedException {
+  /** Applies every edit; without {@code replacesReads}, the remaining reads stay as they are. */
+  Occurrence applyEdits(boolean replacesReads) throws InterruptedException {
+    List<ObjIntConsumer<Candidates>> edits = List.of(
+        OperationEdits::replaceRead,
+        (candidates, index) -> OperationEdits.replaceBegin(candidates, index, begin),
+        Removals::removeUnit,
+        InterleavingEdits::simplifyInterleaving,
+        OperationEdits::replaceWrite);
     markTested(current.trace().getSteps());
     Occurrence previous;
     do {
@@ -70,7 +57,7 @@ final class Minimizer {
       while (adoptFirstHit(Removals::removeInBulk)) {
         // Each adoption removes steps.
       }
-      for (ObjIntConsumer<Candidates> edit : edits) {
+      for (ObjIntConsumer<Candidates> edit : edits.subList(replacesReads ? 0 : 1, edits.size())) {
         applyAtEachStep(edit);
       }
     } while (!current.equals(previous));

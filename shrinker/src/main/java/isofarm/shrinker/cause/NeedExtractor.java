@@ -1,5 +1,6 @@
 package isofarm.shrinker.cause;
 
+import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
@@ -95,7 +96,11 @@ final class NeedExtractor {
   private void addRequestNeeds(Request request, boolean isUndone) {
     switch (request.verb()) {
       case GETFORUPDATE -> addNeed(isUndone ? Kind.READ_OF_KEY : Kind.LOCKING_READ);
-      case MAINTAIN -> addNeed(Kind.TASK);
+      case BEGIN -> {
+ TransactionMode mode = TransactionMode.fromRequest(request);
+ if (mode.isReadOnly() || mode.ownModel() != null) { addNeed(mode.ownModel() == null ? Kind.READ_ONLY : Kind.WEAKER_LEVEL); }
+}
+case MAINTAIN -> addNeed(Kind.TASK);
       case SCAN -> addNeed(Kind.SCAN);
       case DELETE -> addNeed(Kind.DELETE);
       case APPEND -> addNeed(isUndone ? Kind.READ_OF_KEY : Kind.APPEND);

@@ -1,5 +1,6 @@
 package isofarm.shrinker.cause;
 
+import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
@@ -30,8 +31,7 @@ final class OperationEdits {
     }
     Request write = step.request();
     String name = trace.findUnusedName();
-    // The terminator keeps the value distinct from elements that are appended to it.
-    String value = name + Request.ELEMENT_TERMINATOR;
+    String value = trace.createPut(name).second();
     if (!candidates.getOccurrence().isCoreStep(index)) {
       candidates.addCandidate().replaceRequest(index, new Request(Verb.GET, name, ""));
       if (!trace.hasPrivateKey(index)) {
@@ -45,18 +45,35 @@ final class OperationEdits {
       candidates
           .addCandidate()
           .replaceRequest(index, new Request(Verb.PUT, write.first(), value, write.form()));
-    }
-    if (write.verb() == Verb.APPEND) {
-      candidates
-          .addCandidate()
-          .replaceRequest(index, new Request(Verb.PUT, write.first(), value, write.form()))
-          .insertBefore(index, ScheduleEditor.createStep(step.session(), createGet(write.first())));
+ candidates.addCandidate().replaceRequest(index, new Request(Verb.PUT, write.first(), value, write.form())).insertBefore(index, ScheduleEditor.createStep(step.session(), createGet(write.first())));
     }
     if (hasLongValue(write) || trace.hasAmbiguousValue(index)) {
       candidates
           .addCandidate()
           .replaceRequest(index, new Request(write.verb(), write.first(), value, write.form()));
     }
+  }
+
+  /** Replaces a BEGIN that is read-only or at a weaker level by {@code begin}. */
+  static void replaceBegin(Candidates candidates, int index, Request begin) {
+    if (TransactionMode.hasOptions(candidates.getTrace().getStep(index))) {
+      candidates.addCandidate().replaceRequest(index, begin);
+candidates.addCandidate().replaceRequest(index, TransactionMode.fromRequest(begin).withReadOnly(TransactionMode.fromRequest(candidates.getTrace().getStep(index).request()).isReadOnly()).toRequest());
+    }
+  }
+
+  /** Returns the schedule in which transactions outside the core commit instead of rolling back, and a further one deletes their keys. */
+  static List<Step> replaceRollbacks(Occurrence occurrence, Request begin) {
+    Trace trace = occurrence.trace();
+    ScheduleEditor editor = new ScheduleEditor(trace);
+    for (Transaction transaction : trace.listTransactions()) {
+      int index = trace.findCommitIndex(transaction);
+      if (index < trace.countSteps() && trace.getStep(index).hasVerb(Verb.ROLLBACK) && !occurrence.isCoreTransaction(transaction)) {
+        List<Request> deletes = transaction.operations().stream().map(each -> new Request(Verb.DELETE, each.request().first(), "")).toList();
+        editor.replaceRequest(index, Request.COMMIT).insertTransaction(index, begin, deletes);
+      }
+    }
+    return editor.buildSchedule();
   }
 
   /** Replaces a read by a GET. Outside the core, it may also change its key or lock by a PUT. */
@@ -72,10 +89,7 @@ final class OperationEdits {
     if (step.hasVerb(Verb.GETFORUPDATE)) {
       candidates.addCandidate().replaceRequest(index, createGet(step.request().first()));
       if (!candidates.getOccurrence().isCoreStep(index)) {
-        String value = trace.findUnusedName() + Request.ELEMENT_TERMINATOR;
-        candidates
-            .addCandidate()
-            .replaceRequest(index, new Request(Verb.PUT, step.request().first(), value));
+        candidates.addCandidate().replaceRequest(index, trace.createPut(step.request().first()));
       }
     } else if (step.hasVerb(Verb.SCAN)) {
       replaceScan(candidates, index);

@@ -1,5 +1,6 @@
 package isofarm.shrinker.cause;
 
+import java.util.Collection;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
@@ -114,13 +115,16 @@ final class ScheduleEditor {
 
   /** Runs the operation at {@code index} in its own transaction, after {@code destinationIndex}. */
   ScheduleEditor moveToNewTransaction(Transaction source, int index, int destinationIndex) {
+    return removeStatement(index).insertTransaction(destinationIndex, trace.getStep(source.id()).request(), List.of(trace.getStep(index).request()));
+  }
+
+  /** Commits {@code operations} on a new session after {@code index}, or first if that is -1. */
+  ScheduleEditor insertTransaction(int index, Request begin, Collection<Request> operations) {
     int session = allocateSession();
-    removeStatement(index);
-    for (Request request :
-        List.of(
-            trace.getStep(source.id()).request(), trace.getStep(index).request(), Request.COMMIT)) {
-      insertAfter(destinationIndex, createStep(session, request));
-    }
+    List<Step> slot = index < 0 ? prefix : slots.get(Math.min(index, slots.size() - 1));
+    slot.add(createStep(session, begin));
+    operations.forEach(operation -> slot.add(createStep(session, operation)));
+    slot.add(createStep(session, Request.COMMIT));
     return this;
   }
 
@@ -128,7 +132,7 @@ final class ScheduleEditor {
   List<Step> buildSchedule() {
     int[] endOffsets = new int[slots.size()];
     for (int index = 0; index < slots.size(); index++) {
-      endOffsets[index] = (index == 0 ? 0 : endOffsets[index - 1]) + slots.get(index).size();
+      endOffsets[index] = (index == 0 ? prefix.size() : endOffsets[index - 1]) + slots.get(index).size();
     }
     List<Step> schedule = new ArrayList<>(prefix);
     for (int index = 0; index < slots.size(); index++) {

@@ -149,6 +149,11 @@ final class Trace {
         .orElseThrow();
   }
 
+  /** Returns a PUT of a new value. Its terminator keeps it distinct from appended elements. */
+  Request createPut(String key) {
+    return new Request(Verb.PUT, key, findUnusedName() + Request.ELEMENT_TERMINATOR);
+  }
+
   private KeyHistory getKeyHistory(String key) {
     return histories.computeIfAbsent(key, unusedKey -> new KeyHistory());
   }

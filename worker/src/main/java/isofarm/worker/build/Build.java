@@ -58,7 +58,7 @@ public final class Build {
   /** Returns the build's one classifier, which caches its experiments. */
   public synchronized CauseClassifier getClassifier(TargetInfo reportedInfo) {
     if (classifier == null) {
-      classifier = new CauseClassifier(definition.campaign().model(), reportedInfo.tasks());
+      classifier = new CauseClassifier(definition.campaign().model(), definition.campaign().isolation(), reportedInfo);
     }
     return classifier;
   }
