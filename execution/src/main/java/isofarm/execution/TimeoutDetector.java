@@ -152,21 +152,28 @@ recordRequest(released);
  }
 }
 
-private boolean sharesKeyWithOpenTransaction(Session waiter) {
-  return waiter.request.verb().isOperation() && operations.entrySet().stream()
-   .filter(entry -> entry.getKey() != waiter && entry.getKey().isActive())
-   .flatMap(entry -> entry.getValue().stream())
-   .anyMatch(held -> LockModel.haveCommonKey(waiter.request, held));
-}
-
-private void recordLateReply(Session session) {
- if (session.stepIndex > lastWakingStepIndex) {
-  // Otherwise a target that releases locks early would keep the timeout at its maximum.
-  if (!sharesKeyWithOpenTransaction(session)) {
-  timeout.recordSlowStatement();
+/** Returns whether another open transaction has completed a conflicting operation. */
+  private boolean hasOpenConflict(Session waiter) {
+    Request request = waiter.request;
+    for (Map.Entry<Session, List<Request>> entry : operations.entrySet()) {
+      Session holder = entry.getKey();
+      if (holder != waiter && holder.isActive() && entry.getValue().stream()
+          .filter(held -> !holder.isOutstanding || !held.equals(holder.request))
+          .filter(held -> held.verb().isWrite() || request.verb().isWrite())
+          .anyMatch(held -> LockModel.haveCommonKey(request, held))) {
+        return request.verb().isOperation();
+      }
+    }
+    return false;
   }
-    } else if (lastWakingStepIndex == currentStepIndex) {
+
+  private void recordLateReply(Session session) {
+    if (lastWakingStepIndex == currentStepIndex) {
       timeout.recordBlockedStatement();
+    } else if (hasOpenConflict(session)) {
+      return; // A target that releases locks early would keep the timeout at its maximum.
+    } else if (session.stepIndex > lastWakingStepIndex) {
+      timeout.recordSlowStatement();
     } else if (!(session.reply instanceof Reply.Failure)) {
       timeout.recordLateWakeUp();
     }

@@ -167,9 +167,10 @@ private static final List<Priority> DRAINING_ORDER =
     if (!isFuzzing) {
       return priority.isRequired() || countFindingCores(each -> !each.isRequired()) < slotCount / 4;
     }
-    // On a few cores, one job on fresh instances can cost several budgets, so it is saved first.
+    // On a few cores, one job on fresh instances can cost several budgets, so half of a
+// mean case is saved first, and the expected overrun is zero.
     if (priority.usesFreshInstances() && progress.caseCount() > 0
-        && computeUnspentMillis(priority) * progress.caseCount() < computeCoreMillis(Priority.FIRST_CASE)) {
+        && computeUnspentMillis(priority) * progress.caseCount() < computeCoreMillis(Priority.FIRST_CASE) / 2.0) {
       return false;
     }
     return priority == Priority.FIRST_CASE

@@ -29,7 +29,10 @@ public final class Fingerprinter {
   /** Only this many steps before a transaction's end are searched for concurrent activity. */
   private static final int WINDOW_STEP_LIMIT = 256;
 
-  /** Every key and value has about this many bytes, so lower thresholds say nothing. */
+  /** Storing and cutting this many steps of history costs as much as reducing one step. */
+private static final int PREFIX_STEPS_PER_STEP = 512;
+
+/** Every key and value has about this many bytes, so lower thresholds say nothing. */
   private static final int FIRST_BYTE_THRESHOLD = 16;
 
   /** An operation and its transaction. */
@@ -72,7 +75,8 @@ involvedIds.clear();
       addProof(failure.proof());
     }
     int stepCount = involvedIds.stream().mapToInt(id -> transactions.getTransaction(id).stepIndexes().size()).sum();
-return new Fingerprint(key, List.copyOf(features), stepCount);
+int prefixLength = involvedIds.stream().mapToInt(Long::intValue).max().orElse(steps.size());
+return new Fingerprint(key, List.copyOf(features), stepCount + prefixLength / PREFIX_STEPS_PER_STEP);
   }
 
   private void addProof(Proof proof) {

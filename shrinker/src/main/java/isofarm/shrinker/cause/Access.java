@@ -27,7 +27,9 @@ record Access(
     return transaction.isCommitted();
   }
 
-  boolean isReadOnly() {
+  boolean hasWaited() { return replyIndex > stepIndex; }
+
+boolean isReadOnly() {
     return transaction.operations().stream().allMatch(each -> each.request().verb().isRead());
   }
 
@@ -45,7 +47,6 @@ record Access(
     if (sharesTransaction(other)) {
       return stepIndex > other.stepIndex;
     }
-    boolean hasOtherWaited = other.replyIndex > other.stepIndex;
-    return !isCommittedBefore(hasOtherWaited ? other.replyIndex + 1 : other.transaction.id());
+    return !isCommittedBefore(other.hasWaited() ? other.replyIndex + 1 : other.transaction.id());
   }
 }

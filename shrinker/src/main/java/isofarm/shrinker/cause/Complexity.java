@@ -21,6 +21,7 @@ record Complexity(Occurrence occurrence) {
   private long[] listCounts() {
     Trace trace = occurrence.trace();
     return new long[] {
+ occurrence.core().stream().filter(access -> access.verb().isRead() && access.hasWaited()).count(),
       countSteps(step -> step.hasVerb(Verb.SCAN) || step.hasVerb(Verb.APPEND)),
       countSteps(Complexity::hasEffect) - countIndexes(trace::isPrivateRead),
       countSteps(Step::isBlocked)

@@ -82,7 +82,7 @@ if (hit.isPresent()) {
 /** A read that waited for a lock may show a bug of its own. */
   private Optional<Deviation> findObservedDamage(Trace trace) {
     return streamOccurrences(trace, Phenomenon.DIRTY_READ, Phenomenon.CORRUPT_READ, Phenomenon.STALE_READ)
-        .filter(each -> each.occurrence().core().stream().allMatch(access -> access.verb().isWrite() || (access.verb() == Verb.GET && access.replyIndex() == access.stepIndex())))
+        .filter(each -> each.occurrence().core().stream().allMatch(access -> access.verb().isWrite() || (access.verb() == Verb.GET && !access.hasWaited())))
         .findFirst();
   }
 

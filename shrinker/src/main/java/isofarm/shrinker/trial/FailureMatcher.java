@@ -1,5 +1,9 @@
 package isofarm.shrinker.trial;
 
+import isofarm.history.step.Transactions;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.Set;
 import isofarm.checker.Checker;
 import isofarm.checker.verifier.ProofVerifier;
 import isofarm.config.ConsistencyModel;
@@ -100,7 +104,22 @@ public record FailureMatcher(ConsistencyModel model, Recording reference, Criter
     return failure.anomaly().equals(own.anomaly())
         && (failure.isConfirmable() || !own.isConfirmable())
         && listIds(reference.schedule(), own.proof().listTransactions())
-            .containsAll(listIds(recorded, failure.proof().listCoreTransactions()));
+            .containsAll(listIds(recorded, failure.proof().listCoreTransactions())) && !hasNewWaitingRead(recorded);
+  }
+
+  /** Removing the step that ends a lock wait makes later reads wait, which runs other code. */
+  private boolean hasNewWaitingRead(Schedule recorded) {
+    Schedule original = reference.schedule();
+    if (!original.isShort()) {
+      return false;
+    }
+    Set<Integer> waitingIds = IntStream.range(0, recorded.countSteps())
+        .filter(index -> recorded.getStep(index).isBlocked() && !recorded.getStep(index).raced())
+        .mapToObj(recorded::getId).collect(Collectors.toSet());
+    return !waitingIds.isEmpty() && reference.failure().proof().listEvidence().stream()
+        .filter(cited -> cited.verb().isRead())
+        .map(Transactions.splitSteps(original.getSteps())::getStatement)
+        .anyMatch(read -> !original.getStep(read.stepIndex()).isBlocked() && waitingIds.contains(original.getId(read.stepIndex())));
   }
 
   private static List<Integer> listIds(Schedule schedule, List<Long> indexes) {
