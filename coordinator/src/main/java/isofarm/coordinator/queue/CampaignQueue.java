@@ -167,19 +167,22 @@ private static final List<Priority> DRAINING_ORDER =
     if (!isFuzzing) {
       return priority.isRequired() || countFindingCores(each -> !each.isRequired()) < slotCount / 4;
     }
-    // On a few cores, one job on fresh instances can cost several budgets, so half of a
-// mean case is saved first, and the expected overrun is zero.
-    if (priority.usesFreshInstances() && progress.caseCount() > 0
-        && computeUnspentMillis(priority) * progress.caseCount() < computeCoreMillis(Priority.FIRST_CASE) / 2.0) {
-      return false;
-    }
+    if (computeUnspentMillis(priority) < computeReserveMillis(priority)) {
+ return false;
+}
     return priority == Priority.FIRST_CASE
         ? countFindingCores(priority::equals) < Math.max(1, slotCount / 4)
         : countFindingCores(each -> each.isRequired() || !priority.isRequired())
             < Math.max(1, slotCount / 2);
   }
 
-  private int countFindingCores(Predicate<Priority> filter) {
+  /** On a few cores, one job on fresh instances can cost several budgets, so it is saved first. */
+private long computeReserveMillis(Priority priority) {
+ boolean isOnlyFirstCase = priority == Priority.FIRST_CASE && countFindingCores(priority::equals) == 0;
+ return isOnlyFirstCase || !priority.usesFreshInstances() || progress.caseCount() == 0 ? 0 : computeCoreMillis(Priority.FIRST_CASE) / progress.caseCount();
+}
+
+private int countFindingCores(Predicate<Priority> filter) {
     return FUZZING_ORDER.stream()
         .filter(filter)
         .mapToInt(priority -> findingCoreCounts.getOrDefault(priority, 0))
