@@ -87,7 +87,7 @@ this.begin = begin;
       return false;
     }
     replaceReads();
-replaceRollbacks();
+replaceRollback();
 if (mayTriggerTask() && insertTasks()) {
       replaceReads();
     }
@@ -175,12 +175,12 @@ if (mayTriggerTask() && insertTasks()) {
   }
 
   /** A rolled back insert often leaves the same tombstone as a delete. */
-  private void replaceRollbacks() throws InterruptedException {
-    Set<Kind> kinds = collectKinds(current);
-    if (kinds.remove(Kind.ABORT) && kinds.contains(Kind.SCAN) && target.features().contains(Feature.DELETE)) {
-      test.testCandidate(OperationEdits.replaceRollbacks(current, begin)).ifPresent(hit -> current = hit);
-    }
-  }
+  private void replaceRollback() throws InterruptedException {
+    Optional<List<Step>> schedule = OperationEdits.replaceRollback(current, begin);
+ if (schedule.isPresent() && target.features().contains(Feature.DELETE) && !Minimizer.isLong(current)) {
+   test.testCandidate(schedule.get()).ifPresent(hit -> current = hit);
+ }
+}
 
   /** Returns whether an unrelated commit before the first step prevents the occurrence. */
   private boolean dependsOnCommitCount() throws InterruptedException {

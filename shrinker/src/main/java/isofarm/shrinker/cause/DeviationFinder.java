@@ -108,6 +108,8 @@ if (hit.isPresent()) {
       case DIRTY_READ, CORRUPT_READ, MISSED_OWN_WRITE, STALE_READ -> true;
       case SNAPSHOT_READ -> !isDeviant(Phenomenon.READ_AFTER_SNAPSHOT) && isPrevented(phenomenon);
       case CYCLE -> isSerializable;
+// A build whose reads wait for writers has write locks, even if a plain bug defeats them.
+case UNBLOCKED_OVERWRITE -> isPrevented(phenomenon) || isPrevented(Phenomenon.UNBLOCKED_READ);
       case FRACTURED_READ -> hasSnapshots;
       case CONCURRENT_WRITES -> (hasSnapshots && !isSerializable) || isPrevented(phenomenon);
       // Only a build with snapshots has a reason to prevent concurrent blind writes.

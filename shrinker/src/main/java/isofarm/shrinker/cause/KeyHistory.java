@@ -46,11 +46,7 @@ final class KeyHistory {
     return writes;
   }
 
-  /** Omits deletes of a key that never had a value, which need not conflict with anything. */
-  List<Access> listEffectiveWrites() {
-    return writes.stream().filter(write -> write.value() != null || writes.stream().anyMatch(
-        other -> other.value() != null && other.stepIndex() < write.replyIndex() && (other.sharesTransaction(write) || other.transaction().outcome() != Outcome.ABORTED))).toList();
-  }
+  
 
   /** Returns the writes that {@code read} certainly returned, in the order of its value. */
   List<Access> listSources(Access read) {

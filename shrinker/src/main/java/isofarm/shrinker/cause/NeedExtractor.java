@@ -92,7 +92,7 @@ final class NeedExtractor {
     }
   }
 
-  /** In a transaction that is undone, an append or a locking read only prepares the undo. */
+  /** In a transaction that is undone, an append or a read only prepares the undo. */
   private void addRequestNeeds(Request request, boolean isUndone) {
     switch (request.verb()) {
       case GETFORUPDATE -> addNeed(isUndone ? Kind.READ_OF_KEY : Kind.LOCKING_READ);
@@ -101,7 +101,7 @@ final class NeedExtractor {
  if (mode.isReadOnly() || mode.ownModel() != null) { addNeed(mode.ownModel() == null ? Kind.READ_ONLY : Kind.WEAKER_LEVEL); }
 }
 case MAINTAIN -> addNeed(Kind.TASK);
-      case SCAN -> addNeed(Kind.SCAN);
+      case SCAN -> addNeed(isUndone ? Kind.READ_OF_KEY : Kind.SCAN);
       case DELETE -> addNeed(Kind.DELETE);
       case APPEND -> addNeed(isUndone ? Kind.READ_OF_KEY : Kind.APPEND);
       default -> {}

@@ -1,5 +1,6 @@
 package isofarm.shrinker.cause;
 
+import java.util.Optional;
 import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
@@ -62,18 +63,17 @@ candidates.addCandidate().replaceRequest(index, TransactionMode.fromRequest(begi
     }
   }
 
-  /** Returns the schedule in which transactions outside the core commit instead of rolling back, and a further one deletes their keys. */
-  static List<Step> replaceRollbacks(Occurrence occurrence, Request begin) {
+  /** Replaces a ROLLBACK by a COMMIT and deletes, if its transaction overlaps none of the core and so acts only through the stored data. */
+  static Optional<List<Step>> replaceRollback(Occurrence occurrence, Request begin) {
     Trace trace = occurrence.trace();
-    ScheduleEditor editor = new ScheduleEditor(trace);
-    for (Transaction transaction : trace.listTransactions()) {
-      int index = trace.findCommitIndex(transaction);
-      if (index < trace.countSteps() && trace.getStep(index).hasVerb(Verb.ROLLBACK) && !occurrence.isCoreTransaction(transaction)) {
-        List<Request> deletes = transaction.operations().stream().map(each -> new Request(Verb.DELETE, each.request().first(), "")).toList();
-        editor.replaceRequest(index, Request.COMMIT).insertTransaction(index, begin, deletes);
+    for (Transaction undone : trace.listTransactions()) {
+      int index = undone.stepIndexes().getInt(undone.stepIndexes().size() - 1);
+      if (trace.getStep(index).hasVerb(Verb.ROLLBACK) && occurrence.core().stream().map(Access::transaction).allMatch(core -> core.endIndex() < undone.id() || core.id() > index)) {
+        List<Request> deletes = undone.operations().stream().map(each -> new Request(Verb.DELETE, each.request().first(), "")).toList();
+        return Optional.of(new ScheduleEditor(trace).replaceRequest(index, Request.COMMIT).insertTransaction(index, begin, deletes).buildSchedule());
       }
     }
-    return editor.buildSchedule();
+    return Optional.empty();
   }
 
   /** Replaces a read by a GET. Outside the core, it may also change its key or lock by a PUT. */

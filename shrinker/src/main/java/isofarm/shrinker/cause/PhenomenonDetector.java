@@ -53,7 +53,7 @@ record PhenomenonDetector(SnapshotTime snapshotTime) {
   /** Returns pairs of a write and the access that conflicts with it. */
   private Stream<List<Access>> streamPairs(Phenomenon phenomenon, Trace trace, KeyHistory history) {
     List<Access> reads = history.getReads();
-    List<Access> writes = history.listEffectiveWrites();
+    List<Access> writes = history.getWrites();
     return switch (phenomenon) {
       case UNBLOCKED_OVERWRITE ->
           joinAccesses(writes, writes, (first, second) -> isUnblocked(trace, first, second));

@@ -1,5 +1,6 @@
 package isofarm.shrinker.reduction;
 
+import java.util.Iterator;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
@@ -81,12 +82,11 @@ public final class Reducer {
       throws InterruptedException {
     LongSet triedHashes = new LongOpenHashSet();
     long stepLimit = scaleByEffort(FIRST_CUT_STEP_LIMIT);
-    for (Supplier<Schedule> supplier : suppliers) {
-      Schedule cut = supplier.get();
-      if (cut.countSteps() > stepLimit || !triedHashes.add(cut.hashActions())) {
-        continue;
-      }
-      Optional<Recording> hit = context.runner().runTrial(createTrial(cut, mode), mode);
+    Iterator<Trial> trials = suppliers.stream().map(Supplier::get)
+        .filter(cut -> cut.countSteps() <= stepLimit && triedHashes.add(cut.hashActions()))
+        .map(cut -> createTrial(cut, mode)).iterator();
+    while (trials.hasNext()) {
+      Optional<Recording> hit = context.runner().searchTrials(trials, mode).flatMap(Trial::findAcceptedHit);
       Optional<Recording> reduced = hit.isEmpty() ? hit : reduceCut(hit.get(), mode);
       if (reduced.isPresent()) {
         return reduced.map(recording -> FailureMatcher.renameFailure(context.model(), recording));
