@@ -1,14 +1,11 @@
 package isofarm.execution;
 
-import isofarm.history.step.Request;
-import java.util.WeakHashMap;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Verb;
 import isofarm.target.Driver;
 import isofarm.target.TargetFailureException;
+import java.util.Map;
+import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +27,8 @@ final class TimeoutDetector implements QuiescenceDetector {
 
   private int currentStepIndex = -1;
 
-/** By session, the operations of its latest transaction. */
-private final Map<Session, List<Request>> operations = new WeakHashMap<>();
+  /** By session, the operations of its latest transaction. */
+  private final Map<Session, AccessSet> operations = new WeakHashMap<>();
 
   TimeoutDetector(
       Driver driver, Sessions sessions, StatementSource source, AdaptiveTimeout timeout) {
@@ -46,7 +43,7 @@ private final Map<Session, List<Request>> operations = new WeakHashMap<>();
   public void awaitQuiescence(@Nullable Session released) throws InterruptedException {
     if (released != null) {
       currentStepIndex = released.stepIndex;
-recordRequest(released);
+      recordRequest(released);
       awaitReleasedStatement(released);
     }
     if (mayHaveWokenWaiters()) {
@@ -144,27 +141,27 @@ recordRequest(released);
   }
 
   private void recordRequest(Session session) {
- List<Request> requests = operations.computeIfAbsent(session, unused -> new ArrayList<>());
- if (session.request.verb() == Verb.BEGIN) {
-   requests.clear();
- } else if (session.request.verb().isOperation()) {
-   requests.add(session.request);
- }
-}
-
-/** Returns whether another open transaction has completed a conflicting operation. */
-  private boolean hasOpenConflict(Session waiter) {
-    Request request = waiter.request;
-    for (Map.Entry<Session, List<Request>> entry : operations.entrySet()) {
-      Session holder = entry.getKey();
-      if (holder != waiter && holder.isActive() && entry.getValue().stream()
-          .filter(held -> !holder.isOutstanding || !held.equals(holder.request))
-          .filter(held -> held.verb().isWrite() || request.verb().isWrite())
-          .anyMatch(held -> LockModel.haveCommonKey(request, held))) {
-        return request.verb().isOperation();
-      }
+    if (session.request.verb() == Verb.BEGIN) {
+      operations.remove(session);
+    } else if (session.request.verb().isOperation()) {
+      operations
+          .computeIfAbsent(session, unused -> new AccessSet(session.number))
+          .addRequest(session.request);
     }
-    return false;
+  }
+
+  /** Returns whether an idle open transaction has run an operation that conflicts. */
+  private boolean hasOpenConflict(Session waiter) {
+    int compatibleModes = AccessSet.getMode(waiter.request) & AccessSet.READ;
+    return waiter.request.verb().isOperation()
+        && operations.entrySet().stream()
+            .filter(
+                entry ->
+                    entry.getKey() != waiter
+                        && entry.getKey().isActive()
+                        && !entry.getKey().isOutstanding)
+            .anyMatch(
+                entry -> (entry.getValue().findModes(waiter.request) & ~compatibleModes) != 0);
   }
 
   private void recordLateReply(Session session) {

@@ -14,16 +14,18 @@ import java.util.Set;
  * sighting that lacks one of those has another cause. Where no feature expresses a trigger, a
  * feature that few samples had is weaker evidence of another cause.
  *
- * <p>The score is divided by the sighting's size. A large one costs more to reduce, has more incidental features, and often combines known bugs.
+ * <p>The score is divided by the sighting's size. A large one costs more to reduce, has more
+ * incidental features, and often combines known bugs.
  */
 public final class Novelty {
   /** Below this size, classifying a sighting costs more than reducing it. */
-private static final double SMALL_STEP_COUNT = 16;
+  private static final double SMALL_STEP_COUNT = 16;
 
-private Novelty() {}
+  private Novelty() {}
 
   /**
-   * Returns a score in (0, 1]. It is 1 for a small sighting without known groups, and further samples never raise it.
+   * Returns a score in (0, 1]. It is 1 for a small sighting without known groups, and further
+   * samples never raise it.
    */
   public static double scoreFingerprint(Fingerprint fingerprint, Collection<KnownGroup> groups) {
     Set<String> features = new HashSet<>(fingerprint.features());
@@ -31,7 +33,7 @@ private Novelty() {}
     int rarestCount =
         features.stream().mapToInt(feature -> countSamples(feature, groups)).min().orElse(0);
     double size = Math.max(1, fingerprint.stepCount() / SMALL_STEP_COUNT);
-return 1 / ((1.0 + matchCount) * Math.sqrt(1.0 + rarestCount) * size);
+    return 1 / ((1.0 + matchCount) * Math.sqrt(1.0 + rarestCount) * size);
   }
 
   /** Returns how many samples lack the group's most frequent feature outside {@code features}. */

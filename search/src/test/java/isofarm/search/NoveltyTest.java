@@ -57,6 +57,13 @@ class NoveltyTest {
   }
 
   @Test
+  void smallSightingOutranksLargeOneWithTheSameTrigger() {
+    String large = "1 GET a;1 GET b;1 GET c;2 GET d;2 GET e;2 GET f;".repeat(4) + EARLY_WRITE;
+
+    assertThat(scoreScript(large, LATE_WRITE)).isEqualTo(scoreScript(EARLY_WRITE, LATE_WRITE) / 2);
+  }
+
+  @Test
   void anotherOrderAroundTheCommitIsNovel() {
     assertThat(scoreScript(EARLY_WRITE, LATE_WRITE)).isEqualTo(1);
   }

@@ -153,7 +153,8 @@ class CauseClassifierTest {
   }
 
   private static CauseClassifier createClassifier(InMemoryBuild build) {
-    return new CauseClassifier(build.getModel(), build.getIsolation(), build.startInstance().getInfo());
+    return new CauseClassifier(
+        build.getModel(), build.getIsolation(), build.startInstance().getInfo());
   }
 
   private static Cause classifyCase(Counterexample reduced, InMemoryBuild build, Replayer replayer)

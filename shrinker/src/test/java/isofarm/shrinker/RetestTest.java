@@ -1,12 +1,12 @@
 package isofarm.shrinker;
 
-import isofarm.history.finding.CaseVerdict;
 import static isofarm.shrinker.Scripts.LOST_UPDATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Case;
+import isofarm.history.finding.CaseVerdict;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.Label;
@@ -226,7 +226,8 @@ class RetestTest {
     for (int seed = 0; seed < 20; seed++) {
       Replayer noisy = oldBuild.withoutBugs().setDrift(0.7).setSeed(seed);
 
-      assertThat(Retest.retestCase(storedCase, noisy, oldBuild).verdict()).isEqualTo(CaseVerdict.FIXED);
+      assertThat(Retest.retestCase(storedCase, noisy, oldBuild).verdict())
+          .isEqualTo(CaseVerdict.FIXED);
     }
   }
 

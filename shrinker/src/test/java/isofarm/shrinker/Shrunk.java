@@ -17,7 +17,12 @@ record Shrunk(MinimalCase minimal, ReplayCost cost) {
   static Shrinker createShrinker(Finding finding, Replayer replayer, ShrinkListener listener) {
     TargetInfo info = InMemoryBuild.withBugs(Bug.LOST_UPDATE).startInstance().getInfo();
     ConsistencyModel model = finding.origin().model();
-    return new Shrinker(model, info, new CauseClassifier(model, finding.origin().isolation(), info), replayer, listener);
+    return new Shrinker(
+        model,
+        info,
+        new CauseClassifier(model, finding.origin().isolation(), info),
+        replayer,
+        listener);
   }
 
   static Optional<MinimalCase> tryShrink(Finding finding, Replayer replayer)

@@ -1,6 +1,5 @@
 package isofarm.yardstick;
 
-
 import isofarm.yardstick.server.EngineType;
 import isofarm.yardstick.server.Server;
 import java.io.File;
@@ -42,20 +41,25 @@ final class CampaignOptions {
   int commitThreshold = 275;
 
   String formatCampaign(Build build) {
-    
+
     return "name: yardstick\nduration: %s\ndrain_timeout: %s\n".formatted(duration, drainTimeout)
         + switch (build.name()) {
           case Catalog.H2_WRITE_SKEW ->
               "target:\n  protocol: h2\nisolation: serializable\nmodel: serializable\n";
           case Catalog.ROCKSDB_BUG ->
-              formatTarget(buildJavaCommand(List.of("isofarm.rocksdb.ShimServer", "optimistic", "{port}", "{data_dir}")),
+              formatTarget(
+                  buildJavaCommand(
+                      List.of("isofarm.rocksdb.ShimServer", "optimistic", "{port}", "{data_dir}")),
                   "snapshot-isolation");
-          default -> formatTarget(buildServerCommand(build, drift), EngineType.parsePrefix(build.name()).getIsolation());
+          default ->
+              formatTarget(
+                  buildServerCommand(build, drift),
+                  EngineType.parsePrefix(build.name()).getIsolation());
         };
   }
 
   /** Returns a command with the placeholders of a campaign file. */
-List<String> buildServerCommand(Build build, double abortProbability) {
+  List<String> buildServerCommand(Build build, double abortProbability) {
     EngineType engine = EngineType.parsePrefix(build.name());
     var arguments =
         new ArrayList<>(List.of(Server.class.getName(), engine.getName(), "{port}", "{data_dir}"));
@@ -76,7 +80,8 @@ List<String> buildServerCommand(Build build, double abortProbability) {
   }
 
   private static String formatTarget(List<String> command, String isolation) {
-    return "target:\n  command: %s\nisolation: %s\n".formatted(Score.MAPPER.valueToTree(command).toString(), isolation);
+    return "target:\n  command: %s\nisolation: %s\n"
+        .formatted(Score.MAPPER.valueToTree(command).toString(), isolation);
   }
 
   private static String getAbsoluteClassPath() {

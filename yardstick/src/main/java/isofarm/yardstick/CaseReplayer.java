@@ -9,7 +9,13 @@ import java.util.List;
  * Replays a case without drift on servers that it starts. If isofarm started them, it would prove
  * each absence, which takes 40 starts.
  */
-record CaseReplayer(Isofarm isofarm, CampaignOptions options, String engine, Path caseFile, boolean isCrash, Path directory)
+record CaseReplayer(
+    Isofarm isofarm,
+    CampaignOptions options,
+    String engine,
+    Path caseFile,
+    boolean isCrash,
+    Path directory)
     implements Attribution.Replayer {
   /** Takes the majority of three, because an engine's timer can change a single replay. */
   @Override
@@ -23,9 +29,11 @@ record CaseReplayer(Isofarm isofarm, CampaignOptions options, String engine, Pat
     Path dataDirectory = Files.createTempDirectory(directory, "replay");
     List<String> command =
         options.buildServerCommand(build, /* abortProbability= */ 0).stream()
-            .map(word -> word.replace("{port}", "0").replace("{data_dir}", dataDirectory.toString()))
+            .map(
+                word -> word.replace("{port}", "0").replace("{data_dir}", dataDirectory.toString()))
             .toList();
-    Process server = new ProcessBuilder(command).redirectError(Path.of(dataDirectory + ".log").toFile()).start();
+    Process server =
+        new ProcessBuilder(command).redirectError(Path.of(dataDirectory + ".log").toFile()).start();
     try (var output = server.inputReader()) {
       int port = Integer.parseInt(output.readLine());
       boolean isHit = isofarm.reproducesCase(caseFile, port, Path.of(dataDirectory + ".json"));

@@ -9,7 +9,6 @@ import java.util.List;
 
 /** The isofarm launcher under test, used only through its documented commands. */
 record Isofarm(Path launcher) {
-  
 
   /** Runs {@code campaignFile} and returns its report.json. */
   JsonNode runCampaign(Path campaignFile, Path reportDirectory)
@@ -24,7 +23,8 @@ record Isofarm(Path launcher) {
   }
 
   /** Replays {@code caseFile} once on the server at {@code port}, and returns whether it failed. */
-  boolean reproducesCase(Path caseFile, int port, Path resultFile) throws IOException, InterruptedException {
+  boolean reproducesCase(Path caseFile, int port, Path resultFile)
+      throws IOException, InterruptedException {
     runCommand(resultFile, "replay", caseFile.toString(), "--attach=" + port, "--json");
     JsonNode hits = Score.MAPPER.readTree(resultFile.toFile()).path("hits");
     if (!hits.isNumber()) {

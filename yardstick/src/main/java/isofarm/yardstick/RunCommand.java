@@ -103,7 +103,13 @@ final class RunCommand implements Callable<Integer> {
             .resolve(Score.findBestCase(report, group).required("file").asText());
     Path replayDirectory = Files.createDirectories(directory.resolve("attribution"));
     Attribution.Replayer replayer =
- new CaseReplayer(new Isofarm(launcher), campaignOptions, build.engine(), caseFile, group.required("anomaly").asText().equals("crash"), replayDirectory);
+        new CaseReplayer(
+            new Isofarm(launcher),
+            campaignOptions,
+            build.engine(),
+            caseFile,
+            group.required("anomaly").asText().equals("crash"),
+            replayDirectory);
     return Score.Group.readGroup(
         report, group, Attribution.attributeCase(build.bugNames(), replayer));
   }

@@ -3,27 +3,26 @@ package isofarm.api.finding;
 import com.fasterxml.jackson.annotation.JsonValue;
 import isofarm.base.EnumNames;
 import isofarm.history.run.KnownGroup;
-import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One decision for each offered fingerprint, in order.
  *
- 
  * @param knownGroups null if {@code knownGroupsVersion} equals that of the offer
  */
 public record OfferReply(
-    List<Decision> decisions,
-    
-    long knownGroupsVersion,
-    @Nullable List<KnownGroup> knownGroups) {
+    List<Decision> decisions, long knownGroupsVersion, @Nullable List<KnownGroup> knownGroups) {
+
   /** What the worker does with a sighting. */
   public enum Decision {
     UPLOAD,
     /** The sighting is sampled out. A finding with its fingerprint key is durable. */
     DUPLICATE,
-    /** No finding with this key is durable, but uploads are in progress, and may fail. The next offer repeats it. */
+    /**
+     * No finding with this key is durable, but uploads are in progress, and may fail. The next
+     * offer repeats it.
+     */
     ASK_AGAIN;
 
     @JsonValue

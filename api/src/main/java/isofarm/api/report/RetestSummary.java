@@ -1,8 +1,8 @@
 package isofarm.api.report;
 
-import isofarm.history.finding.CaseVerdict;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import isofarm.history.finding.CaseVerdict;
 import isofarm.history.finding.ReplayCounts;
 import org.jspecify.annotations.Nullable;
 

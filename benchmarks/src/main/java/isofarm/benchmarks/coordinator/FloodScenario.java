@@ -20,7 +20,6 @@ import java.util.concurrent.atomic.LongAdder;
 final class FloodScenario {
   private static final long OFFER_INTERVAL_MILLIS = 400;
 
-
   private static final int COMMON_OPERATION_COUNT = 2_000;
   private static final int RARE_OPERATION_COUNT = 500_000;
 

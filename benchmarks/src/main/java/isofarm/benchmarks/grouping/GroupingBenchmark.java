@@ -115,7 +115,8 @@ public final class GroupingBenchmark implements Callable<Integer> {
     try (LocalTarget target = build.openTarget()) {
       Instance instance = target.getPool().acquireResetInstance();
       TargetInfo info = instance.getInfo();
-      var classifier = new CauseClassifier(build.campaign().model(), build.campaign().isolation(), info);
+      var classifier =
+          new CauseClassifier(build.campaign().model(), build.campaign().isolation(), info);
       target.getPool().releaseInstance(instance);
       for (Counterexample reduced : loadCases(build, target, info)) {
         long startNanos = System.nanoTime();

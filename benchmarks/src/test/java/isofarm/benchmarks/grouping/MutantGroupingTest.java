@@ -35,7 +35,8 @@ class MutantGroupingTest {
     List<String> keys = new ArrayList<>();
     try (LocalTarget target = build.openTarget()) {
       TargetInfo info = target.getPool().acquireFreshInstance().getInfo();
-      CauseClassifier classifier = new CauseClassifier(build.campaign().model(), build.campaign().isolation(), info);
+      CauseClassifier classifier =
+          new CauseClassifier(build.campaign().model(), build.campaign().isolation(), info);
       for (Counterexample reduced :
           Corpus.collectCases(build, target, info, 1, CASE_COUNT, Duration.ofMinutes(1))) {
         keys.add(classifier.classifyCounterexample(reduced, target.getReplayer()).key());

@@ -1,6 +1,5 @@
 package isofarm.cli.command;
 
-import isofarm.history.finding.CaseVerdict;
 import isofarm.cli.campaign.StatusLine;
 import isofarm.cli.replay.LocalTarget;
 import isofarm.cli.replay.ReportCases;

@@ -1,10 +1,9 @@
 package isofarm.cli.replay;
 
-import isofarm.history.finding.RunOrigin;
-import isofarm.config.ConsistencyModel;
 import isofarm.config.TargetSpec;
 import isofarm.execution.replay.LocalReplayer;
 import isofarm.execution.replay.Replayer;
+import isofarm.history.finding.RunOrigin;
 import isofarm.shrinker.ShrinkListener;
 import isofarm.shrinker.Shrinker;
 import isofarm.shrinker.cause.CauseClassifier;
@@ -58,7 +57,12 @@ public final class LocalTarget implements AutoCloseable {
   public Shrinker createShrinker(RunOrigin origin, ShrinkListener listener)
       throws InterruptedException {
     TargetInfo info = readInfo();
-    return new Shrinker(origin.model(), info, new CauseClassifier(origin.model(), origin.isolation(), info), replayer, listener);
+    return new Shrinker(
+        origin.model(),
+        info,
+        new CauseClassifier(origin.model(), origin.isolation(), info),
+        replayer,
+        listener);
   }
 
   @Override

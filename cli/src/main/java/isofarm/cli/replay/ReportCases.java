@@ -2,11 +2,11 @@ package isofarm.cli.replay;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import isofarm.history.finding.CaseVerdict;
 import isofarm.base.InputFiles;
 import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
 import isofarm.history.finding.Case;
+import isofarm.history.finding.CaseVerdict;
 import isofarm.history.finding.Finding;
 import isofarm.history.format.CaseFormat;
 import isofarm.history.format.FindingFormat;

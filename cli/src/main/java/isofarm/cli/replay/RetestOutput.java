@@ -1,6 +1,5 @@
 package isofarm.cli.replay;
 
-import isofarm.history.finding.CaseVerdict;
 import static isofarm.report.table.ControlCharacters.escapeLine;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -8,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import isofarm.base.Json;
 import isofarm.cli.ExitCodes;
 import isofarm.history.finding.Case;
+import isofarm.history.finding.CaseVerdict;
 import isofarm.shrinker.retest.RetestResult;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -23,7 +23,11 @@ public record RetestOutput(String build, List<Entry> entries, int pendingCount, 
 
   /** A group has the first of these that one of its cases has. */
   private static final List<CaseVerdict> PRECEDENCE =
-      List.of(CaseVerdict.STILL_FAILING, CaseVerdict.INCONCLUSIVE, CaseVerdict.ABSENT, CaseVerdict.FIXED);
+      List.of(
+          CaseVerdict.STILL_FAILING,
+          CaseVerdict.INCONCLUSIVE,
+          CaseVerdict.ABSENT,
+          CaseVerdict.FIXED);
 
   public int getExitCode() {
     Set<CaseVerdict> verdicts = EnumSet.noneOf(CaseVerdict.class);

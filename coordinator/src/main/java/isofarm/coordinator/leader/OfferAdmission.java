@@ -24,7 +24,7 @@ import java.util.TreeMap;
  */
 public final class OfferAdmission {
   static final Duration RESERVATION_TIMEOUT = Duration.ofSeconds(5);
-  
+
   private static final int MAX_KEYS_PER_TICK = 100;
 
   private final ReplicatedState state;
@@ -62,10 +62,7 @@ public final class OfferAdmission {
     }
     long version = computeVersion(admission.knownGroups());
     return new OfferReply(
-        decisions,
-        
-        version,
-        version == offer.knownGroupsVersion() ? null : admission.knownGroups());
+        decisions, version, version == offer.knownGroupsVersion() ? null : admission.knownGroups());
   }
 
   synchronized void releaseReservation(String campaignId, String key) {

@@ -27,9 +27,11 @@ public final class CampaignQueue {
   private static final double HORIZON_MILLIS = 120_000;
 
   private static final List<Priority> FUZZING_ORDER = List.of(Priority.values());
+
   /** The result of a retry can be required work, so retries would prolong a drain without bound. */
-private static final List<Priority> DRAINING_ORDER =
-      FUZZING_ORDER.stream().filter(priority -> priority != Priority.RETRY)
+  private static final List<Priority> DRAINING_ORDER =
+      FUZZING_ORDER.stream()
+          .filter(priority -> priority != Priority.RETRY)
           .sorted(Comparator.comparing(priority -> !priority.isRequired()))
           .toList();
 
@@ -105,7 +107,8 @@ private static final List<Priority> DRAINING_ORDER =
   }
 
   private double computeUnspentMillis(Priority priority) {
-    return priority.getBudget() * slotCount * computeBudgetedMillis(priority) - computeCoreMillis(priority);
+    return priority.getBudget() * slotCount * computeBudgetedMillis(priority)
+        - computeCoreMillis(priority);
   }
 
   int countLeasedCores() {
@@ -168,8 +171,8 @@ private static final List<Priority> DRAINING_ORDER =
       return priority.isRequired() || countFindingCores(each -> !each.isRequired()) < slotCount / 4;
     }
     if (computeUnspentMillis(priority) < computeReserveMillis(priority)) {
- return false;
-}
+      return false;
+    }
     return priority == Priority.FIRST_CASE
         ? countFindingCores(priority::equals) < Math.max(1, slotCount / 4)
         : countFindingCores(each -> each.isRequired() || !priority.isRequired())
@@ -177,12 +180,15 @@ private static final List<Priority> DRAINING_ORDER =
   }
 
   /** On a few cores, one job on fresh instances can cost several budgets, so it is saved first. */
-private long computeReserveMillis(Priority priority) {
- boolean isOnlyFirstCase = priority == Priority.FIRST_CASE && countFindingCores(priority::equals) == 0;
- return isOnlyFirstCase || !priority.usesFreshInstances() || progress.caseCount() == 0 ? 0 : computeCoreMillis(Priority.FIRST_CASE) / progress.caseCount();
-}
+  private long computeReserveMillis(Priority priority) {
+    boolean isOnlyFirstCase =
+        priority == Priority.FIRST_CASE && countFindingCores(priority::equals) == 0;
+    return isOnlyFirstCase || !priority.usesFreshInstances() || progress.caseCount() == 0
+        ? 0
+        : computeCoreMillis(Priority.FIRST_CASE) / progress.caseCount();
+  }
 
-private int countFindingCores(Predicate<Priority> filter) {
+  private int countFindingCores(Predicate<Priority> filter) {
     return FUZZING_ORDER.stream()
         .filter(filter)
         .mapToInt(priority -> findingCoreCounts.getOrDefault(priority, 0))

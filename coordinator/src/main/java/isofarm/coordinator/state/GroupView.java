@@ -1,10 +1,10 @@
 package isofarm.coordinator.state;
 
-import isofarm.history.finding.CaseVerdict;
 import isofarm.api.report.GroupSummary;
 import isofarm.api.report.RetestSummary;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
+import isofarm.history.finding.CaseVerdict;
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.Label;
 import java.util.ArrayList;

@@ -7,7 +7,8 @@ import java.util.List;
  *
  * @param key a coarse class; each class gets a sample of stored findings
  * @param features distinct properties of the proof and of its round, in ascending order
- * @param stepCount the steps of the proof's transactions and of concurrent ones on its keys, plus a share of the history before them. It predicts the cost of a reduction; 0 if unknown
+ * @param stepCount the steps of the proof's transactions and of concurrent ones on its keys, plus a
+ *     share of the history before them. It predicts the cost of a reduction; 0 if unknown
  */
 public record Fingerprint(String key, List<String> features, int stepCount) {
   public Fingerprint(String key, List<String> features) {

@@ -3,13 +3,13 @@ package isofarm.report.ci;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.api.campaign.CampaignState;
-import isofarm.history.finding.CaseVerdict;
 import isofarm.api.report.GroupStatus;
 import isofarm.api.report.RetestSummary;
 import isofarm.api.report.SeedCounts;
 import isofarm.api.work.FailureKind;
 import isofarm.api.work.TaskResult;
 import isofarm.history.finding.Case;
+import isofarm.history.finding.CaseVerdict;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.report.Cases;
 import isofarm.report.FakeSource;

@@ -3,10 +3,10 @@ package isofarm.report.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.api.report.CampaignReport;
-import isofarm.history.finding.CaseVerdict;
 import isofarm.api.report.GroupStatus;
 import isofarm.api.report.RetestSummary;
 import isofarm.api.report.TargetFailureSummary;
+import isofarm.history.finding.CaseVerdict;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.report.Cases;
 import isofarm.report.FakeSource;

@@ -1,7 +1,5 @@
 package isofarm.search.feedback;
 
-import java.util.HashSet;
-import java.util.Set;
 import isofarm.history.finding.Fingerprint;
 import isofarm.history.proof.Edge;
 import isofarm.history.proof.Failure;
@@ -15,8 +13,10 @@ import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
 import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
@@ -30,9 +30,9 @@ public final class Fingerprinter {
   private static final int WINDOW_STEP_LIMIT = 256;
 
   /** Storing and cutting this many steps of history costs as much as reducing one step. */
-private static final int PREFIX_STEPS_PER_STEP = 512;
+  private static final int PREFIX_STEPS_PER_STEP = 512;
 
-/** Every key and value has about this many bytes, so lower thresholds say nothing. */
+  /** Every key and value has about this many bytes, so lower thresholds say nothing. */
   private static final int FIRST_BYTE_THRESHOLD = 16;
 
   /** An operation and its transaction. */
@@ -54,8 +54,8 @@ private static final int PREFIX_STEPS_PER_STEP = 512;
   private final RoundLog rounds;
   private final SortedSet<String> features = new TreeSet<>();
 
-/** The transactions of the proof, and concurrent ones that access its keys. */
-private final Set<Long> involvedIds = new HashSet<>();
+  /** The transactions of the proof, and concurrent ones that access its keys. */
+  private final Set<Long> involvedIds = new HashSet<>();
 
   public Fingerprinter(List<Step> steps, Transactions transactions, RoundLog rounds) {
     this.steps = steps;
@@ -66,7 +66,7 @@ private final Set<Long> involvedIds = new HashSet<>();
   /** Returns the fingerprint of {@code failure}. A target failure must end the steps. */
   public Fingerprint createFingerprint(Failure failure) {
     features.clear();
-involvedIds.clear();
+    involvedIds.clear();
     String key = failure instanceof TargetFailure ? failure.signature() : failure.anomaly();
     features.add("type:" + key);
     if (failure instanceof TargetFailure) {
@@ -74,14 +74,18 @@ involvedIds.clear();
     } else {
       addProof(failure.proof());
     }
-    int stepCount = involvedIds.stream().mapToInt(id -> transactions.getTransaction(id).stepIndexes().size()).sum();
-int prefixLength = involvedIds.stream().mapToInt(Long::intValue).max().orElse(steps.size());
-return new Fingerprint(key, List.copyOf(features), stepCount + prefixLength / PREFIX_STEPS_PER_STEP);
+    int stepCount =
+        involvedIds.stream()
+            .mapToInt(id -> transactions.getTransaction(id).stepIndexes().size())
+            .sum();
+    int prefixLength = involvedIds.stream().mapToInt(Long::intValue).max().orElse(steps.size());
+    return new Fingerprint(
+        key, List.copyOf(features), stepCount + prefixLength / PREFIX_STEPS_PER_STEP);
   }
 
   private void addProof(Proof proof) {
     involvedIds.addAll(proof.listTransactions());
-List<Long> coreIds = proof.listCoreTransactions();
+    List<Long> coreIds = proof.listCoreTransactions();
     // The last transaction is often a final read, which runs during a later round.
     features.addAll(rounds.listFeatures(coreIds.get(Math.max(0, coreIds.size() - 2)).intValue()));
     proof.cycle().forEach(this::addEdge);
@@ -135,7 +139,8 @@ List<Long> coreIds = proof.listCoreTransactions();
   /** Describes two operations on {@code key}, of which the target ordered {@code source} first. */
   private void addConflict(Access source, Access destination, String key) {
     int lag = destination.measureLag(source) - source.measureLag(destination);
-    if (destination.transaction().id() > source.transaction().endIndex() && source.transaction().isCommitted()) {
+    if (destination.transaction().id() > source.transaction().endIndex()
+        && source.transaction().isCommitted()) {
       // Every correct target orders consecutive transactions this way.
       return;
     }
@@ -158,7 +163,7 @@ List<Long> coreIds = proof.listCoreTransactions();
   private void addAccess(String scope, Access access, String key) {
     Statement statement = access.statement();
     features.add(scope + statement.request().verb());
-features.add(scope + "waited:" + steps.get(statement.stepIndex()).isBlocked());
+    features.add(scope + "waited:" + steps.get(statement.stepIndex()).isBlocked());
     if (statement.request().verb().isWrite()) {
       addThresholds("value-bytes", statement.request().second().length(), FIRST_BYTE_THRESHOLD);
     } else if (statement.reply() instanceof Reply.Rows rows) {
@@ -200,9 +205,9 @@ features.add(scope + "waited:" + steps.get(statement.stepIndex()).isBlocked());
       } else if (step.reply() instanceof Reply.Status point && Reply.isYield(point)) {
         features.add(point.text());
       }
-if (Reply.isAborted(step.reply())) {
- features.add(step.isOperation() ? "aborted-operation" : "aborted-commit");
-}
+      if (Reply.isAborted(step.reply())) {
+        features.add(step.isOperation() ? "aborted-operation" : "aborted-commit");
+      }
     }
     int readCount = 0;
     for (Statement operation : transaction.operations()) {
@@ -229,7 +234,7 @@ if (Reply.isAborted(step.reply())) {
       } else if (owner != null && !coreIds.contains((long) owner.id())) {
         commitCount += step.hasVerb(Verb.COMMIT) ? 1 : 0;
         if (step.isOperation() && keys.stream().anyMatch(step.request()::coversKey)) {
-involvedIds.add((long) owner.id());
+          involvedIds.add((long) owner.id());
           features.add(
               "third:" + owner.outcome() + (step.request().verb().isWrite() ? ":w" : ":r"));
         }

@@ -27,9 +27,11 @@ record Access(
     return transaction.isCommitted();
   }
 
-  boolean hasWaited() { return replyIndex > stepIndex; }
+  boolean hasWaited() {
+    return replyIndex > stepIndex;
+  }
 
-boolean isReadOnly() {
+  boolean isReadOnly() {
     return transaction.operations().stream().allMatch(each -> each.request().verb().isRead());
   }
 

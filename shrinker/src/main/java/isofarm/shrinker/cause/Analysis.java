@@ -1,8 +1,5 @@
 package isofarm.shrinker.cause;
 
-import java.util.stream.Stream;
-import isofarm.target.Feature;
-import isofarm.target.TargetInfo;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Request;
@@ -10,6 +7,8 @@ import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.cause.Minimizer.CandidateTest;
 import isofarm.shrinker.cause.Need.Kind;
+import isofarm.target.Feature;
+import isofarm.target.TargetInfo;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -17,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Finds what one occurrence needs, and keeps its simplifications from reaching another bug. */
 final class Analysis {
@@ -31,7 +31,7 @@ final class Analysis {
   private final Experiments freshExperiments;
   private final Effort effort;
   private final TargetInfo target;
-private final Request begin;
+  private final Request begin;
   private Occurrence current;
   private CandidateTest test;
   private double rate;
@@ -39,12 +39,17 @@ private final Request begin;
   private boolean needsUsedProcess;
 
   Analysis(
-      Occurrence recorded, Oracle oracle, Replayer replayer, Effort effort, TargetInfo target, Request begin) {
+      Occurrence recorded,
+      Oracle oracle,
+      Replayer replayer,
+      Effort effort,
+      TargetInfo target,
+      Request begin) {
     experiments = new Experiments(replayer, effort.mode(), oracle);
     freshExperiments = new Experiments(replayer, ReplayMode.FRESH, oracle);
     this.effort = effort;
     this.target = target;
-this.begin = begin;
+    this.begin = begin;
     current = recorded;
     test = schedule -> experiments.findHit(schedule, 1);
   }
@@ -87,18 +92,18 @@ this.begin = begin;
       return false;
     }
     replaceReads();
-replaceRollback();
-if (mayTriggerTask() && insertTasks()) {
+    replaceRollback();
+    if (mayTriggerTask() && insertTasks()) {
       replaceReads();
     }
     return true;
   }
 
   private void minimizeStructure(Occurrence initial) throws InterruptedException {
- current = new Minimizer(initial, test, begin).applyEdits(/* replacesReads= */ false);
-}
+    current = new Minimizer(initial, test, begin).applyEdits(/* replacesReads= */ false);
+  }
 
-/** Repeats the candidates that missed, as often as the reproduction rate requires. */
+  /** Repeats the candidates that missed, as often as the reproduction rate requires. */
   private void confirmMinimality() throws InterruptedException {
     if (Minimizer.isLong(current)) {
       rate = 1; // Each repetition is expensive, and the result is a volume in any case.
@@ -165,7 +170,13 @@ if (mayTriggerTask() && insertTasks()) {
     Optional<List<Step>> preloaded = KeyEdits.preloadPhantoms(current, begin);
     boolean isPhantom = preloaded.isPresent() && !isHit(preloaded.get());
     Occurrence plain =
-        new Minimizer(current, schedule -> test.testCandidate(schedule).filter(hit -> !isPhantom || collectKinds(hit).contains(Kind.SCAN)), begin).applyEdits(/* replacesReads= */ true);
+        new Minimizer(
+                current,
+                schedule ->
+                    test.testCandidate(schedule)
+                        .filter(hit -> !isPhantom || collectKinds(hit).contains(Kind.SCAN)),
+                begin)
+            .applyEdits(/* replacesReads= */ true);
     Set<Kind> lostKinds = collectKinds(current);
     lostKinds.removeAll(collectKinds(plain));
     areReadsMinimal = lostKinds.stream().noneMatch(Kind::isTrigger);
@@ -177,10 +188,12 @@ if (mayTriggerTask() && insertTasks()) {
   /** A rolled back insert often leaves the same tombstone as a delete. */
   private void replaceRollback() throws InterruptedException {
     Optional<List<Step>> schedule = OperationEdits.replaceRollback(current, begin);
- if (schedule.isPresent() && target.features().contains(Feature.DELETE) && !Minimizer.isLong(current)) {
-   test.testCandidate(schedule.get()).ifPresent(hit -> current = hit);
- }
-}
+    if (schedule.isPresent()
+        && target.features().contains(Feature.DELETE)
+        && !Minimizer.isLong(current)) {
+      test.testCandidate(schedule.get()).ifPresent(hit -> current = hit);
+    }
+  }
 
   /** Returns whether an unrelated commit before the first step prevents the occurrence. */
   private boolean dependsOnCommitCount() throws InterruptedException {
@@ -202,10 +215,10 @@ if (mayTriggerTask() && insertTasks()) {
     } else if (isIntermittent()) {
       needs.add(new Need(Kind.CHANCE));
     } else if (!Minimizer.isLong(current) && dependsOnCommitCount()) {
-  // Whichever steps set the count are necessary too, but differ between findings.
-  needs.removeIf(need -> need.kind() == Kind.MANY_OPERATIONS);
-  needs.add(new Need(Kind.MANY_OPERATIONS, "", "a particular number of earlier commits"));
-} else if (dependsOnKeys) {
+      // Whichever steps set the count are necessary too, but differ between findings.
+      needs.removeIf(need -> need.kind() == Kind.MANY_OPERATIONS);
+      needs.add(new Need(Kind.MANY_OPERATIONS, "", "a particular number of earlier commits"));
+    } else if (dependsOnKeys) {
       needs.add(
           new Need(
               findMissingPrefix(LONG_KEY_PADDING).isEmpty()

@@ -39,8 +39,6 @@ final class Baseline {
           Phenomenon.UNVALIDATED_READ,
           "r1x w2x c2 c1");
 
-  
-
   /** Every other run lacks x, since absent keys often take another path. */
   private static final List<String> PRELOADS = List.of("w9y w9z c9 ", "w9x w9y w9z c9 ");
 
@@ -51,9 +49,11 @@ final class Baseline {
   private static final SequentialTest PROBE_TEST = new SequentialTest(0.5, 0.9, 0.01, 1e-5);
 
   private final Request begin;
-private final Map<String, Boolean> resultsByProbe = new ConcurrentHashMap<>();
+  private final Map<String, Boolean> resultsByProbe = new ConcurrentHashMap<>();
 
-Baseline(Request begin) { this.begin = begin; }
+  Baseline(Request begin) {
+    this.begin = begin;
+  }
 
   /** Returns whether plain transactions show {@code phenomenon}. */
   boolean isUsual(Phenomenon phenomenon, Replayer replayer) throws InterruptedException {
@@ -78,14 +78,18 @@ Baseline(Request begin) { this.begin = begin; }
         && runProbe(Phenomenon.CYCLE, "r1x r2y r3z w1y c1 w2z c2 w3x c3", replayer);
   }
 
-  private boolean runProbe(Phenomenon phenomenon, String notation, Replayer replayer) throws InterruptedException {
+  private boolean runProbe(Phenomenon phenomenon, String notation, Replayer replayer)
+      throws InterruptedException {
     Boolean isUsual = resultsByProbe.get(phenomenon + notation);
     if (isUsual == null) {
       Oracle oracle = new PhenomenonDetector(SnapshotTime.BEGIN).createOracle(phenomenon);
       // Each run has other keys, so that a bug which depends on keys does not look usual.
-      isUsual = new Experiments(replayer, ReplayMode.ACCELERATED, oracle)
-          .runSeries(PROBE_TEST, index -> buildSchedule(PRELOADS.get(index % PRELOADS.size()) + notation, index))
-          .isPresent();
+      isUsual =
+          new Experiments(replayer, ReplayMode.ACCELERATED, oracle)
+              .runSeries(
+                  PROBE_TEST,
+                  index -> buildSchedule(PRELOADS.get(index % PRELOADS.size()) + notation, index))
+              .isPresent();
       resultsByProbe.put(phenomenon + notation, isUsual);
     }
     return isUsual;

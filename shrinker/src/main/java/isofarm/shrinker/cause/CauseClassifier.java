@@ -1,9 +1,7 @@
 package isofarm.shrinker.cause;
 
-import java.util.stream.IntStream;
-import isofarm.target.TargetInfo;
-import isofarm.config.IsolationLevel;
 import isofarm.config.ConsistencyModel;
+import isofarm.config.IsolationLevel;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.Counterexample;
@@ -16,11 +14,12 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.cause.DeviationFinder.Deviation;
-import java.util.ArrayList;
+import isofarm.target.TargetInfo;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Finds the {@link Cause} of counterexamples of one build. Thread-safe. */
 public final class CauseClassifier {
@@ -71,15 +70,18 @@ public final class CauseClassifier {
         .orElse(CauseFormatter.formatCause(failure, result.get().needs()));
   }
 
-  
-
   /**
    * If any statement can crash the target by chance, every removal lowers the rate, and so every
    * step would seem needed.
    */
-  private boolean failsUnderPlainLoad(Failure failure, Replayer replayer) throws InterruptedException {
- List<Step> steps = IntStream.range(0, PLAIN_TRANSACTION_COUNT).boxed().flatMap(index -> baseline.buildSchedule("r1k w1k c1", index).stream()).toList();
- return new Experiments(replayer, ReplayMode.ACCELERATED, Oracle.forFailure(failure, model))
+  private boolean failsUnderPlainLoad(Failure failure, Replayer replayer)
+      throws InterruptedException {
+    List<Step> steps =
+        IntStream.range(0, PLAIN_TRANSACTION_COUNT)
+            .boxed()
+            .flatMap(index -> baseline.buildSchedule("r1k w1k c1", index).stream())
+            .toList();
+    return new Experiments(replayer, ReplayMode.ACCELERATED, Oracle.forFailure(failure, model))
         .findHit(steps, 1)
         .isPresent();
   }
@@ -104,18 +106,19 @@ public final class CauseClassifier {
     if (!(failure instanceof Anomaly)) {
       return Optional.empty();
     }
-    PhenomenonDetector detector =
-        new PhenomenonDetector(baseline.findSnapshotTime(replayer));
+    PhenomenonDetector detector = new PhenomenonDetector(baseline.findSnapshotTime(replayer));
     DeviationFinder finder = new DeviationFinder(model, baseline, detector, replayer);
     Optional<Deviation> first = finder.findDeviation(trace);
-    return first.isEmpty() ? Optional.empty() : Optional.of(explainDeviation(first.get(), finder));
+    return first.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            CauseFormatter.addAnomalyName(explainDeviation(first.get(), finder), failure));
   }
 
   private Cause explainDeviation(Deviation first, DeviationFinder finder)
       throws InterruptedException {
     Phenomenon phenomenon = first.phenomenon();
-    if (phenomenon == Phenomenon.CYCLE
-        && baseline.ignoresAntiDependencies( finder.replayer())) {
+    if (phenomenon == Phenomenon.CYCLE && baseline.ignoresAntiDependencies(finder.replayer())) {
       return CauseFormatter.formatUnprotectedReads(first.occurrence());
     }
     Optional<Explanation> analyzed = analyzeDeviation(first, finder);
@@ -132,16 +135,25 @@ public final class CauseClassifier {
           basic.isPresent() && visited.add(basic.get().phenomenon())
               ? analyzeDeviation(basic.get(), finder).filter(result::sharesTrigger)
               : Optional.empty();
-      if (analyzed.isEmpty()) { break; }
+      if (analyzed.isEmpty()) {
+        break;
+      }
       phenomenon = basic.orElseThrow().phenomenon();
       result = analyzed.get();
- }
- Optional<Deviation> damage = result.mayFollowDamage() ? finder.findEarlierDamage(result.occurrence(), begin) : Optional.empty();
- analyzed = damage.isPresent() ? analyzeDeviation(damage.get(), finder).filter(result::followsFrom) : Optional.empty();
- return analyzed.isPresent()
-   ? CauseFormatter.formatCause(damage.orElseThrow().phenomenon(), analyzed.get(), first.occurrence())
-   : CauseFormatter.formatCause(phenomenon, result, first.occurrence());
- }
+    }
+    Optional<Deviation> damage =
+        result.mayFollowDamage()
+            ? finder.findEarlierDamage(result.occurrence(), begin)
+            : Optional.empty();
+    analyzed =
+        damage.isPresent()
+            ? analyzeDeviation(damage.get(), finder).filter(result::followsFrom)
+            : Optional.empty();
+    return analyzed.isPresent()
+        ? CauseFormatter.formatCause(
+            damage.orElseThrow().phenomenon(), analyzed.get(), first.occurrence())
+        : CauseFormatter.formatCause(phenomenon, result, first.occurrence());
+  }
 
   private Optional<Explanation> analyzeDeviation(Deviation deviation, DeviationFinder finder)
       throws InterruptedException {

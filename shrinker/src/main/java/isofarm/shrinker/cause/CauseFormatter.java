@@ -35,6 +35,17 @@ final class CauseFormatter {
         phenomenon.sentence + ". " + describeNeeds(needs));
   }
 
+  /** An anomaly without a cycle, such as a duplicate row, is a symptom that gets its own case. */
+  static Cause addAnomalyName(Cause cause, Failure failure) {
+    return failure.proof().cycle().isEmpty()
+        ? new Cause(
+            cause.key(),
+            cause.variant() + "+" + failure.anomaly(),
+            cause.title(),
+            cause.description())
+        : cause;
+  }
+
   /** Formats a failure that no phenomenon explains, such as a crash. */
   static Cause formatCause(Failure failure, List<Need> allNeeds) {
     // Without core accesses, every plain operation would count as a need.

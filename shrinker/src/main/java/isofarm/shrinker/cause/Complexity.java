@@ -1,10 +1,10 @@
 package isofarm.shrinker.cause;
 
-import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
+import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
@@ -21,7 +21,9 @@ record Complexity(Occurrence occurrence) {
   private long[] listCounts() {
     Trace trace = occurrence.trace();
     return new long[] {
- occurrence.core().stream().filter(access -> access.verb().isRead() && access.hasWaited()).count(),
+      occurrence.core().stream()
+          .filter(access -> access.verb().isRead() && access.hasWaited())
+          .count(),
       countSteps(step -> step.hasVerb(Verb.SCAN) || step.hasVerb(Verb.APPEND)),
       countSteps(Complexity::hasEffect) - countIndexes(trace::isPrivateRead),
       countSteps(Step::isBlocked)
@@ -31,7 +33,10 @@ record Complexity(Occurrence occurrence) {
       countSteps(step -> step.isOperation() && !step.hasVerb(Verb.GET) && !step.hasVerb(Verb.PUT))
           + countSteps(step -> step.isOperation() && OperationEdits.hasLongValue(step.request()))
           + countTransactions(transaction -> !transaction.isCommitted())
-          + countIndexes(trace::hasAmbiguousValue) + countSteps(TransactionMode::hasOptions) + countSteps(step -> TransactionMode.findOwnModel(step) != null)
+          + countIndexes(trace::hasAmbiguousValue)
+          + countSteps(TransactionMode::hasOptions)
+          + countSteps(OperationEdits::hasAccessPath)
+          + countSteps(step -> TransactionMode.findOwnModel(step) != null)
           + countTransactions(trace::reusesSession),
       countSteps(Step::isOperation) - countIndexes(trace::hasPrivateKey),
       trace.listTransactions().stream()

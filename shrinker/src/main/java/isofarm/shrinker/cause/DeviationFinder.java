@@ -1,27 +1,21 @@
 package isofarm.shrinker.cause;
 
-import isofarm.history.step.Verb;
-import isofarm.history.step.Step;
 import isofarm.config.ConsistencyModel;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
 import isofarm.shrinker.cause.Grafts.Graft;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/**
- * Finds the point at which a trace leaves the rules that its build usually follows.
- 
- */
+/** Finds the point at which a trace leaves the rules that its build usually follows. */
 record DeviationFinder(
-    ConsistencyModel model,
-    Baseline baseline,
-    PhenomenonDetector detector,
-    
-    Replayer replayer) {
+    ConsistencyModel model, Baseline baseline, PhenomenonDetector detector, Replayer replayer) {
+
   /** Drift of 10% hides a graft's phenomenon in one of 1,000 classifications. */
   private static final int GRAFT_ATTEMPT_COUNT = 3;
 
@@ -31,7 +25,8 @@ record DeviationFinder(
   /** Returns the earliest deviation of a statement, or else the first in declaration order. */
   Optional<Deviation> findDeviation(Trace trace) throws InterruptedException {
     List<Deviation> candidates =
-        streamOccurrences(trace, Phenomenon.values()).sorted(
+        streamOccurrences(trace, Phenomenon.values())
+            .sorted(
                 Comparator.comparingInt(
                     each ->
                         each.phenomenon().isValidatedAtCommit()
@@ -60,34 +55,56 @@ record DeviationFinder(
   }
 
   /**
-   * Returns the wrong read of a new transaction after the shortest prefix of {@code occurrence} that has one. Damaged data shows in many ways later on, but in one way at first.
+   * Returns the wrong read of a new transaction after the shortest prefix of {@code occurrence}
+   * that has one. Damaged data shows in many ways later on, but in one way at first.
    */
-  Optional<Deviation> findEarlierDamage(Occurrence occurrence, Request begin) throws InterruptedException {
-    Experiments experiments = new Experiments(replayer, ReplayMode.ACCELERATED,
-        replay -> findObservedDamage(new Trace(replay.steps())).map(Deviation::occurrence));
+  Optional<Deviation> findEarlierDamage(Occurrence occurrence, Request begin)
+      throws InterruptedException {
+    Experiments experiments =
+        new Experiments(
+            replayer,
+            ReplayMode.ACCELERATED,
+            replay -> findObservedDamage(new Trace(replay.steps())).map(Deviation::occurrence));
     for (List<Step> schedule : Grafts.listObservedPrefixes(occurrence.trace(), begin)) {
       Optional<Occurrence> hit = experiments.findHit(schedule, GRAFT_ATTEMPT_COUNT);
-if (hit.isPresent()) {
- // Otherwise the occurrence is that read already.
- return findObservedDamage(hit.get().trace()).filter(unused -> findObservedDamage(occurrence.trace()).isEmpty() || getReaderId(hit.get()) != getReaderId(occurrence));
+      if (hit.isPresent()) {
+        // Otherwise the occurrence is that read already.
+        return findObservedDamage(hit.get().trace())
+            .filter(
+                unused ->
+                    findObservedDamage(occurrence.trace()).isEmpty()
+                        || getReaderId(hit.get()) != getReaderId(occurrence));
       }
     }
     return Optional.empty();
   }
 
   private static int getReaderId(Occurrence occurrence) {
- return occurrence.core().get(occurrence.core().size() - 1).transaction().id();
-}
+    return occurrence.core().get(occurrence.core().size() - 1).transaction().id();
+  }
 
-/** A read that waited for a lock may show a bug of its own. */
+  /** A read that waited for a lock may show a bug of its own. */
   private Optional<Deviation> findObservedDamage(Trace trace) {
-    return streamOccurrences(trace, Phenomenon.DIRTY_READ, Phenomenon.CORRUPT_READ, Phenomenon.STALE_READ)
-        .filter(each -> each.occurrence().core().stream().allMatch(access -> access.verb().isWrite() || (access.verb() == Verb.GET && !access.hasWaited())))
+    return streamOccurrences(
+            trace, Phenomenon.DIRTY_READ, Phenomenon.CORRUPT_READ, Phenomenon.STALE_READ)
+        .filter(
+            each ->
+                each.occurrence().core().stream()
+                    .allMatch(
+                        access ->
+                            access.verb().isWrite()
+                                || (access.verb() == Verb.GET && !access.hasWaited())))
         .findFirst();
   }
 
   private Stream<Deviation> streamOccurrences(Trace trace, Phenomenon... phenomena) {
-    return Stream.of(phenomena).flatMap(phenomenon -> detector.findOccurrence(phenomenon, trace).map(each -> new Deviation(phenomenon, each)).stream());
+    return Stream.of(phenomena)
+        .flatMap(
+            phenomenon ->
+                detector
+                    .findOccurrence(phenomenon, trace)
+                    .map(each -> new Deviation(phenomenon, each))
+                    .stream());
   }
 
   private Optional<Deviation> testGraft(Deviation deviation) throws InterruptedException {
@@ -108,8 +125,8 @@ if (hit.isPresent()) {
       case DIRTY_READ, CORRUPT_READ, MISSED_OWN_WRITE, STALE_READ -> true;
       case SNAPSHOT_READ -> !isDeviant(Phenomenon.READ_AFTER_SNAPSHOT) && isPrevented(phenomenon);
       case CYCLE -> isSerializable;
-// A build whose reads wait for writers has write locks, even if a plain bug defeats them.
-case UNBLOCKED_OVERWRITE -> isPrevented(phenomenon) || isPrevented(Phenomenon.UNBLOCKED_READ);
+      // A build whose reads wait for writers has write locks, even if a plain bug defeats them.
+      case UNBLOCKED_OVERWRITE -> isPrevented(phenomenon) || isPrevented(Phenomenon.UNBLOCKED_READ);
       case FRACTURED_READ -> hasSnapshots;
       case CONCURRENT_WRITES -> (hasSnapshots && !isSerializable) || isPrevented(phenomenon);
       // Only a build with snapshots has a reason to prevent concurrent blind writes.

@@ -1,16 +1,16 @@
 package isofarm.shrinker.cause;
 
 import isofarm.history.step.Reply;
-import java.util.stream.IntStream;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.ArrayList;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
 import isofarm.history.step.Verb;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Edits that test whether a phenomenon is only a special case of a more basic one. */
 record Grafts(Trace trace, Access write, Access peer) {
@@ -24,7 +24,9 @@ record Grafts(Trace trace, Access write, Access peer) {
         : Optional.empty();
   }
 
-  /** Returns each prefix of {@code trace} that ends with a change, followed by a reader of its keys. */
+  /**
+   * Returns each prefix of {@code trace} that ends with a change, followed by a reader of its keys.
+   */
   static List<List<Step>> listObservedPrefixes(Trace trace, Request begin) {
     List<List<Step>> schedules = new ArrayList<>();
     Set<Request> reads = new LinkedHashSet<>();
@@ -32,7 +34,10 @@ record Grafts(Trace trace, Access write, Access peer) {
       Step step = trace.getStep(index);
       boolean isWrite = step.isOperation() && step.request().verb().isWrite();
       // After the first write alone, damage would be a bug without needs.
-      boolean isChange = !reads.isEmpty() && !step.hasVerb(Verb.BEGIN) && (isWrite || !step.isOperation() || step.reply() instanceof Reply.Failure);
+      boolean isChange =
+          !reads.isEmpty()
+              && !step.hasVerb(Verb.BEGIN)
+              && (isWrite || !step.isOperation() || step.reply() instanceof Reply.Failure);
       if (isWrite) {
         reads.add(new Request(Verb.GET, step.request().first(), ""));
       }
@@ -63,8 +68,12 @@ record Grafts(Trace trace, Access write, Access peer) {
   private Optional<Graft> replaceDelete() {
     return write.verb() == Verb.DELETE
         ? createGraft(
-            new ScheduleEditor(trace).replaceRequest(write.stepIndex(), trace.createPut(peer.key()))
- .insertBefore(write.stepIndex(), ScheduleEditor.createStep(write.transaction().session(), new Request(Verb.GET, write.key(), ""))),
+            new ScheduleEditor(trace)
+                .replaceRequest(write.stepIndex(), trace.createPut(peer.key()))
+                .insertBefore(
+                    write.stepIndex(),
+                    ScheduleEditor.createStep(
+                        write.transaction().session(), new Request(Verb.GET, write.key(), ""))),
             Phenomenon.STALE_READ)
         : Optional.empty();
   }
@@ -86,7 +95,8 @@ record Grafts(Trace trace, Access write, Access peer) {
   /** A write in the position of the read may be unprotected too. */
   private Optional<Graft> replaceRead(Phenomenon phenomenon) {
     return createGraft(
-        new ScheduleEditor(trace).replaceRequest(peer.stepIndex(), trace.createPut(peer.key())), phenomenon);
+        new ScheduleEditor(trace).replaceRequest(peer.stepIndex(), trace.createPut(peer.key())),
+        phenomenon);
   }
 
   /** A read that waited may keep its earlier position, and miss its blocker's write too. */
@@ -105,11 +115,11 @@ record Grafts(Trace trace, Access write, Access peer) {
         new ScheduleEditor(trace)
             .removeStatement(write.stepIndex())
             .replaceRequest(wakeIndex, Request.COMMIT)
-            .insertBefore(wakeIndex, ScheduleEditor.createStep(blocker.session(), trace.createPut(peer.key()))),
+            .insertBefore(
+                wakeIndex,
+                ScheduleEditor.createStep(blocker.session(), trace.createPut(peer.key()))),
         Phenomenon.SNAPSHOT_READ);
   }
-
-  
 
   private static Optional<Graft> createGraft(ScheduleEditor editor, Phenomenon phenomenon) {
     return Optional.of(new Graft(editor.buildSchedule(), phenomenon));

@@ -1,17 +1,14 @@
 package isofarm.shrinker.cause;
 
-import java.util.stream.Stream;
-import static isofarm.shrinker.cause.ScheduleEditor.createStep;
-
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Schedules with other keys, or with other initial contents. */
 final class KeyEdits {
@@ -53,12 +50,16 @@ final class KeyEdits {
             .filter(scan -> scan.verb() == Verb.SCAN && scan.value() == null)
             .filter(scan -> core.stream().anyMatch(write -> isConcurrentInsert(write, scan)))
             .toList();
-    return scans.isEmpty() ? Optional.empty() : Optional.of(preloadKeys(occurrence.trace(), begin, scans.stream().map(Access::key)));
+    return scans.isEmpty()
+        ? Optional.empty()
+        : Optional.of(preloadKeys(occurrence.trace(), begin, scans.stream().map(Access::key)));
   }
 
   /** Returns the schedule after a transaction that writes {@code keys}. */
   static List<Step> preloadKeys(Trace trace, Request begin, Stream<String> keys) {
-    return new ScheduleEditor(trace).insertTransaction(-1, begin, keys.distinct().map(trace::createPut).toList()).buildSchedule();
+    return new ScheduleEditor(trace)
+        .insertTransaction(-1, begin, keys.distinct().map(trace::createPut).toList())
+        .buildSchedule();
   }
 
   private static boolean isConcurrentInsert(Access write, Access scan) {

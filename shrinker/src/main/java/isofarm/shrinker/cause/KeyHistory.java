@@ -46,8 +46,6 @@ final class KeyHistory {
     return writes;
   }
 
-  
-
   /** Returns the writes that {@code read} certainly returned, in the order of its value. */
   List<Access> listSources(Access read) {
     return listPossibleSources(read).stream()

@@ -1,7 +1,7 @@
 package isofarm.shrinker.cause;
 
-import isofarm.history.step.Request;
 import isofarm.history.step.Action;
+import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import java.util.HashSet;
 import java.util.List;
@@ -25,15 +25,15 @@ final class Minimizer {
   }
 
   private final CandidateTest test;
-private final Request begin;
+  private final Request begin;
   private final Set<List<Map.Entry<Integer, Action>>> testedSchedules = new HashSet<>();
   private Occurrence current;
 
   private int remainingStepCount = STEP_BUDGET;
 
   /** {@code begin} is the BEGIN of a plain transaction. */
-Minimizer(Occurrence initial, CandidateTest test, Request begin) {
-this.begin = begin;
+  Minimizer(Occurrence initial, CandidateTest test, Request begin) {
+    this.begin = begin;
     this.test = test;
     current = initial;
   }
@@ -44,12 +44,13 @@ this.begin = begin;
 
   /** Applies every edit; without {@code replacesReads}, the remaining reads stay as they are. */
   Occurrence applyEdits(boolean replacesReads) throws InterruptedException {
-    List<ObjIntConsumer<Candidates>> edits = List.of(
-        OperationEdits::replaceRead,
-        (candidates, index) -> OperationEdits.replaceBegin(candidates, index, begin),
-        Removals::removeUnit,
-        InterleavingEdits::simplifyInterleaving,
-        OperationEdits::replaceWrite);
+    List<ObjIntConsumer<Candidates>> edits =
+        List.of(
+            OperationEdits::replaceRead,
+            (candidates, index) -> OperationEdits.removeOptions(candidates, index, begin),
+            Removals::removeUnit,
+            InterleavingEdits::simplifyInterleaving,
+            OperationEdits::replaceWrite);
     markTested(current.trace().getSteps());
     Occurrence previous;
     do {

@@ -1,12 +1,12 @@
 package isofarm.shrinker.cause;
 
-import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Statement;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
+import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.cause.Need.Kind;
 import java.util.ArrayList;
@@ -34,7 +34,15 @@ final class NeedExtractor {
     if (Minimizer.isLong(occurrence)) {
       return extractor.needs; // Its other properties were not tested.
     }
-    for (int index = 0; index < occurrence.trace().countSteps(); index++) {
+    // The tasks before the first transaction only create the indexes of access paths.
+    int taskCount =
+        (int)
+            occurrence.trace().getSteps().stream()
+                .takeWhile(step -> step.hasVerb(Verb.MAINTAIN))
+                .count();
+    boolean hasPath =
+        occurrence.trace().getSteps().stream().anyMatch(OperationEdits::hasAccessPath);
+    for (int index = hasPath ? taskCount : 0; index < occurrence.trace().countSteps(); index++) {
       extractor.addStepNeeds(index);
     }
     extractor.addWaitNeeds();
@@ -86,6 +94,9 @@ final class NeedExtractor {
     if (step.raced()) {
       addNeed(Kind.RACE);
     }
+    if (OperationEdits.hasAccessPath(step)) {
+      addNeed(Kind.ACCESS_PATH);
+    }
     if (trace.isPausedSwitch(index) && step.reply() instanceof Reply.Status status) {
       String point = status.text().replaceFirst("YIELD *", "");
       needs.add(new Need(Kind.PAUSE_POINT, point, Kind.PAUSE_POINT.phrase + " " + point));
@@ -97,10 +108,12 @@ final class NeedExtractor {
     switch (request.verb()) {
       case GETFORUPDATE -> addNeed(isUndone ? Kind.READ_OF_KEY : Kind.LOCKING_READ);
       case BEGIN -> {
- TransactionMode mode = TransactionMode.fromRequest(request);
- if (mode.isReadOnly() || mode.ownModel() != null) { addNeed(mode.ownModel() == null ? Kind.READ_ONLY : Kind.WEAKER_LEVEL); }
-}
-case MAINTAIN -> addNeed(Kind.TASK);
+        TransactionMode mode = TransactionMode.fromRequest(request);
+        if (mode.isReadOnly() || mode.ownModel() != null) {
+          addNeed(mode.ownModel() == null ? Kind.READ_ONLY : Kind.WEAKER_LEVEL);
+        }
+      }
+      case MAINTAIN -> addNeed(Kind.TASK);
       case SCAN -> addNeed(isUndone ? Kind.READ_OF_KEY : Kind.SCAN);
       case DELETE -> addNeed(Kind.DELETE);
       case APPEND -> addNeed(isUndone ? Kind.READ_OF_KEY : Kind.APPEND);

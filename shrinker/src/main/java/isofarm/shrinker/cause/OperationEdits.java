@@ -1,13 +1,14 @@
 package isofarm.shrinker.cause;
 
-import java.util.Optional;
-import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
+import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
+import isofarm.target.StatementForms;
 import java.util.List;
+import java.util.Optional;
 
 /** Candidates in which one operation is plainer. */
 final class OperationEdits {
@@ -46,7 +47,10 @@ final class OperationEdits {
       candidates
           .addCandidate()
           .replaceRequest(index, new Request(Verb.PUT, write.first(), value, write.form()));
- candidates.addCandidate().replaceRequest(index, new Request(Verb.PUT, write.first(), value, write.form())).insertBefore(index, ScheduleEditor.createStep(step.session(), createGet(write.first())));
+      candidates
+          .addCandidate()
+          .replaceRequest(index, new Request(Verb.PUT, write.first(), value, write.form()))
+          .insertBefore(index, ScheduleEditor.createStep(step.session(), createGet(write.first())));
     }
     if (hasLongValue(write) || trace.hasAmbiguousValue(index)) {
       candidates
@@ -55,22 +59,47 @@ final class OperationEdits {
     }
   }
 
-  /** Replaces a BEGIN that is read-only or at a weaker level by {@code begin}. */
-  static void replaceBegin(Candidates candidates, int index, Request begin) {
-    if (TransactionMode.hasOptions(candidates.getTrace().getStep(index))) {
-      candidates.addCandidate().replaceRequest(index, begin);
-candidates.addCandidate().replaceRequest(index, TransactionMode.fromRequest(begin).withReadOnly(TransactionMode.fromRequest(candidates.getTrace().getStep(index).request()).isReadOnly()).toRequest());
+  /** Removes a request's access path, weaker level or read-only declaration. */
+  static void removeOptions(Candidates candidates, int index, Request begin) {
+    Step step = candidates.getTrace().getStep(index);
+    if (hasAccessPath(step)) {
+      candidates.addCandidate().setRequest(index, step.request().withForm(0));
+    } else if (TransactionMode.hasOptions(step)) {
+      for (boolean isReadOnly :
+          List.of(false, TransactionMode.fromRequest(step.request()).isReadOnly())) {
+        candidates
+            .addCandidate()
+            .setRequest(
+                index, TransactionMode.fromRequest(begin).withReadOnly(isReadOnly).toRequest());
+      }
     }
   }
 
-  /** Replaces a ROLLBACK by a COMMIT and deletes, if its transaction overlaps none of the core and so acts only through the stored data. */
+  static boolean hasAccessPath(Step step) {
+    return step.isOperation() && StatementForms.decodePath(step.request().form()) != 0;
+  }
+
+  /**
+   * Replaces a ROLLBACK by a COMMIT and deletes, if its transaction overlaps none of the core and
+   * so acts only through the stored data.
+   */
   static Optional<List<Step>> replaceRollback(Occurrence occurrence, Request begin) {
     Trace trace = occurrence.trace();
     for (Transaction undone : trace.listTransactions()) {
       int index = undone.stepIndexes().getInt(undone.stepIndexes().size() - 1);
-      if (trace.getStep(index).hasVerb(Verb.ROLLBACK) && occurrence.core().stream().map(Access::transaction).allMatch(core -> core.endIndex() < undone.id() || core.id() > index)) {
-        List<Request> deletes = undone.operations().stream().map(each -> new Request(Verb.DELETE, each.request().first(), "")).toList();
-        return Optional.of(new ScheduleEditor(trace).replaceRequest(index, Request.COMMIT).insertTransaction(index, begin, deletes).buildSchedule());
+      if (trace.getStep(index).hasVerb(Verb.ROLLBACK)
+          && occurrence.core().stream()
+              .map(Access::transaction)
+              .allMatch(core -> core.endIndex() < undone.id() || core.id() > index)) {
+        List<Request> deletes =
+            undone.operations().stream()
+                .map(each -> new Request(Verb.DELETE, each.request().first(), ""))
+                .toList();
+        return Optional.of(
+            new ScheduleEditor(trace)
+                .replaceRequest(index, Request.COMMIT)
+                .insertTransaction(index, begin, deletes)
+                .buildSchedule());
       }
     }
     return Optional.empty();

@@ -2,6 +2,7 @@ package isofarm.shrinker.cause;
 
 import isofarm.config.ConsistencyModel;
 import isofarm.history.step.TransactionMode;
+
 /**
  * An event that some concurrency control protocols prevent. It needs no witness reads, so one
  * phenomenon underlies anomalies of many names and cycles of many lengths. It is not a proof.
@@ -76,7 +77,8 @@ enum Phenomenon {
     ConsistencyModel model = mode.ownModel();
     return switch (this) {
       case UNBLOCKED_OVERWRITE, DIRTY_READ, CORRUPT_READ, MISSED_OWN_WRITE, STALE_READ -> false;
-      case CONCURRENT_WRITES, READ_AFTER_SNAPSHOT, FRACTURED_READ -> model != null && !model.implies(ConsistencyModel.SNAPSHOT_ISOLATION);
+      case CONCURRENT_WRITES, READ_AFTER_SNAPSHOT, FRACTURED_READ ->
+          model != null && !model.implies(ConsistencyModel.SNAPSHOT_ISOLATION);
       case CYCLE -> model != null;
       default -> model != null || mode.isReadOnly();
     };

@@ -1,7 +1,7 @@
 package isofarm.shrinker.cause;
 
-import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Reply;
+import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
 import java.util.Comparator;
 import java.util.List;
@@ -38,13 +38,16 @@ record PhenomenonDetector(SnapshotTime snapshotTime) {
               trace.listKeyHistories().stream()
                   .flatMap(history -> streamPairs(phenomenon, trace, history));
         };
-    return cores.filter(core -> !isPermitted(phenomenon, trace, core)).map(core -> new Occurrence(trace, core))
+    return cores
+        .filter(core -> !isPermitted(phenomenon, trace, core))
+        .map(core -> new Occurrence(trace, core))
         .min(Comparator.comparingInt(Occurrence::findEndIndex));
   }
 
   /** Of a pair, only the mode of the access that conflicts with the write matters. */
   private static boolean isPermitted(Phenomenon phenomenon, Trace trace, List<Access> core) {
-    return core.stream().skip(core.size() == 2 ? 1 : 0)
+    return core.stream()
+        .skip(core.size() == 2 ? 1 : 0)
         .map(access -> trace.getStep(access.transaction().id()))
         .filter(TransactionMode::hasOptions)
         .anyMatch(begin -> phenomenon.isPermittedIn(TransactionMode.fromRequest(begin.request())));

@@ -1,13 +1,14 @@
 package isofarm.shrinker.cause;
 
-import java.util.Collection;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
 import isofarm.history.step.Verb;
+import isofarm.target.StatementForms;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -83,7 +84,18 @@ final class ScheduleEditor {
     return this;
   }
 
+  /** Keeps the access path of an operation. */
   ScheduleEditor replaceRequest(int index, Request request) {
+    Step old = trace.getStep(index);
+    return setRequest(
+        index,
+        old.isOperation() && request.form() == 0
+            ? request.withForm(
+                StatementForms.encodeForm(StatementForms.decodePath(old.request().form()), 0))
+            : request);
+  }
+
+  ScheduleEditor setRequest(int index, Request request) {
     return mapStep(
         index,
         step -> new Step(step.session(), request, step.reply(), step.delay(), step.raced(), null));
@@ -115,7 +127,11 @@ final class ScheduleEditor {
 
   /** Runs the operation at {@code index} in its own transaction, after {@code destinationIndex}. */
   ScheduleEditor moveToNewTransaction(Transaction source, int index, int destinationIndex) {
-    return removeStatement(index).insertTransaction(destinationIndex, trace.getStep(source.id()).request(), List.of(trace.getStep(index).request()));
+    return removeStatement(index)
+        .insertTransaction(
+            destinationIndex,
+            trace.getStep(source.id()).request(),
+            List.of(trace.getStep(index).request()));
   }
 
   /** Commits {@code operations} on a new session after {@code index}, or first if that is -1. */
@@ -132,7 +148,8 @@ final class ScheduleEditor {
   List<Step> buildSchedule() {
     int[] endOffsets = new int[slots.size()];
     for (int index = 0; index < slots.size(); index++) {
-      endOffsets[index] = (index == 0 ? prefix.size() : endOffsets[index - 1]) + slots.get(index).size();
+      endOffsets[index] =
+          (index == 0 ? prefix.size() : endOffsets[index - 1]) + slots.get(index).size();
     }
     List<Step> schedule = new ArrayList<>(prefix);
     for (int index = 0; index < slots.size(); index++) {

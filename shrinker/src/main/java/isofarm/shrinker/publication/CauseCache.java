@@ -1,14 +1,14 @@
 package isofarm.shrinker.publication;
 
-import java.util.HashSet;
-import java.util.Set;
 import isofarm.base.InconclusiveException;
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.Counterexample;
 import isofarm.shrinker.cause.CauseClassifier;
 import isofarm.shrinker.schedule.Recording;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,7 +24,7 @@ public final class CauseCache {
 
   private final Classifier classifier;
   private final Map<Long, Cause> causesByHash = new HashMap<>();
-private final Set<Long> uncheckedHashes = new HashSet<>();
+  private final Set<Long> uncheckedHashes = new HashSet<>();
 
   public CauseCache(Classifier classifier) {
     this.classifier = classifier;
@@ -48,17 +48,19 @@ private final Set<Long> uncheckedHashes = new HashSet<>();
   }
 
   /** Adds the cause for which a job was started. Of many classifications, a wrong one looks new. */
-public void putCause(Recording recording, Cause cause) {
-uncheckedHashes.add(recording.schedule().hashActions());
+  public void putCause(Recording recording, Cause cause) {
+    uncheckedHashes.add(recording.schedule().hashActions());
     causesByHash.put(recording.schedule().hashActions(), cause);
   }
 
   /** A difference from a cause of {@link #putCause} is checked by classifying that again. */
- boolean haveSameCause(Recording first, Recording second) throws InterruptedException {
+  boolean haveSameCause(Recording first, Recording second) throws InterruptedException {
     if (first.equals(second) || findCause(first).key().equals(findCause(second).key())) {
       return true;
     }
     long hash = second.schedule().hashActions();
-    return uncheckedHashes.remove(hash) && causesByHash.remove(hash) != null && haveSameCause(first, second);
+    return uncheckedHashes.remove(hash)
+        && causesByHash.remove(hash) != null
+        && haveSameCause(first, second);
   }
 }

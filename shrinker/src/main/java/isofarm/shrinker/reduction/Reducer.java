@@ -1,6 +1,5 @@
 package isofarm.shrinker.reduction;
 
-import java.util.Iterator;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
@@ -14,6 +13,7 @@ import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.shrinker.trial.Trial;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -82,11 +82,15 @@ public final class Reducer {
       throws InterruptedException {
     LongSet triedHashes = new LongOpenHashSet();
     long stepLimit = scaleByEffort(FIRST_CUT_STEP_LIMIT);
-    Iterator<Trial> trials = suppliers.stream().map(Supplier::get)
-        .filter(cut -> cut.countSteps() <= stepLimit && triedHashes.add(cut.hashActions()))
-        .map(cut -> createTrial(cut, mode)).iterator();
+    Iterator<Trial> trials =
+        suppliers.stream()
+            .map(Supplier::get)
+            .filter(cut -> cut.countSteps() <= stepLimit && triedHashes.add(cut.hashActions()))
+            .map(cut -> createTrial(cut, mode))
+            .iterator();
     while (trials.hasNext()) {
-      Optional<Recording> hit = context.runner().searchTrials(trials, mode).flatMap(Trial::findAcceptedHit);
+      Optional<Recording> hit =
+          context.runner().searchTrials(trials, mode).flatMap(Trial::findAcceptedHit);
       Optional<Recording> reduced = hit.isEmpty() ? hit : reduceCut(hit.get(), mode);
       if (reduced.isPresent()) {
         return reduced.map(recording -> FailureMatcher.renameFailure(context.model(), recording));

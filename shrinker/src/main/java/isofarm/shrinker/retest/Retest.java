@@ -1,9 +1,9 @@
 package isofarm.shrinker.retest;
 
-import isofarm.history.finding.CaseVerdict;
 import isofarm.base.InconclusiveException;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Case;
+import isofarm.history.finding.CaseVerdict;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.ReplayCounts;

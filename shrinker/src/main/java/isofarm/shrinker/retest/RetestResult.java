@@ -1,8 +1,6 @@
 package isofarm.shrinker.retest;
 
 import isofarm.history.finding.CaseVerdict;
-import com.fasterxml.jackson.annotation.JsonValue;
-import isofarm.base.EnumNames;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.ReplayCounts;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +20,4 @@ public record RetestResult(
     ReplayCounts stored,
     ReplayCounts neighbors,
     @Nullable ReplayCounts control,
-    @Nullable Counterexample reproduction) {
-  
-}
+    @Nullable Counterexample reproduction) {}

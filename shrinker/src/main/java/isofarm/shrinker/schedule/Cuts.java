@@ -1,6 +1,5 @@
 package isofarm.shrinker.schedule;
 
-import java.util.Collection;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Observation;
 import isofarm.history.proof.Proof;
@@ -10,12 +9,14 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Statement;
 import isofarm.history.step.Transaction;
 import isofarm.history.step.Transactions;
+import isofarm.history.step.Verb;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -39,8 +40,8 @@ public final class Cuts {
 
   private static final int FIRST_WINDOW_EXTENSION = 64;
 
-/** Bounds the history of a key that the workload uses for long. */
-private static final int RECENT_WRITER_COUNT = 16;
+  /** Bounds the history of a key that the workload uses for long. */
+  private static final int RECENT_WRITER_COUNT = 16;
 
   private final Schedule history;
   private final Transactions transactions;
@@ -92,22 +93,32 @@ private static final int RECENT_WRITER_COUNT = 16;
         () -> cutSparsely(sharesKey),
         () -> cutSparsely(sharesKey.or(isNeighbor(anchors))),
         () -> Rewrites.makeAbortsExplicit(cutSparsely(sharesKey)),
- () -> Rewrites.makeAbortsExplicit(cutSparsely(isInKeyHistory())));
-}
+        () -> Rewrites.makeAbortsExplicit(cutSparsely(isInKeyHistory())));
+  }
 
-/**
- * Selects the latest writers of the anchors' keys and ranges, aborted ones too, with their neighbors. A key can be damaged long before a read shows it.
- */
-private Predicate<Transaction> isInKeyHistory() {
-  List<Request> accesses = anchors.stream().flatMap(Cuts::streamRequests).filter(this::coversCitedKey).distinct().toList();
-  Predicate<Request> isRelated = write -> write.verb().isWrite() && accesses.stream().anyMatch(access -> access.coversKey(write.first()));
-  List<Transaction> writers =
-      transactions.listTransactions().stream()
-          .filter(each -> each.id() <= windowEnd && streamRequests(each).anyMatch(isRelated))
-          .toList();
-  List<Transaction> recent = writers.subList(Math.max(0, writers.size() - RECENT_WRITER_COUNT), writers.size());
-  return isAnyOf(recent).or(isNeighbor(recent));
-}
+  /**
+   * Selects the latest writers of the anchors' keys and ranges, aborted ones too, with their
+   * neighbors. A key can be damaged long before a read shows it.
+   */
+  private Predicate<Transaction> isInKeyHistory() {
+    List<Request> accesses =
+        anchors.stream()
+            .flatMap(Cuts::streamRequests)
+            .filter(this::coversCitedKey)
+            .distinct()
+            .toList();
+    Predicate<Request> isRelated =
+        write ->
+            write.verb().isWrite()
+                && accesses.stream().anyMatch(access -> access.coversKey(write.first()));
+    List<Transaction> writers =
+        transactions.listTransactions().stream()
+            .filter(each -> each.id() <= windowEnd && streamRequests(each).anyMatch(isRelated))
+            .toList();
+    List<Transaction> recent =
+        writers.subList(Math.max(0, writers.size() - RECENT_WRITER_COUNT), writers.size());
+    return isAnyOf(recent).or(isNeighbor(recent));
+  }
 
   /** Returns sparse cuts that keep the number of commits: in the window, and since the start. */
   public List<Supplier<Schedule>> listFillerCuts() {
@@ -156,8 +167,15 @@ private Predicate<Transaction> isInKeyHistory() {
     }
     Map<Integer, Transaction> lastByGap = new HashMap<>();
     transactions.listTransactions().stream()
-        .filter(each -> each.endIndex() < windowEnd && openIndexes.get(each.endIndex()) && commitsWrite(each))
-        .forEach(each -> lastByGap.merge(keptIndexes.nextSetBit(each.endIndex() + 1), each, Cuts::chooseLater));
+        .filter(
+            each ->
+                each.endIndex() < windowEnd
+                    && openIndexes.get(each.endIndex())
+                    && commitsWrite(each))
+        .forEach(
+            each ->
+                lastByGap.merge(
+                    keptIndexes.nextSetBit(each.endIndex() + 1), each, Cuts::chooseLater));
     return isAnyOf(lastByGap.values());
   }
 
@@ -172,12 +190,12 @@ private Predicate<Transaction> isInKeyHistory() {
 
   private boolean accessesCitedKey(Transaction transaction) {
     return streamRequests(transaction).anyMatch(this::coversCitedKey);
-}
+  }
 
-private boolean coversCitedKey(Request request) {
- String ceiling = citedKeys.ceiling(request.first());
- return ceiling != null && request.coversKey(ceiling);
-}
+  private boolean coversCitedKey(Request request) {
+    String ceiling = citedKeys.ceiling(request.first());
+    return ceiling != null && request.coversKey(ceiling);
+  }
 
   private static Stream<Request> streamRequests(Transaction transaction) {
     return transaction.operations().stream().map(Statement::request);
@@ -194,8 +212,14 @@ private boolean coversCitedKey(Request request) {
     return streamCommittedKeys(transaction).findAny().isPresent();
   }
 
+  /** Includes the tasks before the first transaction, which create indexes. */
   private BitSet collectAnchorSteps() {
     BitSet indexes = new BitSet();
+    for (int index = 0;
+        index < history.countSteps() && history.getStep(index).hasVerb(Verb.MAINTAIN);
+        index++) {
+      indexes.set(index);
+    }
     anchors.forEach(anchor -> setIndexes(indexes, anchor.stepIndexes()));
     return indexes;
   }

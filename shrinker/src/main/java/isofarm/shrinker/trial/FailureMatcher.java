@@ -1,9 +1,5 @@
 package isofarm.shrinker.trial;
 
-import isofarm.history.step.Transactions;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.Set;
 import isofarm.checker.Checker;
 import isofarm.checker.verifier.ProofVerifier;
 import isofarm.config.ConsistencyModel;
@@ -11,12 +7,16 @@ import isofarm.execution.replay.Replay;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.Transactions;
 import isofarm.shrinker.schedule.ProofMapping;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Decides whether a replay reproduces the failure of {@code reference}. */
 public record FailureMatcher(ConsistencyModel model, Recording reference, Criterion criterion) {
@@ -104,7 +104,8 @@ public record FailureMatcher(ConsistencyModel model, Recording reference, Criter
     return failure.anomaly().equals(own.anomaly())
         && (failure.isConfirmable() || !own.isConfirmable())
         && listIds(reference.schedule(), own.proof().listTransactions())
-            .containsAll(listIds(recorded, failure.proof().listCoreTransactions())) && !hasNewWaitingRead(recorded);
+            .containsAll(listIds(recorded, failure.proof().listCoreTransactions()))
+        && !hasNewWaitingRead(recorded);
   }
 
   /** Removing the step that ends a lock wait makes later reads wait, which runs other code. */
@@ -113,13 +114,20 @@ public record FailureMatcher(ConsistencyModel model, Recording reference, Criter
     if (!original.isShort()) {
       return false;
     }
-    Set<Integer> waitingIds = IntStream.range(0, recorded.countSteps())
-        .filter(index -> recorded.getStep(index).isBlocked() && !recorded.getStep(index).raced())
-        .mapToObj(recorded::getId).collect(Collectors.toSet());
-    return !waitingIds.isEmpty() && reference.failure().proof().listEvidence().stream()
-        .filter(cited -> cited.verb().isRead())
-        .map(Transactions.splitSteps(original.getSteps())::getStatement)
-        .anyMatch(read -> !original.getStep(read.stepIndex()).isBlocked() && waitingIds.contains(original.getId(read.stepIndex())));
+    Set<Integer> waitingIds =
+        IntStream.range(0, recorded.countSteps())
+            .filter(
+                index -> recorded.getStep(index).isBlocked() && !recorded.getStep(index).raced())
+            .mapToObj(recorded::getId)
+            .collect(Collectors.toSet());
+    return !waitingIds.isEmpty()
+        && reference.failure().proof().listEvidence().stream()
+            .filter(cited -> cited.verb().isRead())
+            .map(Transactions.splitSteps(original.getSteps())::getStatement)
+            .anyMatch(
+                read ->
+                    !original.getStep(read.stepIndex()).isBlocked()
+                        && waitingIds.contains(original.getId(read.stepIndex())));
   }
 
   private static List<Integer> listIds(Schedule schedule, List<Long> indexes) {

@@ -58,7 +58,9 @@ public final class Build {
   /** Returns the build's one classifier, which caches its experiments. */
   public synchronized CauseClassifier getClassifier(TargetInfo reportedInfo) {
     if (classifier == null) {
-      classifier = new CauseClassifier(definition.campaign().model(), definition.campaign().isolation(), reportedInfo);
+      classifier =
+          new CauseClassifier(
+              definition.campaign().model(), definition.campaign().isolation(), reportedInfo);
     }
     return classifier;
   }

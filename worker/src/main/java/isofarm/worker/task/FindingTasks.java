@@ -32,9 +32,14 @@ record FindingTasks(CoordinatorLink link, SlotInstances instances, Replayer repl
     Counterexample checkpoint = task.hasCheckpoint() ? downloadCheckpoint(task) : null;
     try (CheckpointSender sender = new CheckpointSender(link, task)) {
       Shrinker shrinker = createShrinker(sender);
-      Optional<ReducedFinding> reduced = shrinker.resumeReduction(finding, checkpoint, task.missCount());
-reduced.ifPresent(each -> LOGGER.debug("{} has the cause {}", task.getJobId(), each.cause().key()));
-return createResult(task, shrinker, reduced.map(each -> new TaskResult.Reduced(each.counterexample(), each.cause())));
+      Optional<ReducedFinding> reduced =
+          shrinker.resumeReduction(finding, checkpoint, task.missCount());
+      reduced.ifPresent(
+          each -> LOGGER.debug("{} has the cause {}", task.getJobId(), each.cause().key()));
+      return createResult(
+          task,
+          shrinker,
+          reduced.map(each -> new TaskResult.Reduced(each.counterexample(), each.cause())));
     }
   }
 

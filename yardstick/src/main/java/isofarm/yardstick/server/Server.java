@@ -9,7 +9,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The target process, which prints its port. Arguments: ENGINE PORT DATA_DIRECTORY DRIFT COMMIT_THRESHOLD BUG... */
+/**
+ * The target process, which prints its port. Arguments: ENGINE PORT DATA_DIRECTORY DRIFT
+ * COMMIT_THRESHOLD BUG...
+ */
 public final class Server {
   /** A campaign has at most this many sessions. */
   private static final int BACKLOG = 1024;
@@ -28,7 +31,7 @@ public final class Server {
     Engine engine = openEngine(options);
     engine.startTimers();
     try (var listener = new ServerSocket(port, BACKLOG, InetAddress.getLoopbackAddress())) {
- System.out.println(listener.getLocalPort());
+      System.out.println(listener.getLocalPort());
       for (long sessionId = 1; ; sessionId++) {
         new Thread(new Connection(listener.accept(), new Session(engine, options, sessionId)))
             .start();
