@@ -30,8 +30,8 @@ final class ScalarParsers {
           "maintain",
           "yield",
           "read-only",
-          "batch",
-          "mixed-levels");
+"batch",
+          "mixed-levels", "extra-sessions");
 
   private ScalarParsers() {}
 

@@ -1,4 +1,5 @@
 package isofarm.search;
+import isofarm.search.plan.PlanLimits;
 
 import isofarm.base.EnumNames;
 import isofarm.config.Campaign;
@@ -66,7 +67,7 @@ final class RunGenerator implements PlanListener {
     Plan plan =
         strategy.usesRounds()
             ? new RoundPlan(
-                workload, sampler::drawRoundSpec, strategy, limits.operationCount(), this)
+                workload, sampler::drawRoundSpec, strategy, new PlanLimits(parameters.operationCount(), PlanLimits.countExtraSessions(campaign), parameters.sleepMillis()), this)
             : new ContinuousPlan(workload, sampler, strategy, limits);
     dispatcher = new Dispatcher(plan, limits, random);
     StatementSource source = new ContentionGuard(dispatcher);

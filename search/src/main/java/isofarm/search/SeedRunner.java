@@ -1,4 +1,6 @@
 package isofarm.search;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 import isofarm.checker.Checker;
 import isofarm.config.Campaign;
@@ -44,6 +46,7 @@ public final class SeedRunner {
   private final Instance instance;
   private final Executor executor;
   private final RunListener listener;
+private final ClearedSegments segments;
   private final Set<SightingKey> reportedSightings = new HashSet<>();
 
   private SeedRunner(
@@ -52,6 +55,7 @@ public final class SeedRunner {
     this.generator = generator;
     this.listener = listener;
     this.instance = instance;
+segments = new ClearedSegments(model);
     executor = new Executor(instance, generator.getSource());
   }
 
@@ -150,40 +154,24 @@ public final class SeedRunner {
   }
 
   private List<Anomaly> checkPrefix(List<Step> steps) {
-    for (int stepIndex : generator.takeClearingSteps()) {
-      reportAnomalies(steps.subList(0, Math.min(stepIndex, steps.size())));
-    }
-    List<Anomaly> anomalies = reportAnomalies(steps);
+    Map<Failure, Integer> prefixLengths = new LinkedHashMap<>(segments.checkSegments(steps, generator.takeClearingSteps()));
+List<Anomaly> anomalies = Checker.checkSteps(steps, model).anomalies();
+anomalies.forEach(anomaly -> prefixLengths.putIfAbsent(anomaly, steps.size()));
+prefixLengths.keySet().removeIf(failure -> !reportedSightings.add(new SightingKey(failure.anomaly(), failure.proof().listCoreTransactions())));
+reportFailures(steps, prefixLengths);
     executor
         .getStepCountsByFailure()
         .forEach(
             (failure, stepCount) -> {
               if (reportedSightings.add(new SightingKey(failure.signature(), List.of()))) {
-                reportFailures(steps.subList(0, stepCount), List.of(failure));
+                reportFailures(steps.subList(0, stepCount), Map.of(failure, stepCount));
               }
             });
     return anomalies;
   }
 
-  /** Reports the new anomalies of {@code steps}, and returns all of them. */
-  private List<Anomaly> reportAnomalies(List<Step> steps) {
-    List<Anomaly> anomalies = Checker.checkSteps(steps, model).anomalies();
-    List<Failure> newFailures = new ArrayList<>();
-    for (Anomaly anomaly : anomalies) {
-      addIfUnreported(anomaly, newFailures);
-    }
-    reportFailures(steps, newFailures);
-    return anomalies;
-  }
-
-  private void addIfUnreported(Failure failure, List<Failure> newFailures) {
-    if (reportedSightings.add(
-        new SightingKey(failure.anomaly(), failure.proof().listCoreTransactions()))) {
-      newFailures.add(failure);
-    }
-  }
-
-  private void reportFailures(List<Step> steps, List<Failure> failures) {
+  /** Reports the keys of {@code failures}. Each maps to the length of a prefix that shows it. */
+  private void reportFailures(List<Step> steps, Map<Failure, Integer> failures) {
     if (failures.isEmpty()) {
       return;
     }
@@ -191,14 +179,14 @@ public final class SeedRunner {
     Fingerprinter fingerprinter = new Fingerprinter(steps, transactions, generator.getRounds());
     listener.acceptSightings(
         steps,
-        failures.stream()
+        failures.keySet().stream()
             .map(
                 failure ->
                     new Sighting(
                         failure,
                         fingerprinter.createFingerprint(failure),
                         failure instanceof Anomaly
-                            ? transactions.findLastProofStep(failure.proof()) + 1
+                            ? Math.min(transactions.findLastProofStep(failure.proof()) + 1, failures.getOrDefault(failure, 0))
                             : steps.size()))
             .toList());
   }

@@ -1,4 +1,5 @@
 package isofarm.search;
+import isofarm.search.plan.PlanLimits;
 
 import static isofarm.search.SearchFixtures.FULL_TARGET;
 import static isofarm.search.SearchFixtures.createCampaign;
@@ -57,8 +58,7 @@ class RoundShapeTest {
             OPERATION_COUNT,
             Duration.ofHours(1),
             1,
-            0,
-            weights);
+            0, weights, 120);
     RunGenerator generator =
         new RunGenerator(createCampaign("portfolio", 0, null), FULL_TARGET, 1, parameters);
     return target.executeRun(generator.getSource());
@@ -99,9 +99,10 @@ class RoundShapeTest {
   @Test
   void parkedRoundsSpanLaterOnes() {
     Predicate<Span> isOld = span -> span.stepCount() > 1_000;
+List<Integer> noBuildUps = List.of(1, 0, 0, 0, 0, 0, 0, 0);
 
-    assertThat(countSpans(Map.of("overlap", List.of(0, 0, 0, 1)), isOld))
-        .isGreaterThan(4 * countSpans(Map.of("overlap", List.of(1, 0, 0, 0)), isOld) + 20);
+    assertThat(countSpans(Map.of("overlap", List.of(0, 0, 0, 1), "build-up", noBuildUps), isOld))
+        .isGreaterThan(4 * countSpans(Map.of("overlap", List.of(1, 0, 0, 0), "build-up", noBuildUps), isOld) + 20);
   }
 
   @Test
@@ -155,7 +156,7 @@ class RoundShapeTest {
             Duration.ofHours(1),
             1,
             0,
-            Map.of("build-up", List.of(0, 0, 1, 0, 0, 0, 0)));
+            Map.of("build-up", List.of(0, 0, 1, 0, 0, 0, 0, 0), "clearing", List.of(1, 0)), 0);
     List<Release> releases =
         new ScriptedTarget(0, Integer.MAX_VALUE)
             .executeRun(
@@ -176,17 +177,20 @@ class RoundShapeTest {
                     key.substring(0, key.lastIndexOf('|')), 1, Integer::sum));
 
     assertThat(Collections.max(deleteCountsByKeySpace.values())).isGreaterThan(2_048);
-    assertThat(bulkRequests.size()).isLessThan(releases.size() / 4);
+    assertThat(bulkRequests.size()).isLessThan(releases.size() / 2);
   }
 
   @Test
-  void sleepsBrieflyWhileSeveralRoundsAreOpen() {
+void buildUpsOpenMoreTransactionsThanTheRunHasSessions() {
+ assertThat(countPeakOpenTransactions(Map.of("build-up", List.of(0, 0, 0, 0, 0, 0, 0, 1)))).isBetween(257, 324);
+}
+
+@Test void sleepsOnceWhileManyRoundsAreOpen() {
     ScriptedTarget target = new ScriptedTarget(0, Integer.MAX_VALUE);
 
-    generateRun(Map.of("build-up", List.of(0, 0, 0, 0, 0, 0, 1)), target);
+    generateRun(Map.of("build-up", List.of(0, 0, 0, 0, 0, 0, 1, 0)), target);
 
-    assertThat(target.peakOpenCountDuringSleep).isGreaterThan(8);
-    assertThat(target.sleepMillis).isBetween(50, 400);
+    assertThat(target.peakOpenCountDuringSleep).isGreaterThan(24); assertThat(target.sleepMillis).isEqualTo(120);
   }
 
   @Test
@@ -213,11 +217,10 @@ class RoundShapeTest {
         new RoundPlan(
             workload,
             () -> spec,
-            StrategyName.PORTFOLIO,
-            1,
+            StrategyName.PORTFOLIO, new PlanLimits(1, 0, 0),
             SearchFixtures.createGenerator(campaign, FULL_TARGET, runSeed));
     Stage stage =
-        Stream.generate(() -> plan.createStage(new Progress(0, 0, 24, 1)))
+        Stream.generate(() -> plan.createStage(new Progress(0, 0, 24, 1, false)))
             .filter(each -> each.concurrency() > 1)
             .findFirst()
             .orElseThrow();

@@ -184,7 +184,7 @@ class RunGeneratorTest {
             Duration.ofHours(1),
             raceWidth,
             0,
-            Map.of("disconnect", List.of(0, 1)));
+            Map.of("disconnect", List.of(0, 1)), 0);
     ScriptedTarget target = new ScriptedTarget(0, NO_LIFETIME_LIMIT);
     target.executeRun(
         new RunGenerator(createCampaign("portfolio", 0, null), FULL_TARGET, 1, parameters)
@@ -194,7 +194,7 @@ class RunGeneratorTest {
 
   @Test
   void someRoundsOpenATransactionOnEverySession() {
-    Campaign campaign = createCampaign("portfolio", 0, 300_000);
+    Campaign campaign = createCampaign("portfolio", 0, 300_000, "extra-sessions");
     ScriptedTarget target = new ScriptedTarget(0, NO_LIFETIME_LIMIT);
 
     target.executeRun(createGenerator(campaign, FULL_TARGET, 1).getSource());

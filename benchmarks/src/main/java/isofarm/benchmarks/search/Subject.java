@@ -57,13 +57,13 @@ public record Subject(
   }
 
   private static Campaign createMutantCampaign(Fault fault, Trigger trigger) {
-    String level = fault.isSerializable() ? "serializable" : "snapshot-isolation";
+    
     int operationCount =
         Math.max(MUTANT_OPERATION_COUNT, OPERATIONS_PER_THRESHOLD * trigger.getThreshold());
     return Campaign.forTarget(
             "mutant",
             TargetSpec.forCommand(List.of("unused")),
-            IsolationLevel.parseName(level),
+            fault.getLevel(),
             fault.getViolatedModel())
         .withSearch(
             new SearchSettings(

@@ -63,7 +63,6 @@ record Variant(
         parameters.operationCount(),
         parameters.timeLimit(),
         parameters.raceWidth(),
-        parameters.spanLimit(),
-        merged);
+        parameters.spanLimit(), merged, parameters.sleepMillis());
   }
 }

@@ -17,6 +17,7 @@ import java.util.Map;
  * @param spanLimit the number of steps that earlier runs found a transaction to survive; 0 if the
  *     target has shown no lifetime limit
  * @param weights by swarm parameter, the weight of each level; a missing entry means the default
+ * @param sleepMillis how long the run once releases nothing, so that timers in the target fire
  */
 public record RunParameters(
     int format,
@@ -26,8 +27,7 @@ public record RunParameters(
     Duration timeLimit,
     int raceWidth,
     int spanLimit,
-    Map<String, List<Integer>> weights) {
-  public static final int FORMAT = 2;
+    Map<String, List<Integer>> weights, int sleepMillis) { public static final int FORMAT = 2;
 
   public RunParameters {
     if (format < 1 || format > FORMAT) {
@@ -44,13 +44,11 @@ public record RunParameters(
         newOperationCount,
         newTimeLimit,
         raceWidth,
-        spanLimit,
-        weights);
-  }
+        spanLimit, weights, sleepMillis); }
 
-  /** Returns these parameters for a run of this version's generator. */
+/** Returns these parameters for a run of this version's generator. */
   public RunParameters withCurrentFormat() {
     return new RunParameters(
-        FORMAT, strategy, sessionCount, operationCount, timeLimit, raceWidth, spanLimit, weights);
+        FORMAT, strategy, sessionCount, operationCount, timeLimit, raceWidth, spanLimit, weights, sleepMillis);
   }
 }

@@ -86,6 +86,7 @@ public final class Dispatcher implements StatementSource {
   public @Nullable Release chooseRelease() {
     if (racedCount == 0 && lastReleased != null && lastReleased.isOutstanding()) {
       blockedCount++;
+drawBlockedDisconnect(lastReleased);
     }
     if (outstandingCount == 0) {
       lastUnblockedStep = stepCount;
@@ -165,6 +166,7 @@ public final class Dispatcher implements StatementSource {
 
   @Override
   public boolean needsReply() {
+if (lastReleased != null && lastReleased.getInjector().observesLockWaits()) { return true; }
     return lastReleased != null
         && lastReleased.isInTransaction()
         && lastReleased.getNextStatement().request().verb() == Verb.COMMIT
@@ -191,11 +193,19 @@ public final class Dispatcher implements StatementSource {
   }
 
   private static boolean drawDisconnect(RunningProgram task, Verb verb) {
-    return task.stage != null
-        && task.stage.stage.injector().drawDisconnect(verb, task.hasContinuation());
+    return task.getInjector().drawDisconnect(verb, task.hasContinuation());
   }
 
-  /** The program continues after its current transaction, on another session. */
+  /** The executor answers the blocked statement with {@link Reply#CLOSED}. */
+private void drawBlockedDisconnect(RunningProgram task) {
+ // A BEGIN can seem blocked because a lookahead assumed the reply to its session's last COMMIT.
+Injector injector = task.getInjector();
+if (injector.observesLockWaits() && task.getNextStatement().request().verb() != Verb.BEGIN && injector.drawBlockedDisconnect(task.program)) {
+   pendingActions.add(new Release(Objects.requireNonNull(task.session).number, new Action.Disconnect()));
+ }
+}
+
+/** The program continues after its current transaction, on another session. */
   private void disconnectSession(RunningProgram task) {
     pendingActions.add(
         new Release(Objects.requireNonNull(task.session).number, new Action.Disconnect()));
@@ -215,7 +225,12 @@ public final class Dispatcher implements StatementSource {
     if (probe == null) {
       return;
     }
-    RunningProgram task = addTask(probe.program(), null);
+    // A paused statement may be what keeps the commit from becoming visible.
+int probeSteps = probe.program().statements().size();
+for (RunningProgram other : tasks) {
+ if (other.hasContinuation() && !other.isRecovering() && other.getWakeStep() < stepCount + probeSteps) { other.suspendTask(probeSteps); }
+}
+RunningProgram task = addTask(probe.program(), null);
     if (probe.usesSameSession()) {
       task.session = committed.session;
       committed.session = null;
@@ -248,13 +263,13 @@ public final class Dispatcher implements StatementSource {
 
   private @Nullable RunningStage takeNextStage() {
     pausePolicy.redrawFavoredPoints();
-    RunningStage parked = parkedStages.peek();
+    sessions.adjustExtraSessions(plan.getExtraSessionCount(), MINIMUM_IDLE_SESSIONS - 1);
+RunningStage parked = parkedStages.peek();
     if (parked != null
         && (parked.wakeStep <= stepCount
             || sessions.countIdleSessions() < MINIMUM_IDLE_SESSIONS
             || isEnding())) {
-      parked.stage.observer().acceptResumption(stepCount);
-      return parkedStages.remove();
+      return resumeStage();
     }
     isProbingLimit = random.drawChance(LIMIT_PROBE_PERCENT);
     Stage stage =
@@ -263,12 +278,17 @@ public final class Dispatcher implements StatementSource {
                 stepCount,
                 blockedCount,
                 sessions.countIdleSessions(),
-                isEnding() ? 0 : limits.operationCount() - operationCount));
+                isEnding() ? 0 : limits.operationCount() - operationCount, parked != null || !tasks.isEmpty()));
     if (stage != null && stage.sleepMillis() > 0) {
       pendingActions.add(new Release(0, new Action.Sleep(stage.sleepMillis())));
     }
-    return stage == null ? null : new RunningStage(stage);
-  }
+    return stage == null ? resumeStage() : new RunningStage(stage); }
+
+private @Nullable RunningStage resumeStage() {
+ RunningStage parked = parkedStages.poll();
+ if (parked != null) { parked.stage.observer().acceptResumption(stepCount); }
+ return parked;
+}
 
   private boolean isEnding() {
     return operationCount >= limits.operationCount()

@@ -5,16 +5,16 @@ import isofarm.search.workload.Program;
 import org.jspecify.annotations.Nullable;
 
 /** Starts background programs between the statements of a stage. They take precedence. */
-@FunctionalInterface
+
 public interface Injector {
-  Injector NONE = (verb, isTransactionOpen) -> null;
+  Injector NONE = new Injector() {};
 
   /**
    * Returns the program to start after a reply to a statement of the stage, or null.
    *
    * @param isTransactionOpen whether a transaction of the stage is open
    */
-  @Nullable Program injectProgram(Verb verb, boolean isTransactionOpen);
+  default @Nullable Program injectProgram(Verb verb, boolean isTransactionOpen) { return null; }
 
   /** Returns the program to start while {@code paused} is at a pause point, or null. */
   default @Nullable Program injectPauseProbe(Program paused) {
@@ -34,8 +34,14 @@ public interface Injector {
     return false;
   }
 
-  /**
-   * Returns the number of steps to park the stage after a reply to {@code verb}, while later stages
+  /** Returns whether {@link #drawBlockedDisconnect} must be told of every lock wait. */
+default boolean observesLockWaits() { return false; }
+
+/** Returns whether the client of {@code blocked} closes its connection while it waits for a lock. */
+default boolean drawBlockedDisconnect(Program blocked) { return false; }
+
+/**
+ * Returns the number of steps to park the stage after a reply to {@code verb}, while later stages
    * run; 0 to continue. It is called only while a transaction of the stage is open.
    */
   default int drawParkSteps(Verb verb) {

@@ -70,7 +70,9 @@ final class RunningProgram implements Task {
     wakeStep = stepIndex.getAsInt() + stepCount;
   }
 
-  int getWakeStep() {
+  Injector getInjector() { return stage == null ? Injector.NONE : stage.stage.injector(); }
+
+int getWakeStep() {
     return wakeStep;
   }
 

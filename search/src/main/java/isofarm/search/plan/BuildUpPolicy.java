@@ -1,51 +1,76 @@
 package isofarm.search.plan;
-
-import isofarm.search.dispatch.Progress;
+import org.jspecify.annotations.Nullable;
 import isofarm.search.swarm.Parameter;
+import isofarm.search.dispatch.Progress;
 import isofarm.search.swarm.Settings;
 import isofarm.search.workload.Workload;
-import org.jspecify.annotations.Nullable;
 
 /** Decides when a build-up starts and how large it is (journal/search-reach.md). */
 final class BuildUpPolicy {
   /** Ordinary rounds and epochs reach smaller sizes. */
   private static final int MINIMUM_SIZE = 128;
 
+  private static final int MINIMUM_OPEN_TRANSACTIONS = 32;
+
   /** Above 2^15, so that a threshold at that power of two is crossed. */
-  private static final int MAXIMUM_SIZE = 40_000;
+  private static final int MAXIMUM_SIZE = 45_000;
 
   /** A build-up starts only while the earlier ones have cost at most one step in this many. */
-  private static final int STEPS_PER_BULK_STATEMENT = 12;
+  private static final int STEPS_PER_BULK_STATEMENT = 6;
+
+  /** Most bugs show within this many steps, and in a small round. */
+  private static final int FIRST_STEP = 3_000;
 
   /** A run's length reflects the target's speed, so a slow target gets smaller sizes. */
-  private static final int RUN_OPERATIONS_PER_UNIT = 8;
+  private static final int RUN_OPERATIONS_PER_UNIT = 4;
 
   private final Workload workload;
-  private final int sizeLimit;
+  private final PlanLimits limits;
+  private long spentStatementCount = FIRST_STEP / STEPS_PER_BULK_STATEMENT;
+  private boolean hasSlept;
 
-  /** The initial value keeps build-ups out of the first steps, in which most bugs show. */
-  private long spentStatementCount = 2 * MINIMUM_SIZE;
-
-  BuildUpPolicy(Workload workload, int operationCount) {
+  BuildUpPolicy(Workload workload, PlanLimits limits) {
     this.workload = workload;
-    sizeLimit = Math.min(MAXIMUM_SIZE, operationCount / RUN_OPERATIONS_PER_UNIT);
+    this.limits = limits;
   }
 
   /** Returns the build-up that {@code drawn} asks for, or null if the budget allows none. */
   @Nullable BuildUp drawBuildUp(Settings drawn, Progress progress) {
-    if (!drawn.isEnabled(Parameter.BUILD_UP)
-        || spentStatementCount * STEPS_PER_BULK_STATEMENT > progress.stepIndex()) {
+    if (!drawn.isEnabled(Parameter.BUILD_UP)) {
       return null;
     }
     BuildUp.Kind kind = BuildUp.Kind.values()[drawn.getValue(Parameter.BUILD_UP) - 1];
-    // It at most doubles the run so far, and ends before the run does.
-    int costLimit = Math.min(progress.stepIndex(), progress.remainingOperationCount() / 2);
-    int maximumSize = Math.min(sizeLimit, costLimit / kind.unitCost);
-    if (maximumSize < MINIMUM_SIZE) {
-      return null;
+    int size = kind == BuildUp.Kind.SLEEP ? takeSleep(progress) : drawSize(kind, progress);
+    return size == 0 ? null : new BuildUp(kind, size, workload, limits.extraSessionCount());
+  }
+
+  /** One long sleep fires every timer that several short ones would. */
+  private int takeSleep(Progress progress) {
+    if (hasSlept || progress.stepIndex() < FIRST_STEP) {
+      return 0;
     }
-    int size = workload.getRandom().drawLogUniform(MINIMUM_SIZE, maximumSize);
+    hasSlept = true;
+    return limits.sleepMillis();
+  }
+
+  private int drawSize(BuildUp.Kind kind, Progress progress) {
+    // It at most doubles the run so far, and ends before the run does.
+    int costLimit = Math.min(progress.stepIndex(), progress.remainingOperationCount());
+    int maximumSize =
+        Math.min(
+            Math.min(MAXIMUM_SIZE, limits.operationCount() / RUN_OPERATIONS_PER_UNIT),
+            costLimit / Math.max(2, kind.unitCost));
+    int minimumSize = MINIMUM_SIZE;
+    if (kind == BuildUp.Kind.OPEN_TRANSACTIONS) {
+      minimumSize = MINIMUM_OPEN_TRANSACTIONS;
+      maximumSize = Math.min(maximumSize, limits.extraSessionCount());
+    }
+    if (maximumSize < minimumSize
+        || spentStatementCount * STEPS_PER_BULK_STATEMENT > progress.stepIndex()) {
+      return 0;
+    }
+    int size = workload.getRandom().drawLogUniform(minimumSize, maximumSize);
     spentStatementCount += (long) size * kind.unitCost;
-    return new BuildUp(kind, size, workload);
+    return size;
   }
 }

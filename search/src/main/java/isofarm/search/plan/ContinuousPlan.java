@@ -1,4 +1,5 @@
 package isofarm.search.plan;
+import isofarm.history.step.Verb;
 
 import isofarm.history.step.Request;
 import isofarm.search.dispatch.DispatchLimits;
@@ -75,7 +76,7 @@ public final class ContinuousPlan implements Plan {
         Stream.generate(programs).iterator(),
         limits.sessionCount() - (reservesSession ? 1 : 0),
         strategy,
-        (verb, isTransactionOpen) -> batchInjector.injectProgram(verb, isTransactionOpen),
+        new Injector() { @Override public @Nullable Program injectProgram(Verb verb, boolean isTransactionOpen) { return batchInjector.injectProgram(verb, isTransactionOpen); } },
         false,
         StageObserver.NONE,
         0);
@@ -106,7 +107,7 @@ public final class ContinuousPlan implements Plan {
       round.assignModes(programs);
       batch.addAll(programs);
       Optional.ofNullable(AuxiliaryPrograms.createFinalRead(List.of(round))).ifPresent(batch::add);
-      batchInjector = new RoundInjector(round, settings, workload.getRandom(), 0);
+      batchInjector = new RoundInjector(round, workload.getRandom());
     }
     return batch.remove();
   }

@@ -11,22 +11,24 @@ import isofarm.search.swarm.Settings;
  * need a database with no old transaction.
  *
  * @param minimumParkSteps 0 if no round is parked
+ * @param isClearing whether all keys are deleted every round or two
  */
-record Epoch(int endStep, boolean hasHotKeys, int minimumParkSteps) {
+record Epoch(int endStep, boolean hasHotKeys, int minimumParkSteps, boolean isClearing) {
   /** Parking the first rounds of a run would only delay their results. */
-  static final Epoch FIRST = new Epoch(300, false, 0);
+  static final Epoch FIRST = new Epoch(300, false, 0, false);
 
   private static final int MINIMUM_STEPS = 150;
   private static final int MAXIMUM_STEPS = 6_000;
 
   /** Draws the epoch that starts at {@code stepIndex}. Epochs lengthen as the run proceeds. */
-  static Epoch drawEpoch(Settings settings, int stepIndex, SeededRandom random) {
+  static Epoch drawEpoch(Settings settings, boolean mayClear, int stepIndex, SeededRandom random) {
     int stepLimit = Math.min(MAXIMUM_STEPS, MINIMUM_STEPS + stepIndex / 4);
-    boolean hasHotKeys = settings.isEnabled(Parameter.HOT_KEYS);
+    boolean isClearing = mayClear && settings.isEnabled(Parameter.CLEARING);
+boolean hasHotKeys = !isClearing && settings.isEnabled(Parameter.HOT_KEYS);
     return new Epoch(
         stepIndex + random.drawInteger(stepLimit / 2, stepLimit),
         hasHotKeys,
-        hasHotKeys ? 0 : settings.getValue(Parameter.OVERLAP));
+        hasHotKeys || isClearing ? 0 : settings.getValue(Parameter.OVERLAP), isClearing);
   }
 
   /** Returns the steps to park the round that starts at {@code stepIndex}; 0 for none. */

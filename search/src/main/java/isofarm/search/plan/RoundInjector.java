@@ -27,10 +27,21 @@ final class RoundInjector implements Injector {
   private boolean isLongLivedPending;
   private int pendingParkSteps;
 
+/** The number of replies after which the round parks; 0 to park it after its first commit. */
+private final int parkPosition;
+
+private int replyCount;
+private final boolean mayDisconnectWaiter;
+
   /** Each injection makes the next less likely, because it would find little left to do. */
   private int maintenanceCount;
 
-  RoundInjector(RoundContext round, Settings settings, SeededRandom random, int parkSteps) {
+  RoundInjector(RoundContext round, SeededRandom random) { this(round, random, 0, 0, false); }
+
+RoundInjector(RoundContext round, SeededRandom random, int parkSteps, int parkPosition, boolean mayDisconnectWaiter) {
+Settings settings = round.getSettings();
+this.parkPosition = parkPosition;
+this.mayDisconnectWaiter = mayDisconnectWaiter;
     pendingParkSteps = parkSteps;
     this.round = round;
     this.random = random;
@@ -43,8 +54,8 @@ final class RoundInjector implements Injector {
   }
 
   /** Returns an injector of maintenance alone, which moves preloaded rows to colder storage. */
-  static RoundInjector forPreload(RoundContext round, Settings settings, SeededRandom random) {
-    RoundInjector injector = new RoundInjector(round, settings, random, 0);
+  static RoundInjector forPreload(RoundContext round, SeededRandom random) {
+    RoundInjector injector = new RoundInjector(round, random);
     injector.isBurstPending = false;
     injector.isDisconnectPending = false;
     injector.isLongLivedPending = false;
@@ -102,10 +113,17 @@ final class RoundInjector implements Injector {
   }
 
   @Override
-  public int drawParkSteps(Verb verb) {
+public boolean observesLockWaits() { return mayDisconnectWaiter && isDisconnectPending; }
+
+@Override public boolean drawBlockedDisconnect(Program blocked) {
+ // A lock wait is as interesting a moment as a pause.
+ return drawDisconnect(Verb.RESUME, true);
+}
+
+@Override public int drawParkSteps(Verb verb) {
     int parkSteps = pendingParkSteps;
     if (parkSteps == 0
-        || !random.drawChance(verb == Verb.COMMIT ? 85 : verb == Verb.BEGIN ? 2 : 7)) {
+        || (parkPosition == 0 ? verb != Verb.COMMIT : ++replyCount < parkPosition)) {
       return 0;
     }
     pendingParkSteps = 0;

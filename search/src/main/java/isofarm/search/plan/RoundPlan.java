@@ -1,4 +1,5 @@
 package isofarm.search.plan;
+import isofarm.search.workload.LockQueueTransactions;
 
 import isofarm.history.step.Request;
 import isofarm.search.dispatch.Injector;
@@ -50,10 +51,12 @@ public final class RoundPlan implements Plan {
   private static final int STEPS_PER_PCT_CHANGE_POINT = 6;
 
   private static final int CLEARING_ROUND_PERCENT = 60;
-  private static final int RUN_OPERATIONS_PER_CLEARING_STEP = 20;
 
-  /** Each clearing costs a check of the run so far, so the phase's cost is quadratic. */
-  private static final int CLEARING_STEP_LIMIT = 5_000;
+  /** The other parked rounds stop after any step. A commit leaves the most for a target to remember. */
+  private static final int PARK_AFTER_COMMIT_PERCENT = 55;
+
+  /** A target blocks often if one step in this many waits for a lock. */
+  private static final int STEPS_PER_FREQUENT_WAIT = 50;
 
   private final Workload workload;
   private final Supplier<RoundSpec> specs;
@@ -62,17 +65,18 @@ public final class RoundPlan implements Plan {
   private final SizePolicy sizePolicy;
   private final BuildUpPolicy buildUpPolicy;
   private final PlanListener listener;
-  private int clearingEndStep;
+  private final CancellationProbe cancellationProbe = new CancellationProbe();
   private final Queue<Stage> pendingStages = new ArrayDeque<>();
   private final List<KeyGroup> retiredGroups = new ArrayList<>();
 
   /** The finished rounds whose keys have had no final read. */
   private final List<RoundContext> unreadRounds = new ArrayList<>();
 
-  /** The rounds of the clearing phase whose keys have not been deleted. */
-  private final List<RoundContext> unclearedRounds = new ArrayList<>();
+  /** The latest round, if all keys are to be deleted after it. */
+  private @Nullable RoundContext clearingRound;
 
-  private boolean isClearingDue;
+  private boolean mayClear;
+private int roundCount;
   private int idleSessionCount;
   private int parkSteps;
   private final DensePolicy densePolicy = new DensePolicy();
@@ -84,29 +88,29 @@ public final class RoundPlan implements Plan {
       Workload workload,
       Supplier<RoundSpec> specs,
       StrategyName strategyName,
-      int operationCount,
+      PlanLimits limits,
       PlanListener listener) {
     this.workload = workload;
     this.specs = specs;
     this.strategyName = strategyName;
     this.listener = listener;
     random = workload.getRandom();
-    sizePolicy = new SizePolicy(operationCount);
-    buildUpPolicy = new BuildUpPolicy(workload, operationCount);
-    clearingEndStep =
-        Math.min(CLEARING_STEP_LIMIT, operationCount / RUN_OPERATIONS_PER_CLEARING_STEP);
+    sizePolicy = new SizePolicy(limits.operationCount());
+    buildUpPolicy = new BuildUpPolicy(workload, limits);
     addSerialStage(workload.drawAccessPaths(), Injector.NONE);
   }
 
   @Override
   public @Nullable Stage createStage(Progress progress) {
     idleSessionCount = progress.idleSessionCount();
-    if (pendingStages.isEmpty() && (progress.isEnding() || isClearingDue)) {
+    if (pendingStages.isEmpty() && clearingRound != null && progress.hasOpenProgram()) {
+      return null;
+    } else if (pendingStages.isEmpty() && (progress.isEnding() || clearingRound != null)) {
       retireUnreadRounds();
     }
     while (pendingStages.isEmpty() && !progress.isEnding()) {
-      if (isClearingDue) {
-        planClearing(progress.stepIndex());
+      if (clearingRound != null) {
+        planClearing(clearingRound, progress.stepIndex());
       } else {
         planRound(specs.get(), progress);
       }
@@ -119,41 +123,50 @@ public final class RoundPlan implements Plan {
     workload.getModes().acceptRefusal(begin);
   }
 
+  @Override
+  public int getExtraSessionCount() {
+    return buildUp == null ? 0 : buildUp.getExtraSessionCount();
+  }
+
   /** Deletes every key, so that the next round runs on an empty store. */
-  private void planClearing(int stepIndex) {
+  private void planClearing(RoundContext round, int stepIndex) {
     listener.acceptClearing(stepIndex);
-    List<KeyGroup> groups =
-        unclearedRounds.stream().map(RoundContext::getGroup).distinct().toList();
     pendingStages.add(
         Stage.forSerialPrograms(
-            BulkPrograms.createDeletion(unclearedRounds.get(0), groups, 100), Injector.NONE, true));
-    unclearedRounds.clear();
+            BulkPrograms.createDeletion(round, workload.takeUnclearedGroups(), 100), RoundInjector.forPreload(round, random), true));
     // A read of a deleted key proves less than a read of a new one.
     retiredGroups.clear();
-    isClearingDue = false;
+    hotGroup = null;
+    clearingRound = null;
   }
 
   /** Starts an epoch or a build-up if one is due, and returns the settings of the next round. */
   private Settings adjustSettings(Settings drawn, Progress progress) {
     int stepIndex = progress.stepIndex();
-    if (stepIndex == 0 && !drawn.isEnabled(Parameter.CLEARING)) {
-      clearingEndStep = 0;
+    if (roundCount++ == 0) {
+      mayClear = drawn.isEnabled(Parameter.CLEARING);
+      if (mayClear) {
+        var unused = workload.takeUnclearedGroups();
+      }
+    } else if (stepIndex >= epoch.endStep()) {
+      epoch = Epoch.drawEpoch(drawn, mayClear, stepIndex, random);
     }
-    boolean isClearing = stepIndex < clearingEndStep;
-    if (!isClearing && stepIndex >= epoch.endStep()) {
-      epoch = Epoch.drawEpoch(drawn, stepIndex, random);
+    if (buildUp == null || buildUp.isFinished()) {
+      buildUp = epoch.isClearing() ? null : buildUpPolicy.drawBuildUp(drawn, progress);
     }
+    boolean isClearing = epoch.isClearing() && buildUp == null;
     Settings settings =
         densePolicy
             .adjustSettings(drawn, progress.blockedCount(), random)
             .withValue(Parameter.CLEARING, isClearing ? 1 : 0);
+    if (progress.blockedCount() * STEPS_PER_FREQUENT_WAIT <= stepIndex || buildUp != null) {
+      settings = settings.withValue(Parameter.LOCK_QUEUE, 0);
+    }
     if (!workload.getModes().hasWeakerLevel()) {
       settings = settings.withValue(Parameter.WEAKER_LEVELS, 0);
     }
     if (isClearing) {
       settings = settings.withValue(Parameter.LONG_LIVED, 0);
-    } else if (buildUp == null || buildUp.isFinished()) {
-      buildUp = buildUpPolicy.drawBuildUp(drawn, progress);
     }
     settings =
         sizePolicy.adjustSettings(
@@ -183,16 +196,16 @@ public final class RoundPlan implements Plan {
             ? planCycleRound(settings, group)
             : planRandomRound(settings, group, name);
     if (buildUp != null) {
-      Optional.ofNullable(buildUp.acceptRound(round, idleSessionCount))
-          .ifPresent(pendingStages::add);
-    } else if (settings.isEnabled(Parameter.CLEARING)) {
-      unclearedRounds.add(round);
-      isClearingDue = random.drawChance(CLEARING_ROUND_PERCENT);
-    }
+      pendingStages.addAll(buildUp.acceptRound(round, idleSessionCount)); } else if (settings.isEnabled(Parameter.CLEARING)) { clearingRound = random.drawChance(CLEARING_ROUND_PERCENT) ? round : null; }
+else if (settings.isEnabled(Parameter.DISCONNECT) && progress.blockedCount() > 0) { cancellationProbe.createStage(new RoundContext(workload, settings, workload.createKeyGroup(workload.createKeySpace(), settings, false), 1, 1)).ifPresent(pendingStages::add); }
   }
 
   private RoundContext planCycleRound(Settings settings, KeyGroup group) {
-    // Replicas already share the cost of the round's conditions.
+    int queueLength = Math.min(settings.getValue(Parameter.LOCK_QUEUE), idleSessionCount);
+if (queueLength > 1) {
+ return planRankedRound(settings, group, queueLength, LockQueueTransactions.KEY_COUNT, round -> LockQueueTransactions.createPrograms(round, queueLength));
+}
+// Replicas already share the cost of the round's conditions.
     if (settings.isEnabled(Parameter.STAR) && !settings.isEnabled(Parameter.FAN_OUT)) {
       StarShape star = StarShape.drawShape(workload, idleSessionCount - 1);
       if (!star.leaves().isEmpty()) {
@@ -244,7 +257,7 @@ public final class RoundPlan implements Plan {
       Settings settings, KeyGroup group, int keyCount, int transactionCount) {
     RoundContext round = new RoundContext(workload, settings, group, keyCount, transactionCount);
     addSerialStage(
-        AuxiliaryPrograms.createPreload(round), RoundInjector.forPreload(round, settings, random));
+        AuxiliaryPrograms.createPreload(round), RoundInjector.forPreload(round, random));
     return round;
   }
 
@@ -254,7 +267,7 @@ public final class RoundPlan implements Plan {
       case POS -> new PosStrategy(random);
       case SURW -> new SurwStrategy(random);
       case PCT_ROUND -> {
-        int stepCount = programs.stream().mapToInt(program -> program.statements().size()).sum();
+        int stepCount = countStatements(programs);
         int depth = 1 + random.drawInteger(1, 1 + stepCount / STEPS_PER_PCT_CHANGE_POINT);
         yield new PctStrategy(random, depth, stepCount, false);
       }
@@ -262,7 +275,9 @@ public final class RoundPlan implements Plan {
     };
   }
 
-  private KeyGroup selectHotGroup(Settings settings) {
+  private static int countStatements(List<Program> programs) { return programs.stream().mapToInt(program -> program.statements().size()).sum(); }
+
+private KeyGroup selectHotGroup(Settings settings) {
     KeyGroup group =
         hotGroup != null && hotGroup.isReusable()
             ? hotGroup
@@ -320,12 +335,13 @@ public final class RoundPlan implements Plan {
       allPrograms.add(AuxiliaryPrograms.createIdle(round));
     }
     allPrograms.addAll(programs);
+int parkPosition = random.drawChance(PARK_AFTER_COMMIT_PERCENT) ? 0 : random.drawInteger(1, countStatements(allPrograms) * 3 / 4);
     pendingStages.add(
         new Stage(
             allPrograms.iterator(),
             concurrency + Math.max(0, idleCount),
             strategy,
-            new RoundInjector(round, settings, random, parkSteps),
+            new RoundInjector(round, random, parkSteps, parkPosition, cancellationProbe.isCancellationProved()),
             settings.isEnabled(Parameter.SESSION_REUSE),
             new StageObserver() {
               @Override

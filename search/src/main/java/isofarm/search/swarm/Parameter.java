@@ -35,14 +35,16 @@ public enum Parameter {
   /** Whether the rounds of an epoch share their keys. */
   HOT_KEYS(0, 85, 1, 15),
   /** The kind of large build-up that the round belongs to, numbered from 1; 0 for none. */
-  BUILD_UP(0, 89, 1, 2, 2, 2, 3, 2, 4, 2, 5, 2, 6, 1),
+  BUILD_UP(0, 85, 1, 2, 2, 2, 3, 2, 4, 3, 5, 3, 6, 2, 7, 1),
   /**
-   * Whether all keys are deleted every few rounds. A run's first round starts that phase or not.
+   * Whether an epoch deletes all keys every few rounds. The run's first round must draw it too.
    */
-  CLEARING(Feature.DELETE, 0, 75, 1, 25),
+  CLEARING(Feature.DELETE, 0, 70, 1, 30),
   /** Whether many short transactions contend for a few keys at once. */
   DENSE(0, 96, 1, 4),
-  /** The percentage of pauses during which a new transaction accesses the paused one's keys. */
+  /** The number of transactions that queue for one lock, on a target that blocks often. */
+LOCK_QUEUE(0, 92, 4, 4, 7, 4),
+/** The percentage of pauses during which a new transaction accesses the paused one's keys. */
   PAUSE_PROBES(0, 30, 100, 70),
   /** The percentage of commits that a reader follows at once, if the model orders the two. */
   ORDER_PROBES(0, 65, 100, 35),
@@ -109,7 +111,7 @@ public enum Parameter {
   /**
    * Whether one client of the round closes its connection, which costs a server process or thread.
    */
-  DISCONNECT(0, 99, 1, 1),
+  DISCONNECT(0, 98, 1, 2),
   /** Whether SQL statements use the run's other access paths, such as a secondary index. */
   ACCESS_PATHS(0, 45, 1, 55),
   /** Whether requests run as other SQL statements with the same effect, such as a join. */

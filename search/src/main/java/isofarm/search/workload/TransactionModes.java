@@ -44,7 +44,9 @@ public final class TransactionModes {
     return defaultMode.toRequest();
   }
 
-  public boolean hasWeakerLevel() {
+  Request getWeakestBegin() { return (hasWeakerLevel() ? weakerModes.get(0) : defaultMode).toRequest(); }
+
+public boolean hasWeakerLevel() {
     return !weakerModes.isEmpty();
   }
 

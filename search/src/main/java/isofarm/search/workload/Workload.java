@@ -33,7 +33,11 @@ public final class Workload {
   private final KeySpace mainKeySpace;
   private final List<Key> oldRows = new ArrayList<>();
   private List<Integer> accessPaths = List.of();
-  private int keySpaceCount;
+  
+/** Null in a run that never clears the store. */
+private @Nullable List<KeyGroup> unclearedGroups;
+
+private int keySpaceCount;
   private long paddingByteCount;
   private int valueCount;
 
@@ -53,8 +57,17 @@ public final class Workload {
   }
 
   public KeyGroup createKeyGroup(KeySpace keySpace, Settings settings, boolean isHot) {
-    return new KeyGroup(this, keySpace, settings, isHot);
-  }
+    KeyGroup group = new KeyGroup(this, keySpace, settings, isHot);
+if (unclearedGroups != null) { unclearedGroups.add(group); }
+return group; }
+
+/** Returns the groups that were created since the previous call, whose rows the caller deletes. */
+public List<KeyGroup> takeUnclearedGroups() {
+ List<KeyGroup> groups = unclearedGroups == null ? List.of() : unclearedGroups;
+ unclearedGroups = new ArrayList<>();
+ oldRows.clear();
+ return groups;
+}
 
   /** Returns a key space that is disjoint from all others, since '|' follows every digit. */
   public KeySpace createKeySpace() {

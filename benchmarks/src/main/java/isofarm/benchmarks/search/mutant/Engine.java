@@ -32,6 +32,7 @@ final class Engine {
   @Nullable Reply executeRequest(Transaction own, Request request) {
     if (own.snapshotTimestamp < 0) {
       own.snapshotTimestamp = store.getTimestamp();
+own.snapshotKeyCount = store.versions.size();
       if (missesLatestCommit(own, request.first())) {
         own.snapshotTimestamp--;
       }
@@ -223,6 +224,7 @@ final class Engine {
         versions.add(own);
         if (getWrite(own, key).isPresent()) {
           store.presentKeys.add(key);
+store.peakRowCount = Math.max(store.peakRowCount, store.presentKeys.size());
         } else if (store.presentKeys.remove(key) && store.presentKeys.isEmpty()) {
           store.emptiedTimestamp = store.getTimestamp() + 1;
         }

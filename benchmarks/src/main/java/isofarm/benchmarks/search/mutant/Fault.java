@@ -1,4 +1,5 @@
 package isofarm.benchmarks.search.mutant;
+import isofarm.config.IsolationLevel;
 
 import isofarm.config.ConsistencyModel;
 
@@ -34,7 +35,9 @@ public enum Fault {
     };
   }
 
-  public boolean isSerializable() {
+  public IsolationLevel getLevel() { return isSerializable() ? IsolationLevel.SERIALIZABLE : IsolationLevel.SNAPSHOT_ISOLATION; }
+
+private boolean isSerializable() {
     return protocol != Protocol.FIRST_COMMITTER && protocol != Protocol.FIRST_UPDATER;
   }
 }

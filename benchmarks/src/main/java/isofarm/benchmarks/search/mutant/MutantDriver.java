@@ -1,4 +1,6 @@
 package isofarm.benchmarks.search.mutant;
+import isofarm.base.EnumNames;
+import isofarm.history.step.TransactionMode;
 
 import isofarm.benchmarks.search.mutant.Transaction.Outcome;
 import isofarm.history.step.Reply;
@@ -23,23 +25,32 @@ import java.util.stream.IntStream;
 public final class MutantDriver implements Driver {
   private static final TargetInfo INFO =
       new TargetInfo(
-          "mutant", EnumSet.complementOf(EnumSet.of(Feature.YIELD, Feature.RESET)), List.of("gc"));
+          "mutant", EnumSet.complementOf(EnumSet.of(Feature.YIELD, Feature.BATCH)), List.of("gc"));
 
-  private final Store store = new Store();
-  private final Engine engine;
+  private final Fault fault;
+private final Trigger trigger;
+private Store store = new Store();
+private Engine engine;
+private long lastRequestNanos = System.nanoTime();
   private final Map<Integer, Transaction> latestTransactions = new HashMap<>();
   private final List<Transaction> waiters = new ArrayList<>();
   private final Map<Integer, Reply> replies = new LinkedHashMap<>();
 
   public MutantDriver(Fault fault, Trigger trigger) {
-    engine = new Engine(store, fault, trigger);
-  }
+    this.fault = fault; this.trigger = trigger; engine = new Engine(store, fault, trigger); }
+
+/** Returns the mutant whose {@code name} is its fault, a slash and its trigger. */
+static MutantDriver forName(String name) {
+ return new MutantDriver(parseFault(name), Trigger.listTriggers().stream().filter(trigger -> name.endsWith("/" + trigger.getName())).findFirst().orElseThrow());
+}
+
+public static Fault parseFault(String mutantName) { return EnumNames.parseName(Fault.class, "fault", mutantName.replaceFirst("/.*", "")); }
 
   @Override
   public void sendRequest(int session, Request request) {
-    Transaction latest = latestTransactions.get(session);
-    if (request.verb() == Verb.BEGIN) {
-      Transaction transaction = new Transaction(session, store.getTimestamp(), latest);
+    recordIdleTime();
+Transaction latest = latestTransactions.get(session); if (request.verb() == Verb.BEGIN) {
+      Transaction transaction = new Transaction(session, TransactionMode.fromRequest(request), store.getTimestamp(), latest);
       latestTransactions.put(session, transaction);
       store.open.add(transaction);
       replies.put(session, Reply.OK);
@@ -58,7 +69,14 @@ public final class MutantDriver implements Driver {
     }
   }
 
-  private boolean tryRequest(Transaction transaction, Request request) {
+  private void recordIdleTime() {
+ long nanos = System.nanoTime();
+ long idleMillis = (nanos - lastRequestNanos) / 1_000_000;
+ lastRequestNanos = nanos;
+ if (idleMillis > 0) { store.open.forEach(open -> open.idleMillis = Math.max(open.idleMillis, idleMillis)); }
+}
+
+private boolean tryRequest(Transaction transaction, Request request) {
     transaction.blockedRequest = null;
     Reply reply = engine.executeRequest(transaction, request);
     if (reply == null) {
@@ -102,7 +120,9 @@ public final class MutantDriver implements Driver {
       return;
     }
     if (latest.blockedRequest != null) {
-      throw new IllegalStateException("session " + session + " is blocked with no lock holder");
+      store.cancelTimestamps.put(latest.blockedRequest.first(), store.getTimestamp());
+latest.blockedRequest = null;
+waiters.remove(latest);
     }
     if (latest.outcome == Outcome.OPEN) {
       latest
@@ -128,8 +148,8 @@ public final class MutantDriver implements Driver {
   public void checkHealth() {}
 
   @Override
-  public boolean resetData() {
-    return false;
+  public boolean resetData() { if (!store.open.isEmpty()) { return false; }
+store = new Store(); engine = new Engine(store, fault, trigger); latestTransactions.clear(); return true;
   }
 
   @Override

@@ -1,4 +1,5 @@
 package isofarm.benchmarks.search.mutant;
+import isofarm.history.step.TransactionMode;
 
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
@@ -21,6 +22,9 @@ final class Transaction {
   final int session;
   final int beginTimestamp;
 
+/** Only triggers read this. The engine gives every transaction its strongest level. */
+final TransactionMode mode;
+
   /** The session's previous transaction. */
   final @Nullable Transaction predecessor;
 
@@ -33,6 +37,11 @@ final class Transaction {
   int snapshotTimestamp = -1;
   int commitTimestamp = Integer.MAX_VALUE;
   int scannedRowCount;
+int snapshotKeyCount;
+
+/** The longest time without any request while this transaction was open. */
+long idleMillis;
+
   boolean hasWaited;
   boolean hasOutgoingConflict;
 
@@ -41,8 +50,8 @@ final class Transaction {
 
   List<Transaction> blockers = List.of();
 
-  Transaction(int session, int beginTimestamp, @Nullable Transaction predecessor) {
-    this.session = session;
+  Transaction(int session, TransactionMode mode, int beginTimestamp, @Nullable Transaction predecessor) {
+    this.session = session; this.mode = mode;
     this.beginTimestamp = beginTimestamp;
     this.predecessor = predecessor;
   }
