@@ -30,8 +30,9 @@ final class ScalarParsers {
           "maintain",
           "yield",
           "read-only",
-"batch",
-          "mixed-levels", "extra-sessions");
+          "batch",
+          "mixed-levels",
+          "extra-sessions");
 
   private ScalarParsers() {}
 

@@ -1,5 +1,4 @@
 package isofarm.search;
-import isofarm.search.plan.PlanLimits;
 
 import isofarm.base.EnumNames;
 import isofarm.config.Campaign;
@@ -17,6 +16,7 @@ import isofarm.search.fault.FaultSource;
 import isofarm.search.feedback.PatternCoverage;
 import isofarm.search.feedback.RoundLog;
 import isofarm.search.plan.ContinuousPlan;
+import isofarm.search.plan.PlanLimits;
 import isofarm.search.plan.PlanListener;
 import isofarm.search.plan.RoundPlan;
 import isofarm.search.proxy.ProxySource;
@@ -67,7 +67,14 @@ final class RunGenerator implements PlanListener {
     Plan plan =
         strategy.usesRounds()
             ? new RoundPlan(
-                workload, sampler::drawRoundSpec, strategy, new PlanLimits(parameters.operationCount(), PlanLimits.countExtraSessions(campaign), parameters.sleepMillis()), this)
+                workload,
+                sampler::drawRoundSpec,
+                strategy,
+                new PlanLimits(
+                    parameters.operationCount(),
+                    PlanLimits.countExtraSessions(campaign),
+                    parameters.sleepMillis()),
+                this)
             : new ContinuousPlan(workload, sampler, strategy, limits);
     dispatcher = new Dispatcher(plan, limits, random);
     StatementSource source = new ContentionGuard(dispatcher);

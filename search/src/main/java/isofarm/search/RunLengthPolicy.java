@@ -31,10 +31,10 @@ final class RunLengthPolicy {
 
   private static final double FIRST_RUN_SECONDS = 1;
 
-/** Every replay of a case repeats its sleep. This one exceeds timers of 5 s. */
-private static final int MAXIMUM_SLEEP_MILLIS = 5_500;
+  /** Every replay of a case repeats its sleep. This one exceeds timers of 5 s. */
+  private static final int MAXIMUM_SLEEP_MILLIS = 5_500;
 
-private final Campaign campaign;
+  private final Campaign campaign;
   private int runCount;
   private int longestOperationCount;
 
@@ -85,10 +85,11 @@ private final Campaign campaign;
         Duration.ofSeconds((long) (TIME_LIMIT_FACTOR * seconds)));
   }
 
-/** Returns a sleep of at least a hundredth of the run's time, and about 4% of it on average. */
-int chooseSleepMillis(RunLength length, SeededRandom random) {
- double seconds = runCount == 0 ? FIRST_RUN_SECONDS : length.operationCount() * runSeconds / operationCount;
- int runMillis = (int) Math.min(1000 * seconds, campaign.duration().toMillis());
- return random.drawPareto(runMillis / 100, Math.min(MAXIMUM_SLEEP_MILLIS, runMillis / 3));
-}
+  /** Returns a sleep of at least a hundredth of the run's time, and about 4% of it on average. */
+  int chooseSleepMillis(RunLength length, SeededRandom random) {
+    double seconds =
+        runCount == 0 ? FIRST_RUN_SECONDS : length.operationCount() * runSeconds / operationCount;
+    int runMillis = (int) Math.min(1000 * seconds, campaign.duration().toMillis());
+    return random.drawPareto(runMillis / 100, Math.min(MAXIMUM_SLEEP_MILLIS, runMillis / 3));
+  }
 }

@@ -65,7 +65,8 @@ public final class SearchGuide {
         length.timeLimit(),
         raceWidth,
         spanLimit,
-        avoidsKnownBugs ? BugAvoidance.chooseWeights(knownGroups, random) : Map.of(), lengthPolicy.chooseSleepMillis(length, random));
+        avoidsKnownBugs ? BugAvoidance.chooseWeights(knownGroups, random) : Map.of(),
+        lengthPolicy.chooseSleepMillis(length, random));
   }
 
   public void acceptFeedback(RunParameters parameters, RunFeedback feedback) {

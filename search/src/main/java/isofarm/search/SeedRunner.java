@@ -1,6 +1,4 @@
 package isofarm.search;
-import java.util.LinkedHashMap;
-import java.util.Map;
 
 import isofarm.checker.Checker;
 import isofarm.config.Campaign;
@@ -15,10 +13,11 @@ import isofarm.search.feedback.Fingerprinter;
 import isofarm.search.proxy.ProxySource;
 import isofarm.target.Instance;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -46,7 +45,7 @@ public final class SeedRunner {
   private final Instance instance;
   private final Executor executor;
   private final RunListener listener;
-private final ClearedSegments segments;
+  private final ClearedSegments segments;
   private final Set<SightingKey> reportedSightings = new HashSet<>();
 
   private SeedRunner(
@@ -55,7 +54,7 @@ private final ClearedSegments segments;
     this.generator = generator;
     this.listener = listener;
     this.instance = instance;
-segments = new ClearedSegments(model);
+    segments = new ClearedSegments(model);
     executor = new Executor(instance, generator.getSource());
   }
 
@@ -154,11 +153,17 @@ segments = new ClearedSegments(model);
   }
 
   private List<Anomaly> checkPrefix(List<Step> steps) {
-    Map<Failure, Integer> prefixLengths = new LinkedHashMap<>(segments.checkSegments(steps, generator.takeClearingSteps()));
-List<Anomaly> anomalies = Checker.checkSteps(steps, model).anomalies();
-anomalies.forEach(anomaly -> prefixLengths.putIfAbsent(anomaly, steps.size()));
-prefixLengths.keySet().removeIf(failure -> !reportedSightings.add(new SightingKey(failure.anomaly(), failure.proof().listCoreTransactions())));
-reportFailures(steps, prefixLengths);
+    Map<Failure, Integer> prefixLengths =
+        new LinkedHashMap<>(segments.checkSegments(steps, generator.takeClearingSteps()));
+    List<Anomaly> anomalies = Checker.checkSteps(steps, model).anomalies();
+    anomalies.forEach(anomaly -> prefixLengths.putIfAbsent(anomaly, steps.size()));
+    prefixLengths
+        .keySet()
+        .removeIf(
+            failure ->
+                !reportedSightings.add(
+                    new SightingKey(failure.anomaly(), failure.proof().listCoreTransactions())));
+    reportFailures(steps, prefixLengths);
     executor
         .getStepCountsByFailure()
         .forEach(
@@ -186,7 +191,9 @@ reportFailures(steps, prefixLengths);
                         failure,
                         fingerprinter.createFingerprint(failure),
                         failure instanceof Anomaly
-                            ? Math.min(transactions.findLastProofStep(failure.proof()) + 1, failures.getOrDefault(failure, 0))
+                            ? Math.min(
+                                transactions.findLastProofStep(failure.proof()) + 1,
+                                failures.getOrDefault(failure, 0))
                             : steps.size()))
             .toList());
   }

@@ -1,5 +1,4 @@
 package isofarm.search;
-import isofarm.search.plan.PlanLimits;
 
 import static isofarm.search.SearchFixtures.FULL_TARGET;
 import static isofarm.search.SearchFixtures.createCampaign;
@@ -13,6 +12,7 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import isofarm.search.dispatch.Progress;
 import isofarm.search.dispatch.Stage;
+import isofarm.search.plan.PlanLimits;
 import isofarm.search.plan.RoundPlan;
 import isofarm.search.strategy.StrategyName;
 import isofarm.search.swarm.Parameter;
@@ -58,7 +58,9 @@ class RoundShapeTest {
             OPERATION_COUNT,
             Duration.ofHours(1),
             1,
-            0, weights, 120);
+            0,
+            weights,
+            120);
     RunGenerator generator =
         new RunGenerator(createCampaign("portfolio", 0, null), FULL_TARGET, 1, parameters);
     return target.executeRun(generator.getSource());
@@ -99,10 +101,12 @@ class RoundShapeTest {
   @Test
   void parkedRoundsSpanLaterOnes() {
     Predicate<Span> isOld = span -> span.stepCount() > 1_000;
-List<Integer> noBuildUps = List.of(1, 0, 0, 0, 0, 0, 0, 0);
+    List<Integer> noBuildUps = List.of(1, 0, 0, 0, 0, 0, 0, 0);
 
     assertThat(countSpans(Map.of("overlap", List.of(0, 0, 0, 1), "build-up", noBuildUps), isOld))
-        .isGreaterThan(4 * countSpans(Map.of("overlap", List.of(1, 0, 0, 0), "build-up", noBuildUps), isOld) + 20);
+        .isGreaterThan(
+            4 * countSpans(Map.of("overlap", List.of(1, 0, 0, 0), "build-up", noBuildUps), isOld)
+                + 20);
   }
 
   @Test
@@ -156,7 +160,8 @@ List<Integer> noBuildUps = List.of(1, 0, 0, 0, 0, 0, 0, 0);
             Duration.ofHours(1),
             1,
             0,
-            Map.of("build-up", List.of(0, 0, 1, 0, 0, 0, 0, 0), "clearing", List.of(1, 0)), 0);
+            Map.of("build-up", List.of(0, 0, 1, 0, 0, 0, 0, 0), "clearing", List.of(1, 0)),
+            0);
     List<Release> releases =
         new ScriptedTarget(0, Integer.MAX_VALUE)
             .executeRun(
@@ -181,16 +186,19 @@ List<Integer> noBuildUps = List.of(1, 0, 0, 0, 0, 0, 0, 0);
   }
 
   @Test
-void buildUpsOpenMoreTransactionsThanTheRunHasSessions() {
- assertThat(countPeakOpenTransactions(Map.of("build-up", List.of(0, 0, 0, 0, 0, 0, 0, 1)))).isBetween(257, 324);
-}
+  void buildUpsOpenMoreTransactionsThanTheRunHasSessions() {
+    assertThat(countPeakOpenTransactions(Map.of("build-up", List.of(0, 0, 0, 0, 0, 0, 0, 1))))
+        .isBetween(257, 324);
+  }
 
-@Test void sleepsOnceWhileManyRoundsAreOpen() {
+  @Test
+  void sleepsOnceWhileManyRoundsAreOpen() {
     ScriptedTarget target = new ScriptedTarget(0, Integer.MAX_VALUE);
 
     generateRun(Map.of("build-up", List.of(0, 0, 0, 0, 0, 0, 1, 0)), target);
 
-    assertThat(target.peakOpenCountDuringSleep).isGreaterThan(24); assertThat(target.sleepMillis).isEqualTo(120);
+    assertThat(target.peakOpenCountDuringSleep).isGreaterThan(24);
+    assertThat(target.sleepMillis).isEqualTo(120);
   }
 
   @Test
@@ -217,7 +225,8 @@ void buildUpsOpenMoreTransactionsThanTheRunHasSessions() {
         new RoundPlan(
             workload,
             () -> spec,
-            StrategyName.PORTFOLIO, new PlanLimits(1, 0, 0),
+            StrategyName.PORTFOLIO,
+            new PlanLimits(1, 0, 0),
             SearchFixtures.createGenerator(campaign, FULL_TARGET, runSeed));
     Stage stage =
         Stream.generate(() -> plan.createStage(new Progress(0, 0, 24, 1, false)))

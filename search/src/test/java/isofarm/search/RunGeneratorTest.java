@@ -56,7 +56,11 @@ class RunGeneratorTest {
 
     RunStatistics statistics = generator.summarizeCounts();
     assertThat(statistics.statementCount()).isEqualTo(releases.size());
-    assertThat(statistics.operationCount()).isBetween(20_000L, 21_000L);
+    assertThat(
+            statistics
+                .operationCount()) // A lookahead may skip some of the last operations, after an
+        // abort.
+        .isBetween(19_900L, 21_000L);
     assertThat(statistics.committedCount()).isEqualTo(target.commitCount).isPositive();
     assertThat(statistics.transactionCount())
         .isEqualTo(
@@ -184,7 +188,8 @@ class RunGeneratorTest {
             Duration.ofHours(1),
             raceWidth,
             0,
-            Map.of("disconnect", List.of(0, 1)), 0);
+            Map.of("disconnect", List.of(0, 1)),
+            0);
     ScriptedTarget target = new ScriptedTarget(0, NO_LIFETIME_LIMIT);
     target.executeRun(
         new RunGenerator(createCampaign("portfolio", 0, null), FULL_TARGET, 1, parameters)

@@ -57,7 +57,7 @@ public record Subject(
   }
 
   private static Campaign createMutantCampaign(Fault fault, Trigger trigger) {
-    
+
     int operationCount =
         Math.max(MUTANT_OPERATION_COUNT, OPERATIONS_PER_THRESHOLD * trigger.getThreshold());
     return Campaign.forTarget(

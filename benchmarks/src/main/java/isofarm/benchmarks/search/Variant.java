@@ -63,6 +63,8 @@ record Variant(
         parameters.operationCount(),
         parameters.timeLimit(),
         parameters.raceWidth(),
-        parameters.spanLimit(), merged, parameters.sleepMillis());
+        parameters.spanLimit(),
+        merged,
+        parameters.sleepMillis());
   }
 }

@@ -1,5 +1,4 @@
 package isofarm.benchmarks.search;
-import org.junit.jupiter.params.provider.CsvSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,6 +26,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,9 +42,14 @@ class MutantSearchTest {
     return Subject.listMutants(List.of(Trigger.NEVER)).stream().map(Subject::name);
   }
 
-  private TrialResult runTrial(String name, long statementLimit, List<String> disabledFeatures) throws InterruptedException, ExecutionException { return runTrial(name, "portfolio", statementLimit, disabledFeatures); }
+  private TrialResult runTrial(String name, long statementLimit, List<String> disabledFeatures)
+      throws InterruptedException, ExecutionException {
+    return runTrial(name, "portfolio", statementLimit, disabledFeatures);
+  }
 
-private TrialResult runTrial(String name, String variant, long statementLimit, List<String> disabledFeatures) throws InterruptedException, ExecutionException {
+  private TrialResult runTrial(
+      String name, String variant, long statementLimit, List<String> disabledFeatures)
+      throws InterruptedException, ExecutionException {
     List<Trigger> triggers =
         Stream.concat(Stream.of(Trigger.NEVER), Trigger.listTriggers().stream()).toList();
     Subject subject =
@@ -79,8 +84,8 @@ private TrialResult runTrial(String name, String variant, long statementLimit, L
         "ignores-shared-lock/waiters>1",
         "ignores-exclusive-lock/own-after-empty",
         "reads-uncommitted/key-disconnect-meanwhile",
-"ignores-exclusive-lock/key-cancel-meanwhile",
-"commit-misses-write/other-read-committed",
+        "ignores-exclusive-lock/key-cancel-meanwhile",
+        "commit-misses-write/other-read-committed",
         "snapshot-misses-own-commit/other-writes>24",
         "snapshot-misses-other-commit/other-writes>24",
         "commit-misses-write/equal-writes",
@@ -100,7 +105,7 @@ private TrialResult runTrial(String name, String variant, long statementLimit, L
         "validation-misses-read/own-scanned-rows>100",
         "ignores-exclusive-lock/other-GETFORUPDATE",
         "commit-misses-write/store-emptied",
-"certifier-misses-edge/own-declared-read-only",
+        "certifier-misses-edge/own-declared-read-only",
         "commit-misses-write/appended-after-PUT",
         "reads-newer-version/appended-after-DELETE"
       })
@@ -110,7 +115,17 @@ private TrialResult runTrial(String name, String variant, long statementLimit, L
 
   /** Each name needs another kind of build-up. */
   @ParameterizedTest
-  @CsvSource({ "validation-misses-read/own-scanned-rows>2048, 6:1:0:0:0:0:0:0", "commit-misses-write/key-versions>2048, 6:0:0:1:0:0:0:0", "update-misses-write/commits-after-other>2048, 6:0:0:0:1:0:0:0", "ignores-exclusive-lock/other-operations>2048, 6:0:0:0:0:1:0:0", "commit-misses-write/open>128, 6:0:0:0:0:0:0:1" }) void findsBugAboveLargeThreshold(String name, String buildUpWeights) throws Exception { assertThat(runTrial(name, "portfolio/build-up=" + buildUpWeights, 1_000_000, List.of()).isMiss()).isFalse();
+  @CsvSource({
+    "validation-misses-read/own-scanned-rows>2048, 6:1:0:0:0:0:0:0",
+    "commit-misses-write/key-versions>2048, 6:0:0:1:0:0:0:0",
+    "update-misses-write/commits-after-other>2048, 6:0:0:0:1:0:0:0",
+    "ignores-exclusive-lock/other-operations>2048, 6:0:0:0:0:1:0:0",
+    "commit-misses-write/open>128, 6:0:0:0:0:0:0:1"
+  })
+  void findsBugAboveLargeThreshold(String name, String buildUpWeights) throws Exception {
+    assertThat(
+            runTrial(name, "portfolio/build-up=" + buildUpWeights, 1_000_000, List.of()).isMiss())
+        .isFalse();
   }
 
   @Test
@@ -138,7 +153,15 @@ private TrialResult runTrial(String name, String variant, long statementLimit, L
             Subject.listMutants(List.of(Trigger.NEVER)).get(0).campaign(),
             1,
             new RunParameters(
-                RunParameters.FORMAT, "portfolio", 16, 20_000, Duration.ofHours(1), 1, 0, weights, 0),
+                RunParameters.FORMAT,
+                "portfolio",
+                16,
+                20_000,
+                Duration.ofHours(1),
+                1,
+                0,
+                weights,
+                0),
             RunListener.NONE);
 
     assertThat(result.failure()).isInstanceOf(TargetFailure.Hang.class);

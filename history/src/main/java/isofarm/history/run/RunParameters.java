@@ -27,7 +27,9 @@ public record RunParameters(
     Duration timeLimit,
     int raceWidth,
     int spanLimit,
-    Map<String, List<Integer>> weights, int sleepMillis) { public static final int FORMAT = 2;
+    Map<String, List<Integer>> weights,
+    int sleepMillis) {
+  public static final int FORMAT = 2;
 
   public RunParameters {
     if (format < 1 || format > FORMAT) {
@@ -44,11 +46,22 @@ public record RunParameters(
         newOperationCount,
         newTimeLimit,
         raceWidth,
-        spanLimit, weights, sleepMillis); }
+        spanLimit,
+        weights,
+        sleepMillis);
+  }
 
-/** Returns these parameters for a run of this version's generator. */
+  /** Returns these parameters for a run of this version's generator. */
   public RunParameters withCurrentFormat() {
     return new RunParameters(
-        FORMAT, strategy, sessionCount, operationCount, timeLimit, raceWidth, spanLimit, weights, sleepMillis);
+        FORMAT,
+        strategy,
+        sessionCount,
+        operationCount,
+        timeLimit,
+        raceWidth,
+        spanLimit,
+        weights,
+        sleepMillis);
   }
 }

@@ -86,7 +86,7 @@ public final class Dispatcher implements StatementSource {
   public @Nullable Release chooseRelease() {
     if (racedCount == 0 && lastReleased != null && lastReleased.isOutstanding()) {
       blockedCount++;
-drawBlockedDisconnect(lastReleased);
+      drawBlockedDisconnect(lastReleased);
     }
     if (outstandingCount == 0) {
       lastUnblockedStep = stepCount;
@@ -166,7 +166,9 @@ drawBlockedDisconnect(lastReleased);
 
   @Override
   public boolean needsReply() {
-if (lastReleased != null && lastReleased.getInjector().observesLockWaits()) { return true; }
+    if (lastReleased != null && lastReleased.getInjector().observesLockWaits()) {
+      return true;
+    }
     return lastReleased != null
         && lastReleased.isInTransaction()
         && lastReleased.getNextStatement().request().verb() == Verb.COMMIT
@@ -197,15 +199,18 @@ if (lastReleased != null && lastReleased.getInjector().observesLockWaits()) { re
   }
 
   /** The executor answers the blocked statement with {@link Reply#CLOSED}. */
-private void drawBlockedDisconnect(RunningProgram task) {
- // A BEGIN can seem blocked because a lookahead assumed the reply to its session's last COMMIT.
-Injector injector = task.getInjector();
-if (injector.observesLockWaits() && task.getNextStatement().request().verb() != Verb.BEGIN && injector.drawBlockedDisconnect(task.program)) {
-   pendingActions.add(new Release(Objects.requireNonNull(task.session).number, new Action.Disconnect()));
- }
-}
+  private void drawBlockedDisconnect(RunningProgram task) {
+    // A BEGIN can seem blocked because a lookahead assumed the reply to its session's last COMMIT.
+    Injector injector = task.getInjector();
+    if (injector.observesLockWaits()
+        && task.getNextStatement().request().verb() != Verb.BEGIN
+        && injector.drawBlockedDisconnect(task.program)) {
+      pendingActions.add(
+          new Release(Objects.requireNonNull(task.session).number, new Action.Disconnect()));
+    }
+  }
 
-/** The program continues after its current transaction, on another session. */
+  /** The program continues after its current transaction, on another session. */
   private void disconnectSession(RunningProgram task) {
     pendingActions.add(
         new Release(Objects.requireNonNull(task.session).number, new Action.Disconnect()));
@@ -226,11 +231,15 @@ if (injector.observesLockWaits() && task.getNextStatement().request().verb() != 
       return;
     }
     // A paused statement may be what keeps the commit from becoming visible.
-int probeSteps = probe.program().statements().size();
-for (RunningProgram other : tasks) {
- if (other.hasContinuation() && !other.isRecovering() && other.getWakeStep() < stepCount + probeSteps) { other.suspendTask(probeSteps); }
-}
-RunningProgram task = addTask(probe.program(), null);
+    int probeSteps = probe.program().statements().size();
+    for (RunningProgram other : tasks) {
+      if (other.hasContinuation()
+          && !other.isRecovering()
+          && other.getWakeStep() < stepCount + probeSteps) {
+        other.suspendTask(probeSteps);
+      }
+    }
+    RunningProgram task = addTask(probe.program(), null);
     if (probe.usesSameSession()) {
       task.session = committed.session;
       committed.session = null;
@@ -264,7 +273,7 @@ RunningProgram task = addTask(probe.program(), null);
   private @Nullable RunningStage takeNextStage() {
     pausePolicy.redrawFavoredPoints();
     sessions.adjustExtraSessions(plan.getExtraSessionCount(), MINIMUM_IDLE_SESSIONS - 1);
-RunningStage parked = parkedStages.peek();
+    RunningStage parked = parkedStages.peek();
     if (parked != null
         && (parked.wakeStep <= stepCount
             || sessions.countIdleSessions() < MINIMUM_IDLE_SESSIONS
@@ -278,17 +287,21 @@ RunningStage parked = parkedStages.peek();
                 stepCount,
                 blockedCount,
                 sessions.countIdleSessions(),
-                isEnding() ? 0 : limits.operationCount() - operationCount, parked != null || !tasks.isEmpty()));
+                isEnding() ? 0 : limits.operationCount() - operationCount,
+                parked != null || !tasks.isEmpty()));
     if (stage != null && stage.sleepMillis() > 0) {
       pendingActions.add(new Release(0, new Action.Sleep(stage.sleepMillis())));
     }
-    return stage == null ? resumeStage() : new RunningStage(stage); }
+    return stage == null ? resumeStage() : new RunningStage(stage);
+  }
 
-private @Nullable RunningStage resumeStage() {
- RunningStage parked = parkedStages.poll();
- if (parked != null) { parked.stage.observer().acceptResumption(stepCount); }
- return parked;
-}
+  private @Nullable RunningStage resumeStage() {
+    RunningStage parked = parkedStages.poll();
+    if (parked != null) {
+      parked.stage.observer().acceptResumption(stepCount);
+    }
+    return parked;
+  }
 
   private boolean isEnding() {
     return operationCount >= limits.operationCount()

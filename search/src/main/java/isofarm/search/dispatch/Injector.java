@@ -5,7 +5,6 @@ import isofarm.search.workload.Program;
 import org.jspecify.annotations.Nullable;
 
 /** Starts background programs between the statements of a stage. They take precedence. */
-
 public interface Injector {
   Injector NONE = new Injector() {};
 
@@ -14,7 +13,9 @@ public interface Injector {
    *
    * @param isTransactionOpen whether a transaction of the stage is open
    */
-  default @Nullable Program injectProgram(Verb verb, boolean isTransactionOpen) { return null; }
+  default @Nullable Program injectProgram(Verb verb, boolean isTransactionOpen) {
+    return null;
+  }
 
   /** Returns the program to start while {@code paused} is at a pause point, or null. */
   default @Nullable Program injectPauseProbe(Program paused) {
@@ -35,13 +36,19 @@ public interface Injector {
   }
 
   /** Returns whether {@link #drawBlockedDisconnect} must be told of every lock wait. */
-default boolean observesLockWaits() { return false; }
+  default boolean observesLockWaits() {
+    return false;
+  }
 
-/** Returns whether the client of {@code blocked} closes its connection while it waits for a lock. */
-default boolean drawBlockedDisconnect(Program blocked) { return false; }
+  /**
+   * Returns whether the client of {@code blocked} closes its connection while it waits for a lock.
+   */
+  default boolean drawBlockedDisconnect(Program blocked) {
+    return false;
+  }
 
-/**
- * Returns the number of steps to park the stage after a reply to {@code verb}, while later stages
+  /**
+   * Returns the number of steps to park the stage after a reply to {@code verb}, while later stages
    * run; 0 to continue. It is called only while a transaction of the stage is open.
    */
   default int drawParkSteps(Verb verb) {

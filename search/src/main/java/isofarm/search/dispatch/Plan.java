@@ -5,12 +5,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The stages of a run. */
 public interface Plan {
-  /** Returns the next stage. After null, the open programs finish, and a further null ends the run. */
+  /**
+   * Returns the next stage. After null, the open programs finish, and a further null ends the run.
+   */
   @Nullable Stage createStage(Progress progress);
 
   /** Returns how many sessions the next stages need beyond those of the run. */
-default int getExtraSessionCount() { return 0; }
+  default int getExtraSessionCount() {
+    return 0;
+  }
 
-/** Reports that the target does not support the isolation level of {@code begin}. */
+  /** Reports that the target does not support the isolation level of {@code begin}. */
   default void acceptRefusal(Request begin) {}
 }

@@ -9,7 +9,11 @@ package isofarm.search.dispatch;
  * @param remainingOperationCount 0 once the run has reached its length
  */
 public record Progress(
-    int stepIndex, int blockedCount, int idleSessionCount, int remainingOperationCount, boolean hasOpenProgram) {
+    int stepIndex,
+    int blockedCount,
+    int idleSessionCount,
+    int remainingOperationCount,
+    boolean hasOpenProgram) {
   /** Returns whether only final reads should follow. */
   public boolean isEnding() {
     return remainingOperationCount == 0;

@@ -70,9 +70,11 @@ final class RunningProgram implements Task {
     wakeStep = stepIndex.getAsInt() + stepCount;
   }
 
-  Injector getInjector() { return stage == null ? Injector.NONE : stage.stage.injector(); }
+  Injector getInjector() {
+    return stage == null ? Injector.NONE : stage.stage.injector();
+  }
 
-int getWakeStep() {
+  int getWakeStep() {
     return wakeStep;
   }
 

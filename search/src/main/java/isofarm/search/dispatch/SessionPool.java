@@ -15,10 +15,10 @@ final class SessionPool {
   private final List<Session> idleSessions = new ArrayList<>();
 
   /** The extra sessions that are connected but not in use. */
-private final List<Session> reserve = new ArrayList<>();
+  private final List<Session> reserve = new ArrayList<>();
 
-private int extraCount;
-private int lastNumber;
+  private int extraCount;
+  private int lastNumber;
   private int yieldingQuota;
 
   SessionPool(int sessionCount, SeededRandom random) {
@@ -34,13 +34,21 @@ private int lastNumber;
     return idleSessions.size();
   }
 
-  /** Adds or withdraws idle sessions towards {@code count} extra ones, and leaves {@code minimumIdle}. */
-void adjustExtraSessions(int count, int minimumIdle) {
- for (; extraCount < count; extraCount++) { idleSessions.add(0, reserve.isEmpty() ? new Session(++lastNumber) : reserve.remove(reserve.size() - 1)); }
- for (; extraCount > count && idleSessions.size() > minimumIdle; extraCount--) { reserve.add(idleSessions.remove(0)); }
-}
+  /**
+   * Adds or withdraws idle sessions towards {@code count} extra ones, and leaves {@code
+   * minimumIdle}.
+   */
+  void adjustExtraSessions(int count, int minimumIdle) {
+    for (; extraCount < count; extraCount++) {
+      idleSessions.add(
+          0, reserve.isEmpty() ? new Session(++lastNumber) : reserve.remove(reserve.size() - 1));
+    }
+    for (; extraCount > count && idleSessions.size() > minimumIdle; extraCount--) {
+      reserve.add(idleSessions.remove(0));
+    }
+  }
 
-/** Takes an idle session, of the requested kind if possible. */
+  /** Takes an idle session, of the requested kind if possible. */
   Session acquireSession(boolean yielding, boolean mostRecent) {
     int idleCount = idleSessions.size();
     int startIndex = mostRecent ? idleCount - 1 : random.drawIndex(idleCount);

@@ -1,27 +1,29 @@
 package isofarm.search.plan;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import isofarm.search.workload.BulkPrograms;
-import java.util.function.Function;
+
+import isofarm.history.step.Verb;
 import isofarm.search.dispatch.Injector;
-import isofarm.search.workload.KeyGroup;
-import isofarm.search.workload.KeySpace;
-import java.util.List;
+import isofarm.search.dispatch.Stage;
 import isofarm.search.swarm.Parameter;
-import isofarm.search.workload.Program;
-import java.util.Queue;
-import isofarm.search.workload.RoundContext;
 import isofarm.search.swarm.SeededRandom;
 import isofarm.search.swarm.Settings;
 import isofarm.search.swarm.SizePolicy;
-import isofarm.search.dispatch.Stage;
-import java.util.stream.Stream;
-import isofarm.history.step.Verb;
+import isofarm.search.workload.BulkPrograms;
+import isofarm.search.workload.KeyGroup;
+import isofarm.search.workload.KeySpace;
+import isofarm.search.workload.Program;
+import isofarm.search.workload.RoundContext;
 import isofarm.search.workload.Workload;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
- * Consecutive rounds around one large structure in the target. In each phase, leading rounds are parked
- * with open transactions while bulk stages change the structure. Trailing rounds then run on its keys.
+ * Consecutive rounds around one large structure in the target. In each phase, leading rounds are
+ * parked with open transactions while bulk stages change the structure. Trailing rounds then run on
+ * its keys.
  */
 final class BuildUp {
   /** What the size counts. The order is that of the levels of {@link Parameter#BUILD_UP}. */
@@ -64,7 +66,12 @@ final class BuildUp {
 
   /** These would make a leading round conflict with the others, or take their sessions. */
   private static final List<Parameter> INTERFERENCES =
-      List.of(Parameter.WIDE_SCANS, Parameter.LONG_LIVED, Parameter.IDLE_TRANSACTIONS, Parameter.FAN_OUT, Parameter.BURST);
+      List.of(
+          Parameter.WIDE_SCANS,
+          Parameter.LONG_LIVED,
+          Parameter.IDLE_TRANSACTIONS,
+          Parameter.FAN_OUT,
+          Parameter.BURST);
 
   private final Kind kind;
   private final int size;
@@ -94,11 +101,14 @@ final class BuildUp {
     leadingRoundCount =
         kind == Kind.VERSIONS || kind == Kind.LOCKS
             ? 1
-            : Math.min(MAXIMUM_LEADING_ROUNDS, MINIMUM_LEADING_ROUNDS + cost / STATEMENTS_PER_LEADING_ROUND);
+            : Math.min(
+                MAXIMUM_LEADING_ROUNDS,
+                MINIMUM_LEADING_ROUNDS + cost / STATEMENTS_PER_LEADING_ROUND);
     extraSessionCount =
         Math.min(
             extraSessionLimit,
-            SESSIONS_PER_PARKED_ROUND * (leadingRoundCount - 1) + (kind == Kind.OPEN_TRANSACTIONS ? size : 0));
+            SESSIONS_PER_PARKED_ROUND * (leadingRoundCount - 1)
+                + (kind == Kind.OPEN_TRANSACTIONS ? size : 0));
     remainingTrailingCount =
         kind == Kind.COMMITS || kind == Kind.LOCKS || kind == Kind.SLEEP
             ? 0
@@ -111,7 +121,9 @@ final class BuildUp {
       case ROWS ->
           List.of(
               round -> loadRows(round, size * 3 / 4, BulkPrograms.BATCH_SIZE),
-              round -> runSerially(BulkPrograms.createUntrackedLoad(round, createGroups(round, size / 4))));
+              round ->
+                  runSerially(
+                      BulkPrograms.createUntrackedLoad(round, createGroups(round, size / 4))));
       case DELETED_ROWS ->
           List.of(
               round -> loadRows(round, size, BulkPrograms.BATCH_SIZE),
@@ -211,7 +223,9 @@ final class BuildUp {
     return runSerially(BulkPrograms.createLoad(round, groups, batchSize));
   }
 
-  /** Each transaction is a stage that parks, so that a target with one writer at a time can end it. */
+  /**
+   * Each transaction is a stage that parks, so that a target with one writer at a time can end it.
+   */
   private List<Stage> openTransactions(RoundContext round) {
     int parkSteps = 2 * size + STEPS_PER_ROUND * (leadingRoundCount + remainingTrailingCount);
     Injector parker =

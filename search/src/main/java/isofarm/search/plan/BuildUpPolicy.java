@@ -1,9 +1,10 @@
 package isofarm.search.plan;
-import org.jspecify.annotations.Nullable;
-import isofarm.search.swarm.Parameter;
+
 import isofarm.search.dispatch.Progress;
+import isofarm.search.swarm.Parameter;
 import isofarm.search.swarm.Settings;
 import isofarm.search.workload.Workload;
+import org.jspecify.annotations.Nullable;
 
 /** Decides when a build-up starts and how large it is (journal/search-reach.md). */
 final class BuildUpPolicy {

@@ -1,13 +1,14 @@
 package isofarm.search.plan;
+
 import isofarm.search.dispatch.Injector;
-import java.util.List;
-import isofarm.search.workload.LockQueueTransactions;
-import java.util.Optional;
-import isofarm.search.workload.Program;
-import isofarm.search.strategy.RankedStrategy;
-import isofarm.search.workload.RoundContext;
 import isofarm.search.dispatch.Stage;
 import isofarm.search.dispatch.StageObserver;
+import isofarm.search.strategy.RankedStrategy;
+import isofarm.search.workload.LockQueueTransactions;
+import isofarm.search.workload.Program;
+import isofarm.search.workload.RoundContext;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * Tests once in a run whether closing a connection cancels its blocked statement. Many shims notice
@@ -26,7 +27,8 @@ final class CancellationProbe implements Injector, StageObserver {
     }
     programs = LockQueueTransactions.createCancellationProbe(round);
     return Optional.of(
-        new Stage(programs.iterator(), programs.size(), new RankedStrategy(), this, false, this, 0));
+        new Stage(
+            programs.iterator(), programs.size(), new RankedStrategy(), this, false, this, 0));
   }
 
   boolean isCancellationProved() {
@@ -34,9 +36,12 @@ final class CancellationProbe implements Injector, StageObserver {
   }
 
   @Override
-public boolean observesLockWaits() { return true; }
+  public boolean observesLockWaits() {
+    return true;
+  }
 
-@Override public boolean drawBlockedDisconnect(Program blocked) {
+  @Override
+  public boolean drawBlockedDisconnect(Program blocked) {
     boolean isWaiter = blocked.equals(programs.get(1));
     hasDisconnectedWaiter |= isWaiter;
     hasLockSurvived |= !isWaiter;

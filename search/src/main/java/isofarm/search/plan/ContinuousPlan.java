@@ -1,7 +1,7 @@
 package isofarm.search.plan;
-import isofarm.history.step.Verb;
 
 import isofarm.history.step.Request;
+import isofarm.history.step.Verb;
 import isofarm.search.dispatch.DispatchLimits;
 import isofarm.search.dispatch.Injector;
 import isofarm.search.dispatch.Plan;
@@ -76,7 +76,12 @@ public final class ContinuousPlan implements Plan {
         Stream.generate(programs).iterator(),
         limits.sessionCount() - (reservesSession ? 1 : 0),
         strategy,
-        new Injector() { @Override public @Nullable Program injectProgram(Verb verb, boolean isTransactionOpen) { return batchInjector.injectProgram(verb, isTransactionOpen); } },
+        new Injector() {
+          @Override
+          public @Nullable Program injectProgram(Verb verb, boolean isTransactionOpen) {
+            return batchInjector.injectProgram(verb, isTransactionOpen);
+          }
+        },
         false,
         StageObserver.NONE,
         0);

@@ -24,11 +24,12 @@ record Epoch(int endStep, boolean hasHotKeys, int minimumParkSteps, boolean isCl
   static Epoch drawEpoch(Settings settings, boolean mayClear, int stepIndex, SeededRandom random) {
     int stepLimit = Math.min(MAXIMUM_STEPS, MINIMUM_STEPS + stepIndex / 4);
     boolean isClearing = mayClear && settings.isEnabled(Parameter.CLEARING);
-boolean hasHotKeys = !isClearing && settings.isEnabled(Parameter.HOT_KEYS);
+    boolean hasHotKeys = !isClearing && settings.isEnabled(Parameter.HOT_KEYS);
     return new Epoch(
         stepIndex + random.drawInteger(stepLimit / 2, stepLimit),
         hasHotKeys,
-        hasHotKeys || isClearing ? 0 : settings.getValue(Parameter.OVERLAP), isClearing);
+        hasHotKeys || isClearing ? 0 : settings.getValue(Parameter.OVERLAP),
+        isClearing);
   }
 
   /** Returns the steps to park the round that starts at {@code stepIndex}; 0 for none. */

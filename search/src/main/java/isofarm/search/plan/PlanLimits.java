@@ -1,4 +1,5 @@
 package isofarm.search.plan;
+
 import isofarm.config.Campaign;
 import isofarm.config.Protocol;
 import isofarm.config.SessionRange;

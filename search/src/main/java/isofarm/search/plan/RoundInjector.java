@@ -27,21 +27,29 @@ final class RoundInjector implements Injector {
   private boolean isLongLivedPending;
   private int pendingParkSteps;
 
-/** The number of replies after which the round parks; 0 to park it after its first commit. */
-private final int parkPosition;
+  /** The number of replies after which the round parks; 0 to park it after its first commit. */
+  private final int parkPosition;
 
-private int replyCount;
-private final boolean mayDisconnectWaiter;
+  private int replyCount;
+  private boolean isWaiterDisconnectPending;
 
   /** Each injection makes the next less likely, because it would find little left to do. */
   private int maintenanceCount;
 
-  RoundInjector(RoundContext round, SeededRandom random) { this(round, random, 0, 0, false); }
+  RoundInjector(RoundContext round, SeededRandom random) {
+    this(round, random, 0, 0, false);
+  }
 
-RoundInjector(RoundContext round, SeededRandom random, int parkSteps, int parkPosition, boolean mayDisconnectWaiter) {
-Settings settings = round.getSettings();
-this.parkPosition = parkPosition;
-this.mayDisconnectWaiter = mayDisconnectWaiter;
+  RoundInjector(
+      RoundContext round,
+      SeededRandom random,
+      int parkSteps,
+      int parkPosition,
+      boolean mayDisconnectWaiter) {
+    Settings settings = round.getSettings();
+    this.parkPosition = parkPosition;
+    isWaiterDisconnectPending =
+        mayDisconnectWaiter && settings.isEnabled(Parameter.WAITER_DISCONNECT);
     pendingParkSteps = parkSteps;
     this.round = round;
     this.random = random;
@@ -113,17 +121,20 @@ this.mayDisconnectWaiter = mayDisconnectWaiter;
   }
 
   @Override
-public boolean observesLockWaits() { return mayDisconnectWaiter && isDisconnectPending; }
+  public boolean observesLockWaits() {
+    return isWaiterDisconnectPending;
+  }
 
-@Override public boolean drawBlockedDisconnect(Program blocked) {
- // A lock wait is as interesting a moment as a pause.
- return drawDisconnect(Verb.RESUME, true);
-}
+  @Override
+  public boolean drawBlockedDisconnect(Program blocked) {
+    isWaiterDisconnectPending = random.drawChance(50);
+    return !isWaiterDisconnectPending;
+  }
 
-@Override public int drawParkSteps(Verb verb) {
+  @Override
+  public int drawParkSteps(Verb verb) {
     int parkSteps = pendingParkSteps;
-    if (parkSteps == 0
-        || (parkPosition == 0 ? verb != Verb.COMMIT : ++replyCount < parkPosition)) {
+    if (parkSteps == 0 || (parkPosition == 0 ? verb != Verb.COMMIT : ++replyCount < parkPosition)) {
       return 0;
     }
     pendingParkSteps = 0;

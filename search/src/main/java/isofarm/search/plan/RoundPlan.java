@@ -1,5 +1,4 @@
 package isofarm.search.plan;
-import isofarm.search.workload.LockQueueTransactions;
 
 import isofarm.history.step.Request;
 import isofarm.search.dispatch.Injector;
@@ -26,6 +25,7 @@ import isofarm.search.workload.BulkPrograms;
 import isofarm.search.workload.CycleShape;
 import isofarm.search.workload.CycleTransactions;
 import isofarm.search.workload.KeyGroup;
+import isofarm.search.workload.LockQueueTransactions;
 import isofarm.search.workload.Program;
 import isofarm.search.workload.RandomTransactions;
 import isofarm.search.workload.RoundContext;
@@ -35,7 +35,6 @@ import isofarm.search.workload.Workload;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -52,7 +51,9 @@ public final class RoundPlan implements Plan {
 
   private static final int CLEARING_ROUND_PERCENT = 60;
 
-  /** The other parked rounds stop after any step. A commit leaves the most for a target to remember. */
+  /**
+   * The other parked rounds stop after any step. A commit leaves the most for a target to remember.
+   */
   private static final int PARK_AFTER_COMMIT_PERCENT = 55;
 
   /** A target blocks often if one step in this many waits for a lock. */
@@ -76,7 +77,7 @@ public final class RoundPlan implements Plan {
   private @Nullable RoundContext clearingRound;
 
   private boolean mayClear;
-private int roundCount;
+  private int roundCount;
   private int idleSessionCount;
   private int parkSteps;
   private final DensePolicy densePolicy = new DensePolicy();
@@ -133,7 +134,9 @@ private int roundCount;
     listener.acceptClearing(stepIndex);
     pendingStages.add(
         Stage.forSerialPrograms(
-            BulkPrograms.createDeletion(round, workload.takeUnclearedGroups(), 100), RoundInjector.forPreload(round, random), true));
+            BulkPrograms.createDeletion(round, workload.takeUnclearedGroups(), 100),
+            RoundInjector.forPreload(round, random),
+            true));
     // A read of a deleted key proves less than a read of a new one.
     retiredGroups.clear();
     hotGroup = null;
@@ -196,16 +199,33 @@ private int roundCount;
             ? planCycleRound(settings, group)
             : planRandomRound(settings, group, name);
     if (buildUp != null) {
-      pendingStages.addAll(buildUp.acceptRound(round, idleSessionCount)); } else if (settings.isEnabled(Parameter.CLEARING)) { clearingRound = random.drawChance(CLEARING_ROUND_PERCENT) ? round : null; }
-else if (settings.isEnabled(Parameter.DISCONNECT) && progress.blockedCount() > 0) { cancellationProbe.createStage(new RoundContext(workload, settings, workload.createKeyGroup(workload.createKeySpace(), settings, false), 1, 1)).ifPresent(pendingStages::add); }
+      pendingStages.addAll(buildUp.acceptRound(round, idleSessionCount));
+    } else if (settings.isEnabled(Parameter.CLEARING)) {
+      clearingRound = random.drawChance(CLEARING_ROUND_PERCENT) ? round : null;
+    } else if (settings.isEnabled(Parameter.WAITER_DISCONNECT) && progress.blockedCount() > 0) {
+      cancellationProbe
+          .createStage(
+              new RoundContext(
+                  workload,
+                  settings,
+                  workload.createKeyGroup(workload.createKeySpace(), settings, false),
+                  1,
+                  1))
+          .ifPresent(pendingStages::add);
+    }
   }
 
   private RoundContext planCycleRound(Settings settings, KeyGroup group) {
     int queueLength = Math.min(settings.getValue(Parameter.LOCK_QUEUE), idleSessionCount);
-if (queueLength > 1) {
- return planRankedRound(settings, group, queueLength, LockQueueTransactions.KEY_COUNT, round -> LockQueueTransactions.createPrograms(round, queueLength));
-}
-// Replicas already share the cost of the round's conditions.
+    if (queueLength > 1) {
+      return planRankedRound(
+          settings,
+          group,
+          queueLength,
+          LockQueueTransactions.KEY_COUNT,
+          round -> LockQueueTransactions.createPrograms(round, queueLength));
+    }
+    // Replicas already share the cost of the round's conditions.
     if (settings.isEnabled(Parameter.STAR) && !settings.isEnabled(Parameter.FAN_OUT)) {
       StarShape star = StarShape.drawShape(workload, idleSessionCount - 1);
       if (!star.leaves().isEmpty()) {
@@ -256,8 +276,7 @@ if (queueLength > 1) {
   private RoundContext startRound(
       Settings settings, KeyGroup group, int keyCount, int transactionCount) {
     RoundContext round = new RoundContext(workload, settings, group, keyCount, transactionCount);
-    addSerialStage(
-        AuxiliaryPrograms.createPreload(round), RoundInjector.forPreload(round, random));
+    addSerialStage(AuxiliaryPrograms.createPreload(round), RoundInjector.forPreload(round, random));
     return round;
   }
 
@@ -275,9 +294,11 @@ if (queueLength > 1) {
     };
   }
 
-  private static int countStatements(List<Program> programs) { return programs.stream().mapToInt(program -> program.statements().size()).sum(); }
+  private static int countStatements(List<Program> programs) {
+    return programs.stream().mapToInt(program -> program.statements().size()).sum();
+  }
 
-private KeyGroup selectHotGroup(Settings settings) {
+  private KeyGroup selectHotGroup(Settings settings) {
     KeyGroup group =
         hotGroup != null && hotGroup.isReusable()
             ? hotGroup
@@ -335,13 +356,17 @@ private KeyGroup selectHotGroup(Settings settings) {
       allPrograms.add(AuxiliaryPrograms.createIdle(round));
     }
     allPrograms.addAll(programs);
-int parkPosition = random.drawChance(PARK_AFTER_COMMIT_PERCENT) ? 0 : random.drawInteger(1, countStatements(allPrograms) * 3 / 4);
+    int parkPosition =
+        random.drawChance(PARK_AFTER_COMMIT_PERCENT)
+            ? 0
+            : random.drawInteger(1, countStatements(allPrograms) * 3 / 4);
     pendingStages.add(
         new Stage(
             allPrograms.iterator(),
             concurrency + Math.max(0, idleCount),
             strategy,
-            new RoundInjector(round, random, parkSteps, parkPosition, cancellationProbe.isCancellationProved()),
+            new RoundInjector(
+                round, random, parkSteps, parkPosition, cancellationProbe.isCancellationProved()),
             settings.isEnabled(Parameter.SESSION_REUSE),
             new StageObserver() {
               @Override

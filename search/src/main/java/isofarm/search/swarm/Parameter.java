@@ -36,15 +36,13 @@ public enum Parameter {
   HOT_KEYS(0, 85, 1, 15),
   /** The kind of large build-up that the round belongs to, numbered from 1; 0 for none. */
   BUILD_UP(0, 85, 1, 2, 2, 2, 3, 2, 4, 3, 5, 3, 6, 2, 7, 1),
-  /**
-   * Whether an epoch deletes all keys every few rounds. The run's first round must draw it too.
-   */
+  /** Whether an epoch deletes all keys every few rounds. The run's first round must draw it too. */
   CLEARING(Feature.DELETE, 0, 70, 1, 30),
   /** Whether many short transactions contend for a few keys at once. */
   DENSE(0, 96, 1, 4),
   /** The number of transactions that queue for one lock, on a target that blocks often. */
-LOCK_QUEUE(0, 92, 4, 4, 7, 4),
-/** The percentage of pauses during which a new transaction accesses the paused one's keys. */
+  LOCK_QUEUE(0, 92, 4, 4, 7, 4),
+  /** The percentage of pauses during which a new transaction accesses the paused one's keys. */
   PAUSE_PROBES(0, 30, 100, 70),
   /** The percentage of commits that a reader follows at once, if the model orders the two. */
   ORDER_PROBES(0, 65, 100, 35),
@@ -112,6 +110,10 @@ LOCK_QUEUE(0, 92, 4, 4, 7, 4),
    * Whether one client of the round closes its connection, which costs a server process or thread.
    */
   DISCONNECT(0, 98, 1, 2),
+  /**
+   * Whether one client closes its connection while it waits, if the target then cancels the wait.
+   */
+  WAITER_DISCONNECT(0, 90, 1, 10),
   /** Whether SQL statements use the run's other access paths, such as a secondary index. */
   ACCESS_PATHS(0, 45, 1, 55),
   /** Whether requests run as other SQL statements with the same effect, such as a join. */
@@ -138,8 +140,8 @@ LOCK_QUEUE(0, 92, 4, 4, 7, 4),
   MAINTENANCE(Feature.MAINTAIN, 0, 55, 35, 25, 90, 20),
   /** The percentage of transactions without a write or a lock that declare it in BEGIN. */
   DECLARED_READ_ONLY(Feature.READ_ONLY, 0, 55, 50, 15, 100, 30),
-  /** The percentage of transactions that run below the campaign's isolation level. */
-  WEAKER_LEVELS(0, 96, 35, 4),
+  /** Whether some transactions run below the campaign's isolation level. */
+  WEAKER_LEVELS(0, 95, 1, 5),
   /** The percentage of programs that stop at the target's pause points. */
   YIELDS(Feature.YIELD, 0, 55, 50, 20, 100, 25);
 

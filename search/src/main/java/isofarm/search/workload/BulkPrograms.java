@@ -1,7 +1,7 @@
 package isofarm.search.workload;
-import isofarm.history.step.Verb;
 
 import isofarm.history.step.Request;
+import isofarm.history.step.Verb;
 import isofarm.target.Feature;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,40 +24,55 @@ public final class BulkPrograms {
 
   /** Returns transactions of {@code batchSize} inserts that fill the new {@code groups}. */
   public static List<Program> createLoad(RoundContext round, List<KeyGroup> groups, int batchSize) {
-    return createBatches(round, listRows(round, groups), batchSize, key -> round.createValueWrite(key, false)); }
+    return createBatches(
+        round, listRows(round, groups), batchSize, key -> round.createValueWrite(key, false));
+  }
 
-private static List<Key> listRows(RoundContext round, List<KeyGroup> groups) {
-List<Key> keys = new ArrayList<>(); groups.forEach(group -> keys.addAll(group.selectKeys(ROWS_PER_GROUP, round.settings))); return keys; }
+  private static List<Key> listRows(RoundContext round, List<KeyGroup> groups) {
+    List<Key> keys = new ArrayList<>();
+    groups.forEach(group -> keys.addAll(group.selectKeys(ROWS_PER_GROUP, round.settings)));
+    return keys;
+  }
 
   /**
- * Returns a load that is often rolled back or at a weaker level. It then splits pages without a
- * conflict that would abort their readers for a valid reason.
- */
-public static List<Program> createUntrackedLoad(RoundContext round, List<KeyGroup> groups) {
- List<Program> programs = createLoad(round, groups, BATCH_SIZE);
- int choice = round.random.drawIndex(3);
- for (Program program : programs) {
-   List<Statement> statements = program.statements();
-   if (choice == 0) { statements.set(statements.size() - 1, new Statement(Request.ROLLBACK)); }
-   else if (choice == 1) { statements.set(0, new Statement(round.workload.getModes().getWeakestBegin())); }
- }
- return programs;
-}
+   * Returns a load that is often rolled back or at a weaker level. It then splits pages without a
+   * conflict that would abort their readers for a valid reason.
+   */
+  public static List<Program> createUntrackedLoad(RoundContext round, List<KeyGroup> groups) {
+    List<Program> programs = createLoad(round, groups, BATCH_SIZE);
+    int choice = round.random.drawIndex(3);
+    for (Program program : programs) {
+      List<Statement> statements = program.statements();
+      if (choice == 0) {
+        statements.set(statements.size() - 1, new Statement(Request.ROLLBACK));
+      } else if (choice == 1) {
+        statements.set(0, new Statement(round.workload.getModes().getWeakestBegin()));
+      }
+    }
+    return programs;
+  }
 
-/** Returns one transaction for each row of the new {@code groups}. All read it, or all insert it. */
-public static List<Program> createSingleAccesses(RoundContext round, List<KeyGroup> groups) {
- return round.random.drawChance(50) ? createLoad(round, groups, 1)
-   : createBatches(round, listRows(round, groups), 1, key -> new Request(Verb.GET, key.name, ""));
-}
+  /**
+   * Returns one transaction for each row of the new {@code groups}. All read it, or all insert it.
+   */
+  public static List<Program> createSingleAccesses(RoundContext round, List<KeyGroup> groups) {
+    return round.random.drawChance(50)
+        ? createLoad(round, groups, 1)
+        : createBatches(
+            round, listRows(round, groups), 1, key -> new Request(Verb.GET, key.name, ""));
+  }
 
-/** Returns a program for each maintenance task. */
-public static List<Program> createFullMaintenance(RoundContext round) {
- return round.workload.getTarget().tasks().stream()
-   .filter(task -> round.workload.hasFeature(Feature.MAINTAIN))
-   .map(task -> new Program(List.of(new Statement(new Request(Verb.MAINTAIN, task, ""))), false)).toList();
-}
+  /** Returns a program for each maintenance task. */
+  public static List<Program> createFullMaintenance(RoundContext round) {
+    return round.workload.getTarget().tasks().stream()
+        .filter(task -> round.workload.hasFeature(Feature.MAINTAIN))
+        .map(
+            task ->
+                new Program(List.of(new Statement(new Request(Verb.MAINTAIN, task, ""))), false))
+        .toList();
+  }
 
-/** Returns transactions that delete most or all rows of {@code groups}, if the target can. */
+  /** Returns transactions that delete most or all rows of {@code groups}, if the target can. */
   public static List<Program> createPartialDeletion(RoundContext round, List<KeyGroup> groups) {
     return round.workload.hasFeature(Feature.DELETE)
         ? createDeletion(round, groups, round.random.drawElement(DELETED_PERCENTS))

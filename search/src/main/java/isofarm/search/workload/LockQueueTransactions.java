@@ -1,11 +1,12 @@
 package isofarm.search.workload;
-import java.util.ArrayList;
-import isofarm.target.Feature;
-import java.util.List;
-import isofarm.search.swarm.Parameter;
+
 import isofarm.history.step.Request;
-import isofarm.search.swarm.SeededRandom;
 import isofarm.history.step.Verb;
+import isofarm.search.swarm.Parameter;
+import isofarm.search.swarm.SeededRandom;
+import isofarm.target.Feature;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Generates transactions that wait for one lock. */
 public final class LockQueueTransactions {
@@ -19,8 +20,8 @@ public final class LockQueueTransactions {
   private LockQueueTransactions() {}
 
   /**
-   * Returns a holder and its waiters, which queue in random modes. Each has a second access after the
-   * holder's end, which shows whether it overlapped with an incompatible one.
+   * Returns a holder and its waiters, which queue in random modes. Each has a second access after
+   * the holder's end, which shows whether it overlapped with an incompatible one.
    */
   public static List<Program> createPrograms(RoundContext round, int transactionCount) {
     SeededRandom random = round.random;
@@ -29,12 +30,16 @@ public final class LockQueueTransactions {
       TransactionBuilder transaction = new TransactionBuilder(round);
       int firstIndex =
           transaction.addAccess(
-              round.keys.get(0), random.drawChance(index == 0 ? 100 - SHARED_HOLDER_PERCENT : WRITE_PERCENT));
+              round.keys.get(0),
+              random.drawChance(index == 0 ? 100 - SHARED_HOLDER_PERCENT : WRITE_PERCENT));
       transaction.addAccess(
-          round.keys.get(random.drawChance(SAME_KEY_PERCENT) ? 0 : 1), random.drawChance(WRITE_PERCENT));
+          round.keys.get(random.drawChance(SAME_KEY_PERCENT) ? 0 : 1),
+          random.drawChance(WRITE_PERCENT));
       Program program = transaction.buildProgram(!round.drawChance(Parameter.ROLLBACKS));
       // Waiters that were granted the lock together overtake each other, mostly in reverse order.
-      double secondRank = transactionCount + (index == 0 ? 0 : transactionCount - index + 3 * random.drawFraction());
+      double secondRank =
+          transactionCount
+              + (index == 0 ? 0 : transactionCount - index + 3 * random.drawFraction());
       assignRanks(program, index, firstIndex + 1, secondRank);
       programs.add(program);
     }
@@ -46,7 +51,8 @@ public final class LockQueueTransactions {
     Key holderKey = round.group.createFillerKey();
     Key waiterKey = round.group.createFillerKey();
     List<Program> programs = new ArrayList<>();
-    for (List<Key> keys : List.of(List.of(holderKey), List.of(waiterKey, holderKey), List.of(waiterKey))) {
+    for (List<Key> keys :
+        List.of(List.of(holderKey), List.of(waiterKey, holderKey), List.of(waiterKey))) {
       TransactionBuilder transaction = new TransactionBuilder(round);
       for (Key key : keys) {
         transaction.addRequest(round.createValueWrite(key, false));
@@ -62,10 +68,12 @@ public final class LockQueueTransactions {
     return programs;
   }
 
-  private static void assignRanks(Program program, double firstRank, int splitIndex, double secondRank) {
+  private static void assignRanks(
+      Program program, double firstRank, int splitIndex, double secondRank) {
     List<Statement> statements = program.statements();
     for (int index = 0; index < statements.size(); index++) {
-      statements.set(index, statements.get(index).withRank(index < splitIndex ? firstRank : secondRank));
+      statements.set(
+          index, statements.get(index).withRank(index < splitIndex ? firstRank : secondRank));
     }
   }
 }

@@ -6,6 +6,8 @@ import isofarm.history.step.Verb;
 import isofarm.search.swarm.Parameter;
 import isofarm.search.swarm.SeededRandom;
 import isofarm.search.swarm.Settings;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,9 @@ public final class RoundContext {
   private static final int REPLY_BYTE_BUDGET = 300_000;
 
   private static final int PRELOADED_VALUE_PERCENT = 65;
+
+  private static final int WEAKER_FIRST_PERCENT = 70;
+  private static final int WEAKER_OTHER_PERCENT = 20;
 
   final Workload workload;
   final Settings settings;
@@ -56,7 +61,16 @@ public final class RoundContext {
 
   /** Chooses the BEGIN of each of the round's {@code programs}, once their operations are final. */
   public void assignModes(List<Program> programs) {
-    programs.forEach(program -> workload.getModes().assignMode(this, program, true));
+    // A weaker transaction's own decisions are hardly checked, so it is mostly the one that ends
+    // first.
+    Program first = Collections.min(programs, Comparator.comparingDouble(Program::getEndRank));
+    for (Program program : programs) {
+      boolean isWeaker =
+          settings.isEnabled(Parameter.WEAKER_LEVELS)
+              && random.drawChance(
+                  program.equals(first) ? WEAKER_FIRST_PERCENT : WEAKER_OTHER_PERCENT);
+      workload.getModes().assignMode(this, program, isWeaker);
+    }
   }
 
   /** Returns true with the percentage that {@code parameter} has in this round. */

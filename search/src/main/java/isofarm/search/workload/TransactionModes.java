@@ -44,9 +44,11 @@ public final class TransactionModes {
     return defaultMode.toRequest();
   }
 
-  Request getWeakestBegin() { return (hasWeakerLevel() ? weakerModes.get(0) : defaultMode).toRequest(); }
+  Request getWeakestBegin() {
+    return (hasWeakerLevel() ? weakerModes.get(0) : defaultMode).toRequest();
+  }
 
-public boolean hasWeakerLevel() {
+  public boolean hasWeakerLevel() {
     return !weakerModes.isEmpty();
   }
 
@@ -56,9 +58,9 @@ public boolean hasWeakerLevel() {
   }
 
   /** Replaces the BEGIN of {@code program}, which must be one complete transaction. */
-  void assignMode(RoundContext round, Program program, boolean mayUseWeakerLevel) {
+  void assignMode(RoundContext round, Program program, boolean isWeaker) {
     TransactionMode mode = defaultMode;
-    if (mayUseWeakerLevel && hasWeakerLevel() && round.drawChance(Parameter.WEAKER_LEVELS)) {
+    if (isWeaker && hasWeakerLevel()) {
       mode = round.random.drawElement(weakerModes);
       // Many shims append by a read and a write, which read committed does not make atomic.
       if (mode.ownModel() == ConsistencyModel.READ_COMMITTED

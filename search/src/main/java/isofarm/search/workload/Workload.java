@@ -33,11 +33,11 @@ public final class Workload {
   private final KeySpace mainKeySpace;
   private final List<Key> oldRows = new ArrayList<>();
   private List<Integer> accessPaths = List.of();
-  
-/** Null in a run that never clears the store. */
-private @Nullable List<KeyGroup> unclearedGroups;
 
-private int keySpaceCount;
+  /** Null in a run that never clears the store. */
+  private @Nullable List<KeyGroup> unclearedGroups;
+
+  private int keySpaceCount;
   private long paddingByteCount;
   private int valueCount;
 
@@ -58,16 +58,21 @@ private int keySpaceCount;
 
   public KeyGroup createKeyGroup(KeySpace keySpace, Settings settings, boolean isHot) {
     KeyGroup group = new KeyGroup(this, keySpace, settings, isHot);
-if (unclearedGroups != null) { unclearedGroups.add(group); }
-return group; }
+    if (unclearedGroups != null) {
+      unclearedGroups.add(group);
+    }
+    return group;
+  }
 
-/** Returns the groups that were created since the previous call, whose rows the caller deletes. */
-public List<KeyGroup> takeUnclearedGroups() {
- List<KeyGroup> groups = unclearedGroups == null ? List.of() : unclearedGroups;
- unclearedGroups = new ArrayList<>();
- oldRows.clear();
- return groups;
-}
+  /**
+   * Returns the groups that were created since the previous call, whose rows the caller deletes.
+   */
+  public List<KeyGroup> takeUnclearedGroups() {
+    List<KeyGroup> groups = unclearedGroups == null ? List.of() : unclearedGroups;
+    unclearedGroups = new ArrayList<>();
+    oldRows.clear();
+    return groups;
+  }
 
   /** Returns a key space that is disjoint from all others, since '|' follows every digit. */
   public KeySpace createKeySpace() {

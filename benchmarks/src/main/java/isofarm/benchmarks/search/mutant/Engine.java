@@ -32,7 +32,7 @@ final class Engine {
   @Nullable Reply executeRequest(Transaction own, Request request) {
     if (own.snapshotTimestamp < 0) {
       own.snapshotTimestamp = store.getTimestamp();
-own.snapshotKeyCount = store.versions.size();
+      own.snapshotKeyCount = store.versions.size();
       if (missesLatestCommit(own, request.first())) {
         own.snapshotTimestamp--;
       }
@@ -224,7 +224,7 @@ own.snapshotKeyCount = store.versions.size();
         versions.add(own);
         if (getWrite(own, key).isPresent()) {
           store.presentKeys.add(key);
-store.peakRowCount = Math.max(store.peakRowCount, store.presentKeys.size());
+          store.peakRowCount = Math.max(store.peakRowCount, store.presentKeys.size());
         } else if (store.presentKeys.remove(key) && store.presentKeys.isEmpty()) {
           store.emptiedTimestamp = store.getTimestamp() + 1;
         }

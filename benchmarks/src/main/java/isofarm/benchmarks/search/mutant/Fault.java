@@ -1,7 +1,7 @@
 package isofarm.benchmarks.search.mutant;
-import isofarm.config.IsolationLevel;
 
 import isofarm.config.ConsistencyModel;
+import isofarm.config.IsolationLevel;
 
 /** A wrong decision of a protocol. */
 public enum Fault {
@@ -35,9 +35,11 @@ public enum Fault {
     };
   }
 
-  public IsolationLevel getLevel() { return isSerializable() ? IsolationLevel.SERIALIZABLE : IsolationLevel.SNAPSHOT_ISOLATION; }
+  public IsolationLevel getLevel() {
+    return isSerializable() ? IsolationLevel.SERIALIZABLE : IsolationLevel.SNAPSHOT_ISOLATION;
+  }
 
-private boolean isSerializable() {
+  private boolean isSerializable() {
     return protocol != Protocol.FIRST_COMMITTER && protocol != Protocol.FIRST_UPDATER;
   }
 }

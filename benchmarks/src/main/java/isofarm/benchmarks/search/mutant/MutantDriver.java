@@ -1,10 +1,10 @@
 package isofarm.benchmarks.search.mutant;
-import isofarm.base.EnumNames;
-import isofarm.history.step.TransactionMode;
 
+import isofarm.base.EnumNames;
 import isofarm.benchmarks.search.mutant.Transaction.Outcome;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
+import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
 import isofarm.target.Driver;
 import isofarm.target.Feature;
@@ -28,29 +28,42 @@ public final class MutantDriver implements Driver {
           "mutant", EnumSet.complementOf(EnumSet.of(Feature.YIELD, Feature.BATCH)), List.of("gc"));
 
   private final Fault fault;
-private final Trigger trigger;
-private Store store = new Store();
-private Engine engine;
-private long lastRequestNanos = System.nanoTime();
+  private final Trigger trigger;
+  private Store store = new Store();
+  private Engine engine;
+  private long lastRequestNanos = System.nanoTime();
   private final Map<Integer, Transaction> latestTransactions = new HashMap<>();
   private final List<Transaction> waiters = new ArrayList<>();
   private final Map<Integer, Reply> replies = new LinkedHashMap<>();
 
   public MutantDriver(Fault fault, Trigger trigger) {
-    this.fault = fault; this.trigger = trigger; engine = new Engine(store, fault, trigger); }
+    this.fault = fault;
+    this.trigger = trigger;
+    engine = new Engine(store, fault, trigger);
+  }
 
-/** Returns the mutant whose {@code name} is its fault, a slash and its trigger. */
-static MutantDriver forName(String name) {
- return new MutantDriver(parseFault(name), Trigger.listTriggers().stream().filter(trigger -> name.endsWith("/" + trigger.getName())).findFirst().orElseThrow());
-}
+  /** Returns the mutant whose {@code name} is its fault, a slash and its trigger. */
+  static MutantDriver forName(String name) {
+    return new MutantDriver(
+        parseFault(name),
+        Trigger.listTriggers().stream()
+            .filter(trigger -> name.endsWith("/" + trigger.getName()))
+            .findFirst()
+            .orElseThrow());
+  }
 
-public static Fault parseFault(String mutantName) { return EnumNames.parseName(Fault.class, "fault", mutantName.replaceFirst("/.*", "")); }
+  public static Fault parseFault(String mutantName) {
+    return EnumNames.parseName(Fault.class, "fault", mutantName.replaceFirst("/.*", ""));
+  }
 
   @Override
   public void sendRequest(int session, Request request) {
     recordIdleTime();
-Transaction latest = latestTransactions.get(session); if (request.verb() == Verb.BEGIN) {
-      Transaction transaction = new Transaction(session, TransactionMode.fromRequest(request), store.getTimestamp(), latest);
+    Transaction latest = latestTransactions.get(session);
+    if (request.verb() == Verb.BEGIN) {
+      Transaction transaction =
+          new Transaction(
+              session, TransactionMode.fromRequest(request), store.getTimestamp(), latest);
       latestTransactions.put(session, transaction);
       store.open.add(transaction);
       replies.put(session, Reply.OK);
@@ -70,13 +83,15 @@ Transaction latest = latestTransactions.get(session); if (request.verb() == Verb
   }
 
   private void recordIdleTime() {
- long nanos = System.nanoTime();
- long idleMillis = (nanos - lastRequestNanos) / 1_000_000;
- lastRequestNanos = nanos;
- if (idleMillis > 0) { store.open.forEach(open -> open.idleMillis = Math.max(open.idleMillis, idleMillis)); }
-}
+    long nanos = System.nanoTime();
+    long idleMillis = (nanos - lastRequestNanos) / 1_000_000;
+    lastRequestNanos = nanos;
+    if (idleMillis > 0) {
+      store.open.forEach(open -> open.idleMillis = Math.max(open.idleMillis, idleMillis));
+    }
+  }
 
-private boolean tryRequest(Transaction transaction, Request request) {
+  private boolean tryRequest(Transaction transaction, Request request) {
     transaction.blockedRequest = null;
     Reply reply = engine.executeRequest(transaction, request);
     if (reply == null) {
@@ -121,8 +136,8 @@ private boolean tryRequest(Transaction transaction, Request request) {
     }
     if (latest.blockedRequest != null) {
       store.cancelTimestamps.put(latest.blockedRequest.first(), store.getTimestamp());
-latest.blockedRequest = null;
-waiters.remove(latest);
+      latest.blockedRequest = null;
+      waiters.remove(latest);
     }
     if (latest.outcome == Outcome.OPEN) {
       latest
@@ -148,8 +163,14 @@ waiters.remove(latest);
   public void checkHealth() {}
 
   @Override
-  public boolean resetData() { if (!store.open.isEmpty()) { return false; }
-store = new Store(); engine = new Engine(store, fault, trigger); latestTransactions.clear(); return true;
+  public boolean resetData() {
+    if (!store.open.isEmpty()) {
+      return false;
+    }
+    store = new Store();
+    engine = new Engine(store, fault, trigger);
+    latestTransactions.clear();
+    return true;
   }
 
   @Override

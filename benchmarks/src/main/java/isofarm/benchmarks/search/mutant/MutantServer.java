@@ -1,22 +1,22 @@
 package isofarm.benchmarks.search.mutant;
-import java.util.ArrayList;
-import java.util.Arrays;
-import isofarm.base.EnumNames;
-import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import isofarm.history.step.Request;
-import java.nio.channels.Selector;
-import isofarm.target.TargetInfo;
 
+import isofarm.base.EnumNames;
 import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
 import isofarm.shim.server.Connection;
 import isofarm.shim.server.Encodable;
 import isofarm.shim.server.EventLoop;
 import isofarm.shim.server.Line;
 import isofarm.shim.server.RequestHandler;
 import isofarm.shim.server.Service;
+import isofarm.target.TargetInfo;
+import java.io.IOException;
+import java.nio.channels.Selector;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Serves one mutant over the target protocol, so that a whole campaign can run against it. */
 public final class MutantServer implements Service {
@@ -87,7 +87,8 @@ public final class MutantServer implements Service {
       case "SESSION" -> new Line(":" + session);
       case "BUILD" -> encodeReply(new Reply.Value(info.build()));
       case "TASKS" -> encodeReply(new Reply.Rows(info.tasks()));
-      case "FEATURES" -> encodeReply(new Reply.Rows(info.features().stream().map(EnumNames::formatName).toList()));
+      case "FEATURES" ->
+          encodeReply(new Reply.Rows(info.features().stream().map(EnumNames::formatName).toList()));
       case "RESET" -> driver.resetData() ? Line.OK : new Line("-ERR a transaction is open");
       case "WAITS" -> encodeIntegers(driver.probeWaits().pairs());
       default -> null;
@@ -95,7 +96,9 @@ public final class MutantServer implements Service {
   }
 
   private void sendReplies() {
-    var unused = driver.pollReplies(0, (session, reply) -> connections.get(session - 1).sendReply(encodeReply(reply)));
+    var unused =
+        driver.pollReplies(
+            0, (session, reply) -> connections.get(session - 1).sendReply(encodeReply(reply)));
   }
 
   private static Encodable encodeIntegers(int[] integers) {

@@ -27,16 +27,16 @@ final class Store {
   final Map<String, Integer> disconnectTimestamps = new HashMap<>();
 
   /** By key, the timestamp at which a waiter for it last closed its connection. */
-final Map<String, Integer> cancelTimestamps = new HashMap<>();
+  final Map<String, Integer> cancelTimestamps = new HashMap<>();
 
-/** The keys whose latest version is not a delete. */
+  /** The keys whose latest version is not a delete. */
   final Set<String> presentKeys = new HashSet<>();
 
   /** The timestamp of the latest commit that deleted the last row. */
   int emptiedTimestamp = -1;
 
   int peakRowCount;
-int maintenanceTimestamp = -1;
+  int maintenanceTimestamp = -1;
   int deadlockTimestamp = -1;
 
   int getTimestamp() {

@@ -1,7 +1,7 @@
 package isofarm.benchmarks.search.mutant;
-import isofarm.history.step.TransactionMode;
 
 import isofarm.history.step.Request;
+import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -22,8 +22,8 @@ final class Transaction {
   final int session;
   final int beginTimestamp;
 
-/** Only triggers read this. The engine gives every transaction its strongest level. */
-final TransactionMode mode;
+  /** Only triggers read this. The engine gives every transaction its strongest level. */
+  final TransactionMode mode;
 
   /** The session's previous transaction. */
   final @Nullable Transaction predecessor;
@@ -37,10 +37,10 @@ final TransactionMode mode;
   int snapshotTimestamp = -1;
   int commitTimestamp = Integer.MAX_VALUE;
   int scannedRowCount;
-int snapshotKeyCount;
+  int snapshotKeyCount;
 
-/** The longest time without any request while this transaction was open. */
-long idleMillis;
+  /** The longest time without any request while this transaction was open. */
+  long idleMillis;
 
   boolean hasWaited;
   boolean hasOutgoingConflict;
@@ -50,8 +50,10 @@ long idleMillis;
 
   List<Transaction> blockers = List.of();
 
-  Transaction(int session, TransactionMode mode, int beginTimestamp, @Nullable Transaction predecessor) {
-    this.session = session; this.mode = mode;
+  Transaction(
+      int session, TransactionMode mode, int beginTimestamp, @Nullable Transaction predecessor) {
+    this.session = session;
+    this.mode = mode;
     this.beginTimestamp = beginTimestamp;
     this.predecessor = predecessor;
   }

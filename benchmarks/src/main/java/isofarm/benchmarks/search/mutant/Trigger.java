@@ -144,9 +144,11 @@ public final class Trigger {
         "after-empty", (t, key) -> t.predecessor != null && t.predecessor.operations.isEmpty());
     catalog.addForBoth("late-snapshot", (t, key) -> t.snapshotTimestamp > t.beginTimestamp);
     catalog.addForBoth("declared-read-only", (t, key) -> t.mode.isReadOnly());
-catalog.addForBoth("read-committed", (t, key) -> isReadCommitted(t));
-catalog.addForBoth("after-read-committed", (t, key) -> t.predecessor != null && isReadCommitted(t.predecessor));
-catalog.addForBoth("waited", (t, key) -> t.hasWaited);
+    catalog.addForBoth("read-committed", (t, key) -> isReadCommitted(t));
+    catalog.addForBoth(
+        "after-read-committed",
+        (t, key) -> t.predecessor != null && isReadCommitted(t.predecessor));
+    catalog.addForBoth("waited", (t, key) -> t.hasWaited);
   }
 
   private static void addKeyTriggers(Catalog catalog) {
@@ -175,8 +177,11 @@ catalog.addForBoth("waited", (t, key) -> t.hasWaited);
     catalog.addTrigger(
         "key-disconnect-meanwhile",
         d -> d.store.disconnectTimestamps.getOrDefault(d.key, -1) >= d.own.beginTimestamp);
-    catalog.addTrigger("key-cancel-meanwhile", d -> d.store.cancelTimestamps.getOrDefault(d.key, -1) >= d.own.beginTimestamp);
-catalog.addTrigger( "key-abort-meanwhile",
+    catalog.addTrigger(
+        "key-cancel-meanwhile",
+        d -> d.store.cancelTimestamps.getOrDefault(d.key, -1) >= d.own.beginTimestamp);
+    catalog.addTrigger(
+        "key-abort-meanwhile",
         d -> d.store.abortTimestamps.getOrDefault(d.key, -1) > d.own.snapshotTimestamp);
   }
 
@@ -227,11 +232,16 @@ catalog.addTrigger( "key-abort-meanwhile",
           "tombstones>" + limit, d -> d.store.versions.size() - d.store.presentKeys.size() > limit);
     }
     catalog.threshold = 2_048;
-catalog.addTrigger("open>128", d -> d.store.open.size() > 128);
-catalog.addTrigger("inserts-meanwhile>512", d -> d.store.versions.size() - d.own.snapshotKeyCount > 512);
-catalog.addTrigger("large-store-emptied", d -> d.store.peakRowCount > 512 && d.store.emptiedTimestamp == d.own.snapshotTimestamp);
-for (int millis : new int[] {100, 250, 500}) { catalog.addTrigger("idle-millis>" + millis, d -> d.own.idleMillis > millis); }
-catalog.threshold = 0;
+    catalog.addTrigger("open>128", d -> d.store.open.size() > 128);
+    catalog.addTrigger(
+        "inserts-meanwhile>512", d -> d.store.versions.size() - d.own.snapshotKeyCount > 512);
+    catalog.addTrigger(
+        "large-store-emptied",
+        d -> d.store.peakRowCount > 512 && d.store.emptiedTimestamp == d.own.snapshotTimestamp);
+    for (int millis : new int[] {100, 250, 500}) {
+      catalog.addTrigger("idle-millis>" + millis, d -> d.own.idleMillis > millis);
+    }
+    catalog.threshold = 0;
     catalog.addTrigger("store-emptied", d -> d.store.emptiedTimestamp == d.own.snapshotTimestamp);
   }
 
@@ -254,9 +264,11 @@ catalog.threshold = 0;
     return transaction.operations.stream().filter(isAccess).count();
   }
 
-  private static boolean isReadCommitted(Transaction transaction) { return transaction.mode.level().equals("read-committed"); }
+  private static boolean isReadCommitted(Transaction transaction) {
+    return transaction.mode.level().equals("read-committed");
+  }
 
-private static boolean followsOutcome(Transaction transaction, Outcome outcome) {
+  private static boolean followsOutcome(Transaction transaction, Outcome outcome) {
     return transaction.predecessor != null && transaction.predecessor.outcome == outcome;
   }
 
