@@ -30,8 +30,14 @@ final class TransactionBuilder {
     if (!accessedKeys.contains(key) && !drawBlindWrite(key)) {
       addRead(key);
     }
+    boolean isUnordered = !accessedKeys.contains(key) && !key.isList && key.isWritten;
     accessedKeys.add(key);
-    return addStatement(new Statement(round.createWrite(key), key, 0, 0));
+    int index = addStatement(new Statement(round.createWrite(key), key, 0, 0));
+    if (isUnordered && round.settings.isEnabled(Parameter.REPEATS)) {
+      // Such a write gives no edge, but a read shows whether it replaced a concurrent version.
+      addRead(key);
+    }
+    return index;
   }
 
   int addAccess(Key key, boolean isWrite) {
