@@ -29,9 +29,17 @@ public final class PromisedModels {
    * Returns the levels that may run beside a stronger one. JDBC has no name for snapshot isolation.
    */
   public static List<IsolationLevel> listMixableLevels(TargetSpec target) {
-    return target.protocol() == Protocol.JDBC
+    return target.protocol() == Protocol.JDBC || ignoresConcurrentDeletes(target)
         ? List.of(IsolationLevel.READ_COMMITTED)
         : List.of(IsolationLevel.READ_COMMITTED, IsolationLevel.SNAPSHOT_ISOLATION);
+  }
+
+  /**
+   * Returns whether the target treats a delete and a concurrent insert of its key as unrelated
+   * rows. Only between two serializable transactions does that cause no anomaly.
+   */
+  public static boolean ignoresConcurrentDeletes(TargetSpec target) {
+    return target.protocol() == Protocol.POSTGRESQL;
   }
 
   private static boolean providesSnapshotIsolation(

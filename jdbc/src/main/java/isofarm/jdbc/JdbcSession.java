@@ -39,6 +39,8 @@ final class JdbcSession implements Transaction {
   private final Consumer<JdbcSession> idleListener;
   private final Map<String, NamedStatement> statements = new HashMap<>();
   private String level = "";
+  private volatile boolean isCommitting;
+  private volatile boolean isVictim;
 
   /** {@code idleListener} receives this session after each transaction that leaves it usable. */
   JdbcSession(Connection connection, JdbcOptions options, Consumer<JdbcSession> idleListener)
@@ -49,7 +51,9 @@ final class JdbcSession implements Transaction {
     connection.setAutoCommit(false);
   }
 
-  void setLevel(String newLevel) throws SQLException {
+  void beginTransaction(String newLevel) throws SQLException {
+    isCommitting = false;
+    isVictim = false;
     if (!newLevel.equals(level)) {
       connection.setTransactionIsolation(requireNonNull(LEVELS.get(newLevel)));
       level = newLevel;
@@ -104,6 +108,7 @@ final class JdbcSession implements Transaction {
 
   @Override
   public void commitTransaction() throws SQLException {
+    isCommitting = true;
     try {
       connection.commit();
     } catch (SQLException e) {
@@ -120,6 +125,15 @@ final class JdbcSession implements Transaction {
       idleListener.accept(this);
     } catch (SQLException e) {
       closeConnection();
+    }
+  }
+
+  /** An interrupted commit would have an unknown outcome. */
+  @Override
+  public void resolveDeadlock(Thread thread) {
+    if (!isCommitting && !isVictim) {
+      isVictim = true;
+      thread.interrupt();
     }
   }
 
@@ -168,7 +182,7 @@ final class JdbcSession implements Transaction {
 
   /** Throws {@link AbortedException} for a conflict, and returns any other {@code error}. */
   private SQLException translateError(SQLException error) {
-    String reason = options.findAbortReason(error);
+    String reason = isVictim && !isCommitting ? "deadlock victim" : options.findAbortReason(error);
     if (reason != null) {
       throw new AbortedException(reason);
     }

@@ -134,7 +134,7 @@ final class JdbcStore implements Store {
           new JdbcSession(
               connection, options, idle -> addIdleSession(transaction.sessionId(), idle));
     }
-    session.setLevel(transaction.level());
+    session.beginTransaction(transaction.level());
     return session;
   }
 

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One session and the thread that executes its statements, which starts with the first of them. */
@@ -27,6 +28,7 @@ final class SessionThread extends Thread implements RequestHandler {
 
   private volatile @Nullable Transaction executingTransaction;
   private volatile @Nullable Statement nextStatement;
+  private volatile long statementNumber;
   private volatile boolean isStarted;
   private volatile boolean yieldsEnabled;
   private volatile boolean isPaused;
@@ -74,6 +76,7 @@ final class SessionThread extends Thread implements RequestHandler {
     if (command == Command.RESUME) {
       isPaused = false;
     } else {
+      statementNumber = service.statementCount.incrementAndGet();
       nextStatement = new Statement(command, request);
     }
     if (!wasStarted) {
@@ -131,6 +134,18 @@ final class SessionThread extends Thread implements RequestHandler {
     setExecutingTransaction(transaction);
   }
 
+  boolean isInTransaction() {
+    return executor.isInTransaction();
+  }
+
+  long getStatementNumber() {
+    return statementNumber;
+  }
+
+  void resolveDeadlock() {
+    callExecutingTransaction(Transaction::resolveDeadlock);
+  }
+
   boolean isPaused() {
     return isPaused;
   }
@@ -182,10 +197,14 @@ final class SessionThread extends Thread implements RequestHandler {
   }
 
   private void cancelStatement() {
+    callExecutingTransaction(Transaction::cancelStatement);
+  }
+
+  private void callExecutingTransaction(BiConsumer<Transaction, Thread> method) {
     synchronized (callLock) {
       Transaction transaction = executingTransaction;
       if (transaction != null) {
-        transaction.cancelStatement(this);
+        method.accept(transaction, this);
       }
     }
   }

@@ -18,13 +18,17 @@ final class StatementExecutor {
   /** Receives the transaction before each call on it that may block, and null after the call. */
   private final Consumer<@Nullable Transaction> callListener;
 
-  private @Nullable Transaction transaction;
+  private volatile @Nullable Transaction transaction;
   private boolean isReadOnly;
 
   StatementExecutor(Store store, int sessionId, Consumer<@Nullable Transaction> callListener) {
     this.store = store;
     this.sessionId = sessionId;
     this.callListener = callListener;
+  }
+
+  boolean isInTransaction() {
+    return transaction != null;
   }
 
   Encodable executeStatement(Command command, List<String> request) {

@@ -9,10 +9,13 @@ import isofarm.shim.server.Line;
 import isofarm.shim.server.RequestHandler;
 import isofarm.shim.server.Service;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The sessions of a {@link Store}, and the requests that need no session thread. */
@@ -25,6 +28,8 @@ final class StoreService implements Service {
 
   /** The sessions whose thread is alive. */
   final List<SessionThread> sessions = new CopyOnWriteArrayList<>();
+
+  final AtomicLong statementCount = new AtomicLong();
 
   private int lastSessionId;
 
@@ -66,6 +71,13 @@ final class StoreService implements Service {
     if (waiters.size() > 1) {
       // A later session may have woken an earlier one just before it blocked itself.
       waiters.subList(0, waiters.size() - 1).removeIf(session -> !session.isBlocked());
+    }
+    if (waiters.size() > 1
+        && sessions.stream()
+            .allMatch(session -> !session.isInTransaction() || waiters.contains(session))) {
+      Collections.max(waiters, Comparator.comparingLong(SessionThread::getStatementNumber))
+          .resolveDeadlock();
+      waiters.removeIf(session -> !session.isBlocked());
     }
     List<Integer> sessionIds = new ArrayList<>();
     for (SessionThread waiter : waiters) {

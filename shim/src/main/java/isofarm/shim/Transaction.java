@@ -72,4 +72,10 @@ public interface Transaction {
   default void cancelStatement(Thread thread) {
     thread.interrupt();
   }
+
+  /**
+   * Called from another thread if every open transaction waits for a lock, on the one that began to
+   * wait last. A store whose deadlock detection is slow or incomplete can abort the statement here.
+   */
+  default void resolveDeadlock(Thread thread) {}
 }

@@ -37,13 +37,12 @@ public record JdbcDialect(
     List<String> javaOptions = List.of();
     switch (spec.url().split(":", 3)[1]) {
       case "derby" -> {
-        // By default a waiter looks for a deadlock after 20 s. It looks only once, so some cycles
-// last until the lock timeout, whose minimum is 1 s.
+        // By default Derby looks for a deadlock after 20 s, and ends a lock wait after 60 s.
         statements.put(
             "create",
             CREATE.formatted("CLOB(1M)")
                 + "; CALL SYSCS_UTIL.SYSCS_SET_DATABASE_PROPERTY('derby.locks.deadlockTimeout', '0')"
-                + "; CALL SYSCS_UTIL.SYSCS_SET_DATABASE_PROPERTY('derby.locks.waitTimeout', '1')");
+                + "; CALL SYSCS_UTIL.SYSCS_SET_DATABASE_PROPERTY('derby.locks.waitTimeout', '-1')");
         statements.put("get_for_update", STANDARD_STATEMENTS.get("get") + " FOR UPDATE");
         // The statistics thread takes locks at times that no schedule records.
         javaOptions =

@@ -18,12 +18,14 @@ public final class TransactionModes {
   public static final String MIXED_LEVELS = "mixed-levels";
 
   private final TransactionMode defaultMode;
+  private final boolean mixesDeletes;
 
   /** The levels below the campaign's that the target has not refused. */
   private final List<TransactionMode> weakerModes = new ArrayList<>();
 
   public TransactionModes(Campaign campaign) {
     defaultMode = new TransactionMode(campaign.isolation().toString(), false, null);
+    mixesDeletes = !PromisedModels.ignoresConcurrentDeletes(campaign.target());
     if (campaign.search().disabledFeatures().contains(MIXED_LEVELS)) {
       return;
     }
@@ -64,7 +66,8 @@ public final class TransactionModes {
       mode = round.random.drawElement(weakerModes);
       // Many shims append by a read and a write, which read committed does not make atomic.
       if (mode.ownModel() == ConsistencyModel.READ_COMMITTED
-          && program.hasVerb(Verb.APPEND::equals)) {
+          && program.hasVerb(
+              verb -> verb == Verb.APPEND || (verb == Verb.DELETE && !mixesDeletes))) {
         mode = defaultMode;
       }
     }

@@ -64,6 +64,7 @@ final class SqlDriver implements Driver {
 
   private final Map<Integer, SqlSession> sessions = new HashMap<>();
   private final List<SqlSession> outstandingSessions = new ArrayList<>();
+  private final WaitCache waitCache;
   private final Selector selector;
   private final CoreHandoff handoff = new CoreHandoff();
   private boolean hasUnpolledRequest;
@@ -104,6 +105,7 @@ final class SqlDriver implements Driver {
     this.control = control;
     this.process = process;
     this.statementTimeout = statementTimeout;
+    waitCache = new WaitCache(database.dialect().formatCancel(0) == null);
     DatabaseMetaData metadata = control.getMetadata();
     formatter = new StatementFormatter(database.dialect(), metadata.getDatabaseMajorVersion());
     Set<Feature> features =
@@ -239,6 +241,7 @@ final class SqlDriver implements Driver {
       if (reply != null) {
         outstandingSessions.remove(index);
         hasLostSession |= session.state.isClosed();
+        waitCache.acceptReply(session);
         consumer.acceptReply(session.number, reply);
         hasDelivered = true;
       }
@@ -248,6 +251,17 @@ final class SqlDriver implements Driver {
 
   @Override
   public WaitGraph probeWaits() throws InterruptedException {
+    WaitGraph graph = waitCache.findGraph(outstandingSessions);
+    if (graph == null) {
+      graph = queryWaits();
+      waitCache.storeGraph(
+          graph,
+          holder -> sessions.containsKey(holder) && sessions.get(holder).state.isInTransaction());
+    }
+    return graph;
+  }
+
+  private WaitGraph queryWaits() throws InterruptedException {
     List<Long> waiterIds = outstandingSessions.stream().map(session -> session.sessionId).toList();
     List<LockWait> waits = waiterIds.isEmpty() ? List.of() : control.probeWaits(waiterIds);
     int[] pairs = new int[2 * waits.size()];
@@ -285,6 +299,7 @@ final class SqlDriver implements Driver {
     if (session == null || session.state.isClosed()) {
       return;
     }
+    waitCache.discardGraph();
     boolean isOutstanding = outstandingSessions.remove(session);
     hasLostSession |= isOutstanding && session.state.getStatementVerb() == Verb.COMMIT;
     boolean mayBePrepared = session.mayBePrepared();
