@@ -30,16 +30,19 @@ public final class InMemoryDriver implements Driver {
   private final Map<Integer, Reply> replies = new TreeMap<>();
   private final List<isofarm.standin.engine.Reply> controlReplies = new ArrayList<>();
   private final Session control;
+  private final List<String> tasks;
 
   public InMemoryDriver(Database database, BooleanSupplier isTimerAbortDue) {
     this.database = database;
     this.isTimerAbortDue = isTimerAbortDue;
     control = database.openSession(controlReplies::add);
+    control.handleRequest(List.of("TASKS"));
+    tasks = ((Reply.Rows) convertReply(controlReplies.remove(0))).keysAndValues();
   }
 
   @Override
   public TargetInfo getInfo() {
-    return new TargetInfo("in-memory", EnumSet.allOf(Feature.class), List.of("gc", "flush"));
+    return new TargetInfo("in-memory", EnumSet.allOf(Feature.class), tasks);
   }
 
   @Override

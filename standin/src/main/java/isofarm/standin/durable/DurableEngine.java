@@ -53,7 +53,7 @@ public final class DurableEngine implements Engine {
 
   @Override
   public Transaction beginTransaction(int sessionId, IsolationLevel level) {
-    return new DurableTransaction(this, sessionId, level == IsolationLevel.SERIALIZABLE);
+    return new DurableTransaction(this, sessionId, level);
   }
 
   long allocateTransactionId() {

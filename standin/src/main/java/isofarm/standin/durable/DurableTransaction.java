@@ -1,6 +1,7 @@
 package isofarm.standin.durable;
 
 import isofarm.standin.engine.Bug;
+import isofarm.standin.engine.IsolationLevel;
 import isofarm.standin.engine.Outcome;
 import isofarm.standin.engine.PausePoint;
 import isofarm.standin.engine.Reply;
@@ -23,8 +24,8 @@ final class DurableTransaction extends LockingTransaction {
 
   private boolean hasCommitRecord;
 
-  DurableTransaction(DurableEngine engine, int sessionId, boolean isSerializable) {
-    super(engine.memory, sessionId, isSerializable);
+  DurableTransaction(DurableEngine engine, int sessionId, IsolationLevel level) {
+    super(engine.memory, sessionId, level);
     this.engine = engine;
   }
 

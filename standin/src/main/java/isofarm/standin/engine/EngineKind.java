@@ -26,6 +26,7 @@ public enum EngineKind {
   /** The locking and durable engines keep no old versions, so they cannot serve a snapshot. */
   public boolean supportsLevel(IsolationLevel level) {
     return level.compareTo(getStrongestLevel()) <= 0
+        && (this == LOCKING || level != IsolationLevel.REPEATABLE_READ)
         && !((this == LOCKING || this == DURABLE) && level == IsolationLevel.SNAPSHOT_ISOLATION);
   }
 

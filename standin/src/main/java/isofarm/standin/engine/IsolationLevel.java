@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 /** The levels that {@code BEGIN} can request. */
 public enum IsolationLevel {
   READ_COMMITTED("read-committed"),
+  REPEATABLE_READ("repeatable-read"),
   SNAPSHOT_ISOLATION("snapshot-isolation"),
   SERIALIZABLE("serializable");
 

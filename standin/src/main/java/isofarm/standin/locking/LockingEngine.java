@@ -38,7 +38,7 @@ public final class LockingEngine implements Engine {
     boolean isLevelReset =
         bugs.contains(Bug.VICTIM_RESETS_LEVEL) && victimSessionIds.remove(sessionId);
     return new LockingTransaction(
-        this, sessionId, level == IsolationLevel.SERIALIZABLE && !isLevelReset);
+        this, sessionId, isLevelReset ? IsolationLevel.READ_COMMITTED : level);
   }
 
   /** Returns the mutable rows, uncommitted writes included. */

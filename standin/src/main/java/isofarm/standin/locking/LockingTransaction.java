@@ -1,6 +1,7 @@
 package isofarm.standin.locking;
 
 import isofarm.standin.engine.Bug;
+import isofarm.standin.engine.IsolationLevel;
 import isofarm.standin.engine.KeyRange;
 import isofarm.standin.engine.LockMode;
 import isofarm.standin.engine.Outcome;
@@ -17,15 +18,15 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A transaction under strict two-phase locking. At read committed, shared locks last one statement
- * and scans take no range lock.
+ * A transaction under strict two-phase locking. At read committed, shared locks last one statement.
+ * Below serializable, scans take no range lock.
  *
  * <p>A range lock is an entry in {@link #lockedRanges} plus an exclusive lock on the transaction
  * itself. An insert into the range waits for that lock, so deadlock detection covers ranges too.
  */
 public class LockingTransaction extends Transaction {
   private final LockingEngine engine;
-  private final boolean isSerializable;
+  private final IsolationLevel level;
   private final List<KeyRange> lockedRanges = new ArrayList<>();
 
   /** The value of each written key before this transaction's first write to it. */
@@ -34,10 +35,10 @@ public class LockingTransaction extends Transaction {
   /** The value that the paused statement saw when it located its row. */
   private @Nullable String locatedValue;
 
-  protected LockingTransaction(LockingEngine engine, int sessionId, boolean isSerializable) {
+  protected LockingTransaction(LockingEngine engine, int sessionId, IsolationLevel level) {
     super(sessionId, engine.getLockTable());
     this.engine = engine;
-    this.isSerializable = isSerializable;
+    this.level = level;
   }
 
   @Override
@@ -52,7 +53,8 @@ public class LockingTransaction extends Transaction {
           case ROLLBACK -> executeRollback(statement);
         };
     if (outcome instanceof Reply
-        && (!isSerializable || engine.bugs.contains(Bug.EARLY_LOCK_RELEASE))) {
+        && (level == IsolationLevel.READ_COMMITTED
+            || engine.bugs.contains(Bug.EARLY_LOCK_RELEASE))) {
       lockTable.releaseSharedLocks(this);
     }
     return outcome;
@@ -77,7 +79,8 @@ public class LockingTransaction extends Transaction {
 
   private Outcome scanRange(KeyRange range) {
     SortedMap<String, @Nullable String> rows = range.selectEntries(engine.rows);
-    if (isSerializable && !(engine.bugs.contains(Bug.EMPTY_RANGE_UNLOCKED) && rows.isEmpty())) {
+    if (level == IsolationLevel.SERIALIZABLE
+        && !(engine.bugs.contains(Bug.EMPTY_RANGE_UNLOCKED) && rows.isEmpty())) {
       lockRange(range);
     }
     SortedMap<String, String> result = new TreeMap<>();
