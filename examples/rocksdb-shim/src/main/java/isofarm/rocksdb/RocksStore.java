@@ -1,5 +1,7 @@
 package isofarm.rocksdb;
 
+import org.rocksdb.CompressionType;
+import org.rocksdb.InfoLogLevel;
 import static isofarm.shim.Feature.APPEND;
 import static isofarm.shim.Feature.BATCH;
 import static isofarm.shim.Feature.DELETE;
@@ -54,6 +56,9 @@ public final class RocksStore implements Store {
             .setAllowFAllocate(false)
             // Background work runs only as a scheduled task, so that schedules are repeatable.
             .setDisableAutoCompactions(true)
+            // A run flushes and compacts thousands of times.
+            .setCompressionType(CompressionType.NO_COMPRESSION)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             // APPEND is a native merge. A read and a write would turn a legal lost update into a
             // corrupt list.
             .setMergeOperator(new StringAppendOperator(""));

@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
  * meanwhile polls whether the current step is blocked, and then takes the state back.
  */
 final class BatchExecutor implements Encodable {
-  private static final long POLL_INTERVAL_NANOS = 50_000;
+  private static final long POLL_INTERVAL_NANOS = 1_000_000;
+
+  /** A client ends a batch with the step that it expects to block. */
+  private static final long LAST_STEP_POLL_INTERVAL_NANOS = 30_000;
 
   /** Bounds the time for which other connections are not served. */
   private static final long TIMEOUT_NANOS = 20_000_000;
@@ -72,13 +75,15 @@ final class BatchExecutor implements Encodable {
 
   private void awaitLastStep() {
     long startNanos = System.nanoTime();
+    long lastStepIntervalNanos = LAST_STEP_POLL_INTERVAL_NANOS;
     for (Step step = currentStep; step != null; step = currentStep) {
       if ((step.connection.isBlocked() || System.nanoTime() - startNanos > TIMEOUT_NANOS)
           && step.connection.cancelRedirection(step)) {
         addStatus("+PENDING");
         return;
       }
-      LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+      LockSupport.parkNanos(step.isLast ? lastStepIntervalNanos : POLL_INTERVAL_NANOS);
+ if (step.isLast) { lastStepIntervalNanos = Math.min(2 * lastStepIntervalNanos, POLL_INTERVAL_NANOS); }
     }
   }
 
@@ -90,6 +95,9 @@ final class BatchExecutor implements Encodable {
         step.connection.handleRedirectedRequest(step.request, step);
         step.isDispatching = false;
         if (!step.continuesInline) {
+          if (step.isLast) {
+            wakeEventLoop();
+          }
           return;
         }
       }
@@ -138,16 +146,20 @@ final class BatchExecutor implements Encodable {
   }
 
   private void endBatch() {
-    Thread waitingThread = eventLoopThread;
     currentStep = null;
-    if (Thread.currentThread() != waitingThread) {
-      LockSupport.unpark(waitingThread);
+    wakeEventLoop();
+  }
+
+  private void wakeEventLoop() {
+    if (Thread.currentThread() != eventLoopThread) {
+      LockSupport.unpark(eventLoopThread);
     }
   }
 
   private final class Step implements ReplySink {
     final Connection connection;
     final List<String> request;
+    final boolean isLast = !steps.hasInput();
     private final boolean expectsPause;
     private final Thread dispatcher = Thread.currentThread();
 
