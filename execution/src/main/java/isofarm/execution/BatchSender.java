@@ -42,17 +42,21 @@ final class BatchSender {
     if (!isSupported) {
       return null;
     }
-    BatchStep step = new BatchStep(release.session(), release.request());
     if (!hasReplies()) {
-      sendBatch(step);
+      sendBatch(new BatchStep(release.session(), release.request()));
     }
+    return hasReplies() ? replies.get(nextIndex++) : null;
+  }
+
+  /** Throws if the target has already executed a next step that is not {@code release}. */
+  void checkRelease(@Nullable Release release) {
     if (!hasReplies()) {
-      return null;
-    } else if (!steps.get(nextIndex).equals(step)) {
-      throw new IllegalStateException(
-          "the source planned " + steps.get(nextIndex) + " but released " + step);
+      return;
     }
-    return replies.get(nextIndex++);
+    BatchStep planned = steps.get(nextIndex);
+    if (release == null || release.session() != planned.session() || release.raced() || !release.action().equals(planned.request())) {
+      throw new UnplannedReleaseException("the source planned " + planned + " but released " + release);
+    }
   }
 
   /** Returns whether the target has executed steps that the source has not released yet. */
@@ -69,11 +73,7 @@ final class BatchSender {
   }
 
   /** Returns the steps of the batch without a reply; the target may have executed any prefix. */
-  List<Step> takeUnansweredSteps() {
-    if (!isUnanswered) {
-      return List.of();
-    }
-    isUnanswered = false;
+  List<Step> listUnansweredSteps() {
     return steps.stream()
         .map(step -> new Step(step.session(), step.request(), UNANSWERED, 0))
         .toList();

@@ -105,6 +105,7 @@ public final class Executor {
   public boolean executeSteps(int totalStepCount, Duration timeLimit) throws InterruptedException {
     long startNanos = System.nanoTime();
     long limitNanos = timeLimit.toNanos();
+    boolean wasFinished = isFinished;
     try {
       while (!isFinished
           && (racing != null
@@ -119,9 +120,11 @@ public final class Executor {
       terminalFailure = e.getFailure();
       isFinished = true;
     }
-    for (Step step : batches.takeUnansweredSteps()) {
-      steps.reserveStep();
-      steps.setStep(steps.getSize() - 1, step);
+    if (batches.isUnanswered() && !wasFinished) {
+      for (Step step : batches.listUnansweredSteps()) {
+        steps.reserveStep();
+        steps.setStep(steps.getSize() - 1, step);
+      }
     }
     return !isFinished;
   }
@@ -179,8 +182,14 @@ public final class Executor {
     return terminalFailure != null;
   }
 
+  /** Returns whether the run ended in a batch, of whose steps any prefix may have executed. */
+  public boolean hasUnansweredBatch() {
+    return batches.isUnanswered();
+  }
+
   private void executeNextStep() throws InterruptedException {
     Release release = source.chooseRelease();
+    batches.checkRelease(release);
     if (release != null && !release.isRequest()) {
       executeAction(release.session(), release.action());
     } else if (release != null) {

@@ -1,5 +1,7 @@
 package isofarm.execution;
 
+import java.util.ArrayList;
+import isofarm.execution.replay.Replay;
 import static isofarm.execution.TestTargets.createStandinSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,6 +36,26 @@ class LookaheadTest {
       assertThat(executeRun(target, false, TRANSACTION_COUNT).getSteps()).isEqualTo(batched);
       assertThat(ScheduleReplay.replaySchedule(instance, batched, ReplayObserver.NONE).steps())
           .isEqualTo(batched);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"serializable", "locking"})
+  void divergingReplayIsSameBatchedAndUnbatched(String engine) throws Exception {
+    try (Target target = openStandin("--engine " + engine);
+        Instance instance = target.startInstance()) {
+      List<Step> recorded = executeRun(target, true, 60).getSteps();
+      for (int removedIndex = 0; removedIndex < 100; removedIndex++) {
+        // Below 140 steps no transaction is retried, so no repair falls inside a batch.
+        List<Step> schedule = new ArrayList<>(recorded.subList(removedIndex, removedIndex + 130));
+        schedule.remove(removedIndex);
+        Replay single = ScheduleReplay.replaySchedule(instance, schedule, ReplayObserver.NONE);
+        assertThat(instance.resetData()).isTrue();
+        Replay batched = ScheduleReplay.replayInBatches(instance, schedule, AdaptiveTimeout.forSingleRun());
+        assertThat(instance.resetData()).isTrue();
+
+        assertThat(batched.steps()).isEqualTo(single.steps());
+      }
     }
   }
 

@@ -163,24 +163,14 @@ class ShimTest {
   }
 
   @Test
-  void batchContinuesOnlyPastExpectedPause() throws IOException {
+  void batchEndsAtPause() throws IOException {
     first.callAll("YIELDS ON", BEGIN);
-    Step resume = new Step(first, "RESUME");
-    assertThat(callBatch(List.of(new Step(first, "COMMIT"), resume)))
+    assertThat(callBatch(List.of(new Step(first, "COMMIT"), new Step(first, "RESUME"))))
         .isIn("[YIELD before-install]", "[PENDING]");
-    List<Step> steps =
-        List.of(new Step(first, "COMMIT", true), resume, new Step(first, BEGIN, true), resume);
-    await()
-        .until(
-            () -> {
-              restartTransactions();
-              return callBatch(steps);
-            },
-            "[YIELD before-install, OK, OK]"::equals);
   }
 
   private void restartTransactions() throws IOException {
-    first.callAll("RESUME", "ROLLBACK", BEGIN);
+    first.callAll("ROLLBACK", BEGIN);
     second.callAll("ROLLBACK", BEGIN);
   }
 
@@ -225,16 +215,9 @@ class ShimTest {
     return reply instanceof byte[] bytes ? new String(bytes, ISO_8859_1) : String.valueOf(reply);
   }
 
-  private record Step(Client client, String line, boolean expectsPause) {
-    Step(Client client, String line) {
-      this(client, line, false);
-    }
-
+  private record Step(Client client, String line) {
     String encodeStep() {
-      return (expectsPause ? "+YIELD\r\n:" : ":")
-          + client.sessionId
-          + "\r\n"
-          + encodeRequest(line.split(" ", -1));
+      return ":" + client.sessionId + "\r\n" + encodeRequest(line.split(" ", -1));
     }
   }
 

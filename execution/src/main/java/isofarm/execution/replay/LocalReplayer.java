@@ -1,5 +1,7 @@
 package isofarm.execution.replay;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import isofarm.execution.AdaptiveTimeout;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Reply;
@@ -24,6 +26,10 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
   /** From this length on, round trips outweigh the start, which is faster on several cores. */
   private static final int MIN_STEPS_ON_ONE_CORE = 10_000;
 
+  /** Bounds the share of replays that run twice on a target that crashes or aborts by chance. */
+  private static final int UNBATCHED_REPLAYS_AFTER_FAILURE = 32;
+
+  private final AtomicInteger unbatchedReplayCount = new AtomicInteger();
   private final InstancePool pool;
   private final int parallelism;
   private final ExecutorService threads;
@@ -84,6 +90,17 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
 
   /** Replays on the calling thread. */
   public Replay runReplay(List<Step> schedule, ReplayMode mode) throws InterruptedException {
+    boolean sendsBatches = unbatchedReplayCount.getAndUpdate(count -> Math.max(0, count - 1)) == 0;
+    Replay replay = tryReplay(schedule, mode, sendsBatches);
+    if (replay != null) {
+      return replay;
+    }
+    unbatchedReplayCount.set(UNBATCHED_REPLAYS_AFTER_FAILURE);
+    return Objects.requireNonNull(tryReplay(schedule, mode, false));
+  }
+
+  /** Returns null if a batched replay failed; a fresh one never {@code sendsBatches}. */
+  private @Nullable Replay tryReplay(List<Step> schedule, ReplayMode mode, boolean sendsBatches) throws InterruptedException {
     if (mode == ReplayMode.FRESH && schedule.size() >= MIN_STEPS_ON_ONE_CORE) {
       pool.shareCoreWithFreshInstances();
     }
@@ -96,7 +113,10 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
       Replay replay =
           mode == ReplayMode.FRESH
               ? ScheduleReplay.replaySchedule(instance, schedule, ReplayObserver.NONE)
-              : replayWithTrainedTimeout(instance, schedule);
+              : replayWithTrainedTimeout(instance, schedule, sendsBatches);
+      if (replay == null) {
+        return null;
+      }
       isReusable = replay.isComplete();
       if (instance.getDriver().formatSql(new Step(1, Request.COMMIT, Reply.OK, 0)) == null
           || schedule.size() > MAX_STEPS_WITH_SQL) {
@@ -112,11 +132,11 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
     }
   }
 
-  private Replay replayWithTrainedTimeout(Instance instance, List<Step> schedule)
+  private @Nullable Replay replayWithTrainedTimeout(Instance instance, List<Step> schedule, boolean sendsBatches)
       throws InterruptedException {
     AdaptiveTimeout timeout =
         Objects.requireNonNullElseGet(trainedTimeouts.poll(), AdaptiveTimeout::forRepeatedReplays);
-    Replay replay = ScheduleReplay.replaySchedule(instance, schedule, ReplayObserver.NONE, timeout);
+    Replay replay = sendsBatches ? ScheduleReplay.replayInBatches(instance, schedule, timeout) : ScheduleReplay.replaySchedule(instance, schedule, ReplayObserver.NONE, timeout);
     trainedTimeouts.push(timeout);
     return replay;
   }

@@ -1,5 +1,7 @@
 package isofarm.execution.replay;
 
+import isofarm.execution.UnplannedReleaseException;
+import org.jspecify.annotations.Nullable;
 import isofarm.execution.AdaptiveTimeout;
 import isofarm.execution.Executor;
 import isofarm.history.step.Action;
@@ -27,8 +29,28 @@ public final class ScheduleReplay {
   public static Replay replaySchedule(
       Instance instance, List<Step> schedule, ReplayObserver observer, AdaptiveTimeout timeout)
       throws InterruptedException {
-    ScheduleSource source = new ScheduleSource(schedule, observer);
+    ScheduleSource source = new ScheduleSource(schedule, observer, false);
+    return runReplay(instance, schedule, source, new Executor(instance, source, timeout));
+  }
+
+  /**
+   * Replays {@code schedule} in batches, if the target has them. Returns null if the result could
+   * differ from that of single statements, because a repair or a crash fell inside a batch.
+   */
+  public static @Nullable Replay replayInBatches(Instance instance, List<Step> schedule, AdaptiveTimeout timeout)
+      throws InterruptedException {
+    ScheduleSource source = new ScheduleSource(schedule, ReplayObserver.NONE, true);
     Executor executor = new Executor(instance, source, timeout);
+    try {
+      Replay replay = runReplay(instance, schedule, source, executor);
+      return executor.hasUnansweredBatch() ? null : replay;
+    } catch (UnplannedReleaseException e) {
+      return null;
+    }
+  }
+
+  private static Replay runReplay(Instance instance, List<Step> schedule, ScheduleSource source, Executor executor)
+      throws InterruptedException {
     executor.openSessions(listInitialSessions(schedule));
     executor.executeAllSteps();
     List<Step> steps = executor.getSteps();

@@ -1,5 +1,8 @@
 package isofarm.execution.replay;
 
+import isofarm.target.BatchStep;
+import isofarm.history.step.Verb;
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import isofarm.execution.Release;
@@ -25,9 +28,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class ScheduleSource implements StatementSource {
   static final int ADDED_STEP = -1;
+  private static final int MAX_BATCH_SIZE = 128;
 
   private final List<Step> schedule;
   private final ReplayObserver observer;
+  private final boolean sendsBatches;
 
   /** By current session number, so that iteration is in session order. */
   private final Map<Integer, SessionScript> scripts = new TreeMap<>();
@@ -42,9 +47,11 @@ final class ScheduleSource implements StatementSource {
   private final IntStream.Builder sourceIndexes = IntStream.builder();
   private int highestSession;
   private int highestReleasedIndex = -1;
+  private int releasedIndex;
   private boolean isRacing;
 
-  ScheduleSource(List<Step> schedule, ReplayObserver observer) {
+  ScheduleSource(List<Step> schedule, ReplayObserver observer, boolean sendsBatches) {
+    this.sendsBatches = sendsBatches;
     this.schedule = schedule;
     this.observer = observer;
     for (int index = 0; index < schedule.size(); index++) {
@@ -149,9 +156,41 @@ final class ScheduleSource implements StatementSource {
     } else if (!script.isOutstanding()) {
       continueScript(script, action instanceof Action.Disconnect);
     }
+    releasedIndex = scheduleIndex;
     sourceIndexes.add(scheduleIndex);
     observer.observeRelease(scheduleIndex, release);
     return release;
+  }
+
+  /** Plans the recorded steps up to the first that may need a repair, or that blocked or paused. */
+  @Override
+  public void addPlannedSteps(List<BatchStep> steps) {
+    if (!sendsBatches || releasedIndex == ADDED_STEP || releasedIndex != highestReleasedIndex || !changedScripts.isEmpty()) {
+      return;
+    }
+    Map<Integer, Boolean> isOpenBySession = new HashMap<>();
+    Step previous = schedule.get(releasedIndex);
+    int endIndex = Math.min(schedule.size(), releasedIndex + MAX_BATCH_SIZE);
+    for (int index = releasedIndex + 1; index < endIndex && allowsNextStep(previous); index++) {
+      isOpenBySession.put(previous.session(), previous.isOperation() || previous.hasVerb(Verb.BEGIN));
+      Step step = schedule.get(index);
+      SessionScript script = scripts.get(step.session());
+      Boolean isOpen = isOpenBySession.get(step.session());
+      if (isOpen == null && script != null && script.isReadyFor(index)) {
+        isOpen = script.getState().isInTransaction();
+      }
+      if (isOpen == null || !step.isRequest() || step.raced() || step.hasVerb(Verb.RESUME)
+          || isOpen != BatchStep.continuesTransaction(step.request().verb())) {
+        return;
+      }
+      steps.add(new BatchStep(step.session(), step.request()));
+      previous = step;
+    }
+  }
+
+  private static boolean allowsNextStep(Step step) {
+    return !step.isBlocked() && !step.hasVerb(Verb.RESUME) && !Reply.isYield(step.reply())
+        && (step.hasVerb(Verb.COMMIT) || !(step.reply() instanceof Reply.Failure));
   }
 
   @Override

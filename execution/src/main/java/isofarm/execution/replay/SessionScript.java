@@ -83,6 +83,11 @@ final class SessionScript {
         && schedule.get(currentIndex).reply().equals(Reply.CLOSED);
   }
 
+  /** Returns whether step {@code index} is next, and the session is neither blocked nor paused. */
+  boolean isReadyFor(int index) {
+    return getNextIndex() == index && !isOutstanding && !state.isPaused();
+  }
+
   private boolean isDisconnectNext() {
     return !remainingIndexes.isEmpty()
         && schedule.get(getNextIndex()).action() instanceof Action.Disconnect;

@@ -115,7 +115,6 @@ final class BatchExecutor implements Encodable {
       }
     }
     while (steps.hasInput() && replies.getSize() < MAX_REPLY_BYTES) {
-      boolean expectsPause = steps.pollPrefix("+YIELD\r\n");
       int sessionId = steps.pollInteger();
       List<String> request = sessionId < 0 ? null : steps.pollRequest();
       if (request == null) {
@@ -127,7 +126,7 @@ final class BatchExecutor implements Encodable {
       }
       if (!abortedConnections.contains(connection) || isOutsideTransaction(request.get(0))) {
         abortedConnections.remove(connection);
-        return new Step(connection, request, expectsPause);
+        return new Step(connection, request);
       }
       addStatus("+SKIPPED");
     }
@@ -160,17 +159,15 @@ final class BatchExecutor implements Encodable {
     final Connection connection;
     final List<String> request;
     final boolean isLast = !steps.hasInput();
-    private final boolean expectsPause;
     private final Thread dispatcher = Thread.currentThread();
 
     // Only the dispatcher uses these two.
     boolean isDispatching = true;
     boolean continuesInline;
 
-    Step(Connection connection, List<String> request, boolean expectsPause) {
+    Step(Connection connection, List<String> request) {
       this.connection = connection;
       this.request = request;
-      this.expectsPause = expectsPause;
     }
 
     @Override
@@ -181,7 +178,7 @@ final class BatchExecutor implements Encodable {
       if (replies.hasPrefix(offset, "-ABORTED")) {
         abortedConnections.add(connection);
       } else if (replies.hasPrefix(offset, "-")
-          || replies.hasPrefix(offset, "+YIELD") != expectsPause) {
+          || replies.hasPrefix(offset, "+YIELD")) {
         endBatch();
         return;
       }

@@ -74,17 +74,6 @@ final class RequestDecoder {
     return request;
   }
 
-  /** Removes {@code prefix} if the input starts with it, and returns whether it did. */
-  boolean pollPrefix(String prefix) {
-    for (int index = 0; index < prefix.length(); index++) {
-      if (start + index == end || bytes[start + index] != prefix.charAt(index)) {
-        return false;
-      }
-    }
-    start += prefix.length();
-    return true;
-  }
-
   /** Removes and returns a RESP integer, or returns -1 if it has not arrived completely. */
   int pollInteger() throws ProtocolException {
     cursor = start;
