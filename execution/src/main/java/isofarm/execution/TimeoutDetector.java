@@ -21,6 +21,7 @@ final class TimeoutDetector implements QuiescenceDetector {
   private final StatementSource source;
   private final long resolutionNanos;
   private final AdaptiveTimeout timeout;
+  private final PingBarrier barrier = new PingBarrier();
 
   /** The index of the latest step after which a blocked statement could have been woken. */
   private int lastWakingStepIndex = -1;
@@ -69,17 +70,50 @@ final class TimeoutDetector implements QuiescenceDetector {
         throw TargetFailureException.forTimeout(
             released.request.verb().name(), driver.getStatementTimeout());
       }
-    } else if (!awaitReply(released, getTimeoutNanos(released))) {
-      // A target that was descheduled answers PING only once it runs again.
-      driver.checkHealth();
-      if (!awaitReply(released, timeout.getTimeoutNanos(verb) / 2)) {
-        return;
-      }
+    } else if (isBlocked(released)) {
+      return;
     }
     // A reply that followed another session's may include a lock wait, such as a deadlock's.
     if (sessions.getAnswered().size() == 1 && !(released.reply instanceof Reply.Failure)) {
       timeout.recordLatency(verb, System.nanoTime() - released.releaseNanos);
     }
+  }
+
+  private boolean isBlocked(Session released) throws InterruptedException {
+    while (released.isOutstanding && pingUntilReply()) {
+      // The reply may be another session's.
+    }
+    if (!released.isOutstanding || isBarrierTrusted()) {
+      return released.isOutstanding;
+    }
+    if (!awaitReply(released, getTimeoutNanos(released))) {
+      // A target that was descheduled answers PING only once it runs again.
+      driver.checkHealth();
+      if (!awaitReply(released, timeout.getTimeoutNanos(released.state.getStatementVerb()) / 2)) {
+        return true;
+      }
+    }
+    barrier.recordMissedReply();
+    return false;
+  }
+
+  /** Sends the barrier's PINGs, and returns true as soon as any statement has replied. */
+  private boolean pingUntilReply() throws InterruptedException {
+    int pingLimit = barrier.getPingCount();
+    for (int pingCount = 0; pingLimit > 0; pingCount++) {
+      if (sessions.pollReplies(0)) {
+        barrier.recordReply(pingCount);
+        return true;
+      } else if (pingCount == pingLimit) {
+        break;
+      }
+      driver.checkHealth();
+    }
+    return false;
+  }
+
+  private boolean isBarrierTrusted() {
+    return barrier.isTrusted() && sessions.getOutstanding().stream().noneMatch(session -> source.isReplyDue(session.number));
   }
 
   private boolean awaitReply(Session session, long timeoutNanos) throws InterruptedException {
@@ -110,11 +144,19 @@ final class TimeoutDetector implements QuiescenceDetector {
     lastWakingStepIndex = currentStepIndex;
     boolean hasReply = true;
     while (hasReply && !sessions.getOutstanding().isEmpty()) {
+      if (pingUntilReply()) {
+        continue;
+      } else if (isBarrierTrusted()) {
+        return;
+      }
       long timeoutNanos = 0;
       for (Session session : sessions.getOutstanding()) {
         timeoutNanos = Math.max(timeoutNanos, getTimeoutNanos(session));
       }
       hasReply = awaitAnyReply(timeoutNanos);
+      if (hasReply) {
+        barrier.recordMissedReply();
+      }
     }
   }
 
@@ -167,12 +209,15 @@ final class TimeoutDetector implements QuiescenceDetector {
   private void recordLateReply(Session session) {
     if (lastWakingStepIndex == currentStepIndex) {
       timeout.recordBlockedStatement();
+      barrier.recordBlockedStatement();
     } else if (hasOpenConflict(session)) {
       return; // A target that releases locks early would keep the timeout at its maximum.
     } else if (session.stepIndex > lastWakingStepIndex) {
       timeout.recordSlowStatement();
+      barrier.recordMissedReply();
     } else if (!(session.reply instanceof Reply.Failure)) {
       timeout.recordLateWakeUp();
+      barrier.recordMissedReply();
     }
   }
 }

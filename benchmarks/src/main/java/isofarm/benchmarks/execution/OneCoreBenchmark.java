@@ -43,6 +43,9 @@ public final class OneCoreBenchmark implements Callable<Integer> {
       description = "A further stand-in argument, such as --features and then none.")
   private List<String> standinOptions = new ArrayList<>();
 
+  @Option(names = "--command", split = ",", description = "A target to run instead of the stand-in; --engine then only selects the level.")
+  private List<String> targetCommand = List.of();
+
   @Option(names = "--duration", description = "The fuzzing time on each engine (default: 180s).")
   private Duration duration = Duration.ofMinutes(3);
 
@@ -144,7 +147,7 @@ public final class OneCoreBenchmark implements Callable<Integer> {
     command.addAll(List.of("--port", "{port}", "--data-dir", "{data_dir}", "--engine", engine));
     command.addAll(standinOptions);
     Map<String, Object> campaign = new LinkedHashMap<>();
-    campaign.put("target", Map.of("command", command));
+    campaign.put("target", Map.of("command", targetCommand.isEmpty() ? command : targetCommand));
     campaign.put("isolation", engine.equals("snapshot") ? "snapshot-isolation" : "serializable");
     campaign.put("duration", duration.toSeconds() + "s");
     if (operationCount != null) {

@@ -1,5 +1,7 @@
 package isofarm.rocksdb;
 
+import org.rocksdb.Env;
+import org.rocksdb.RocksMemEnv;
 import org.rocksdb.CompressionType;
 import org.rocksdb.InfoLogLevel;
 import static isofarm.shim.Feature.APPEND;
@@ -47,7 +49,7 @@ public final class RocksStore implements Store {
   private final RocksDB database;
   private final Supplier<Transaction> transactionFactory;
 
-  RocksStore(boolean optimistic, Path dataDirectory, boolean writesLog) throws RocksDBException {
+  RocksStore(boolean optimistic, Path dataDirectory, String storage) throws RocksDBException {
     RocksDB.loadLibrary();
     Options options =
         new Options()
@@ -62,7 +64,11 @@ public final class RocksStore implements Store {
             // APPEND is a native merge. A read and a write would turn a legal lost update into a
             // corrupt list.
             .setMergeOperator(new StringAppendOperator(""));
-    WriteOptions writeOptions = new WriteOptions().setDisableWAL(!writesLog);
+    WriteOptions writeOptions = new WriteOptions().setDisableWAL(storage.equals("no-log"));
+    if (storage.equals("memory")) {
+      // On a disk, the syncs of flushes and compactions take most of a run's time.
+      options.setEnv(new RocksMemEnv(Env.getDefault()));
+    }
     if (optimistic) {
       OptimisticTransactionDB opened =
           OptimisticTransactionDB.open(options, dataDirectory.toString());
@@ -83,14 +89,13 @@ public final class RocksStore implements Store {
 
   /** SIGTERM ends the process without closing the store, whose directory is disposable. */
   public static void main(String[] arguments) throws IOException, RocksDBException {
-    boolean writesLog = arguments.length != 4 || !arguments[3].equals("no-log");
-    if (arguments.length != (writesLog ? 3 : 4)
-        || !Set.of("pessimistic", "optimistic").contains(arguments[0])) {
-      System.err.println("usage: serve pessimistic|optimistic PORT DATA_DIRECTORY [no-log]");
+    String storage = arguments.length == 4 ? arguments[3] : "disk";
+    if (arguments.length < 3 || arguments.length > 4 || !Set.of("disk", "no-log", "memory").contains(storage) || !Set.of("pessimistic", "optimistic").contains(arguments[0])) {
+      System.err.println("usage: serve pessimistic|optimistic PORT DATA_DIRECTORY [disk|no-log|memory]");
       System.exit(2);
     }
     Shim.serveStore(
-        new RocksStore(arguments[0].equals("optimistic"), Path.of(arguments[2]), writesLog),
+        new RocksStore(arguments[0].equals("optimistic"), Path.of(arguments[2]), storage),
         Integer.parseInt(arguments[1]));
   }
 

@@ -136,7 +136,7 @@ class RocksStoreTest {
   }
 
   private void startServer(boolean optimistic) throws IOException, RocksDBException {
-    server = Shim.createServer(new RocksStore(optimistic, directory, true), 0);
+    server = Shim.createServer(new RocksStore(optimistic, directory, "disk"), 0);
     port = server.getPort();
     threads.execute(
         () -> {
