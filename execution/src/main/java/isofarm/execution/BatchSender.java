@@ -54,8 +54,12 @@ final class BatchSender {
       return;
     }
     BatchStep planned = steps.get(nextIndex);
-    if (release == null || release.session() != planned.session() || release.raced() || !release.action().equals(planned.request())) {
-      throw new UnplannedReleaseException("the source planned " + planned + " but released " + release);
+    if (release == null
+        || release.session() != planned.session()
+        || release.raced()
+        || !release.action().equals(planned.request())) {
+      throw new UnplannedReleaseException(
+          "the source planned " + planned + " but released " + release);
     }
   }
 

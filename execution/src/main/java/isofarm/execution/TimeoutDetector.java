@@ -113,7 +113,9 @@ final class TimeoutDetector implements QuiescenceDetector {
   }
 
   private boolean isBarrierTrusted() {
-    return barrier.isTrusted() && sessions.getOutstanding().stream().noneMatch(session -> source.isReplyDue(session.number));
+    return barrier.isTrusted()
+        && sessions.getOutstanding().stream()
+            .noneMatch(session -> source.isReplyDue(session.number));
   }
 
   private boolean awaitReply(Session session, long timeoutNanos) throws InterruptedException {

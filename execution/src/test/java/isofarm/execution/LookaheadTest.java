@@ -1,11 +1,10 @@
 package isofarm.execution;
 
-import java.util.ArrayList;
-import isofarm.execution.replay.Replay;
 import static isofarm.execution.TestTargets.createStandinSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.config.IsolationLevel;
+import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.ReplayObserver;
 import isofarm.execution.replay.ScheduleReplay;
 import isofarm.history.proof.TargetFailure;
@@ -15,6 +14,7 @@ import isofarm.history.step.Verb;
 import isofarm.target.Instance;
 import isofarm.target.Target;
 import isofarm.target.Targets;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -51,7 +51,8 @@ class LookaheadTest {
         schedule.remove(removedIndex);
         Replay single = ScheduleReplay.replaySchedule(instance, schedule, ReplayObserver.NONE);
         assertThat(instance.resetData()).isTrue();
-        Replay batched = ScheduleReplay.replayInBatches(instance, schedule, AdaptiveTimeout.forSingleRun());
+        Replay batched =
+            ScheduleReplay.replayInBatches(instance, schedule, AdaptiveTimeout.forSingleRun());
         assertThat(instance.resetData()).isTrue();
 
         assertThat(batched.steps()).isEqualTo(single.steps());

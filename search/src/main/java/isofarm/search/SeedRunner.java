@@ -31,6 +31,11 @@ public final class SeedRunner {
   /** Below this length checks are denser, because their cost is negligible. */
   private static final int DOUBLING_STEP_COUNT = 8_192;
 
+  /** Only a fast target has longer runs, and a check then costs a fifth of the statements' time. */
+  private static final int SPARSE_STEP_COUNT = 32_768;
+
+  private static final int SPARSE_GROWTH_FACTOR = 8;
+
   /** A long prefix is not checked if it has more than this share of the planned operations. */
   private static final double LAST_PREFIX_SHARE = 0.3;
 
@@ -143,13 +148,20 @@ public final class SeedRunner {
                 < LAST_PREFIX_SHARE * plannedOperationCount) {
           checkPrefix(executor.getSteps());
         }
-        checkStepCount = stepCount + (stepCount < DOUBLING_STEP_COUNT ? stepCount / 2 : stepCount);
+        checkStepCount = computeNextCheckStepCount(stepCount);
       }
       if (!listener.acceptProgress(generator.summarizeCounts())
           || Duration.ofNanos(System.nanoTime() - startNanos).compareTo(timeLimit) >= 0) {
         return;
       }
     }
+  }
+
+  private static int computeNextCheckStepCount(int stepCount) {
+    if (stepCount < DOUBLING_STEP_COUNT) {
+      return stepCount + stepCount / 2;
+    }
+    return stepCount * (stepCount < SPARSE_STEP_COUNT ? 2 : SPARSE_GROWTH_FACTOR);
   }
 
   private List<Anomaly> checkPrefix(List<Step> steps) {

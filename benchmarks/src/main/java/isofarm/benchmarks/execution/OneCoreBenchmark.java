@@ -43,7 +43,11 @@ public final class OneCoreBenchmark implements Callable<Integer> {
       description = "A further stand-in argument, such as --features and then none.")
   private List<String> standinOptions = new ArrayList<>();
 
-  @Option(names = "--command", split = ",", description = "A target to run instead of the stand-in; --engine then only selects the level.")
+  @Option(
+      names = "--command",
+      split = ",",
+      description =
+          "A target to run instead of the stand-in; --engine then only selects the level.")
   private List<String> targetCommand = List.of();
 
   @Option(names = "--duration", description = "The fuzzing time on each engine (default: 180s).")

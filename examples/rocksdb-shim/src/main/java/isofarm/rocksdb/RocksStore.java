@@ -1,9 +1,5 @@
 package isofarm.rocksdb;
 
-import org.rocksdb.Env;
-import org.rocksdb.RocksMemEnv;
-import org.rocksdb.CompressionType;
-import org.rocksdb.InfoLogLevel;
 import static isofarm.shim.Feature.APPEND;
 import static isofarm.shim.Feature.BATCH;
 import static isofarm.shim.Feature.DELETE;
@@ -24,12 +20,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.rocksdb.CompressionType;
+import org.rocksdb.Env;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.InfoLogLevel;
 import org.rocksdb.OptimisticTransactionDB;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.RocksMemEnv;
 import org.rocksdb.Status;
 import org.rocksdb.StringAppendOperator;
 import org.rocksdb.Transaction;
@@ -90,8 +90,12 @@ public final class RocksStore implements Store {
   /** SIGTERM ends the process without closing the store, whose directory is disposable. */
   public static void main(String[] arguments) throws IOException, RocksDBException {
     String storage = arguments.length == 4 ? arguments[3] : "disk";
-    if (arguments.length < 3 || arguments.length > 4 || !Set.of("disk", "no-log", "memory").contains(storage) || !Set.of("pessimistic", "optimistic").contains(arguments[0])) {
-      System.err.println("usage: serve pessimistic|optimistic PORT DATA_DIRECTORY [disk|no-log|memory]");
+    if (arguments.length < 3
+        || arguments.length > 4
+        || !Set.of("disk", "no-log", "memory").contains(storage)
+        || !Set.of("pessimistic", "optimistic").contains(arguments[0])) {
+      System.err.println(
+          "usage: serve pessimistic|optimistic PORT DATA_DIRECTORY [disk|no-log|memory]");
       System.exit(2);
     }
     Shim.serveStore(

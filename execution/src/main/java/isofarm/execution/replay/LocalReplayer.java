@@ -1,7 +1,5 @@
 package isofarm.execution.replay;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 import isofarm.execution.AdaptiveTimeout;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Reply;
@@ -17,6 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** Replays schedules on the instances of a pool, in the order in which they were queued. */
 public final class LocalReplayer implements Replayer, AutoCloseable {
@@ -100,7 +100,8 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
   }
 
   /** Returns null if a batched replay failed; a fresh one never {@code sendsBatches}. */
-  private @Nullable Replay tryReplay(List<Step> schedule, ReplayMode mode, boolean sendsBatches) throws InterruptedException {
+  private @Nullable Replay tryReplay(List<Step> schedule, ReplayMode mode, boolean sendsBatches)
+      throws InterruptedException {
     if (mode == ReplayMode.FRESH && schedule.size() >= MIN_STEPS_ON_ONE_CORE) {
       pool.shareCoreWithFreshInstances();
     }
@@ -132,11 +133,14 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
     }
   }
 
-  private @Nullable Replay replayWithTrainedTimeout(Instance instance, List<Step> schedule, boolean sendsBatches)
-      throws InterruptedException {
+  private @Nullable Replay replayWithTrainedTimeout(
+      Instance instance, List<Step> schedule, boolean sendsBatches) throws InterruptedException {
     AdaptiveTimeout timeout =
         Objects.requireNonNullElseGet(trainedTimeouts.poll(), AdaptiveTimeout::forRepeatedReplays);
-    Replay replay = sendsBatches ? ScheduleReplay.replayInBatches(instance, schedule, timeout) : ScheduleReplay.replaySchedule(instance, schedule, ReplayObserver.NONE, timeout);
+    Replay replay =
+        sendsBatches
+            ? ScheduleReplay.replayInBatches(instance, schedule, timeout)
+            : ScheduleReplay.replaySchedule(instance, schedule, ReplayObserver.NONE, timeout);
     trainedTimeouts.push(timeout);
     return replay;
   }

@@ -1,9 +1,8 @@
 package isofarm.execution.replay;
 
-import isofarm.execution.UnplannedReleaseException;
-import org.jspecify.annotations.Nullable;
 import isofarm.execution.AdaptiveTimeout;
 import isofarm.execution.Executor;
+import isofarm.execution.UnplannedReleaseException;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
@@ -14,6 +13,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Replays one schedule on one instance. */
 public final class ScheduleReplay {
@@ -37,8 +37,8 @@ public final class ScheduleReplay {
    * Replays {@code schedule} in batches, if the target has them. Returns null if the result could
    * differ from that of single statements, because a repair or a crash fell inside a batch.
    */
-  public static @Nullable Replay replayInBatches(Instance instance, List<Step> schedule, AdaptiveTimeout timeout)
-      throws InterruptedException {
+  public static @Nullable Replay replayInBatches(
+      Instance instance, List<Step> schedule, AdaptiveTimeout timeout) throws InterruptedException {
     ScheduleSource source = new ScheduleSource(schedule, ReplayObserver.NONE, true);
     Executor executor = new Executor(instance, source, timeout);
     try {
@@ -49,7 +49,8 @@ public final class ScheduleReplay {
     }
   }
 
-  private static Replay runReplay(Instance instance, List<Step> schedule, ScheduleSource source, Executor executor)
+  private static Replay runReplay(
+      Instance instance, List<Step> schedule, ScheduleSource source, Executor executor)
       throws InterruptedException {
     executor.openSessions(listInitialSessions(schedule));
     executor.executeAllSteps();

@@ -1,8 +1,5 @@
 package isofarm.execution.replay;
 
-import isofarm.target.BatchStep;
-import isofarm.history.step.Verb;
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import isofarm.execution.Release;
@@ -11,8 +8,11 @@ import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import isofarm.target.BatchStep;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -165,21 +165,28 @@ final class ScheduleSource implements StatementSource {
   /** Plans the recorded steps up to the first that may need a repair, or that blocked or paused. */
   @Override
   public void addPlannedSteps(List<BatchStep> steps) {
-    if (!sendsBatches || releasedIndex == ADDED_STEP || releasedIndex != highestReleasedIndex || !changedScripts.isEmpty()) {
+    if (!sendsBatches
+        || releasedIndex == ADDED_STEP
+        || releasedIndex != highestReleasedIndex
+        || !changedScripts.isEmpty()) {
       return;
     }
     Map<Integer, Boolean> isOpenBySession = new HashMap<>();
     Step previous = schedule.get(releasedIndex);
     int endIndex = Math.min(schedule.size(), releasedIndex + MAX_BATCH_SIZE);
     for (int index = releasedIndex + 1; index < endIndex && allowsNextStep(previous); index++) {
-      isOpenBySession.put(previous.session(), previous.isOperation() || previous.hasVerb(Verb.BEGIN));
+      isOpenBySession.put(
+          previous.session(), previous.isOperation() || previous.hasVerb(Verb.BEGIN));
       Step step = schedule.get(index);
       SessionScript script = scripts.get(step.session());
       Boolean isOpen = isOpenBySession.get(step.session());
       if (isOpen == null && script != null && script.isReadyFor(index)) {
         isOpen = script.getState().isInTransaction();
       }
-      if (isOpen == null || !step.isRequest() || step.raced() || step.hasVerb(Verb.RESUME)
+      if (isOpen == null
+          || !step.isRequest()
+          || step.raced()
+          || step.hasVerb(Verb.RESUME)
           || isOpen != BatchStep.continuesTransaction(step.request().verb())) {
         return;
       }
@@ -189,7 +196,9 @@ final class ScheduleSource implements StatementSource {
   }
 
   private static boolean allowsNextStep(Step step) {
-    return !step.isBlocked() && !step.hasVerb(Verb.RESUME) && !Reply.isYield(step.reply())
+    return !step.isBlocked()
+        && !step.hasVerb(Verb.RESUME)
+        && !Reply.isYield(step.reply())
         && (step.hasVerb(Verb.COMMIT) || !(step.reply() instanceof Reply.Failure));
   }
 

@@ -299,11 +299,21 @@ public final class StepTabulator {
       }
     }
     KeyState[] sorted = getSortedPermanentKeys();
-    int found = Arrays.binarySearch(sorted, new KeyState(request.first(), NONE), BY_NAME);
+    int startRank = findRank(sorted, 0, sorted.length, request.first());
+    // A range has few of the keys, so a galloping search for its end stays in the cache.
+    int width = 1;
+    while (startRank + width < sorted.length
+        && sorted[startRank + width].name.compareTo(request.second()) < 0) {
+      width *= 2;
+    }
+    int endRank =
+        findRank(
+            sorted,
+            startRank + width / 2,
+            Math.min(sorted.length, startRank + width),
+            request.second());
     int futureKeyCount = 0;
-    for (int rank = found >= 0 ? found : ~found;
-        rank < sorted.length && sorted[rank].name.compareTo(request.second()) < 0;
-        rank++) {
+    for (int rank = startRank; rank < endRank; rank++) {
       KeyState state = sorted[rank];
       if (state.lastScanStep != scan.stepIndex()
           && (state.firstCommittedWriteStep <= transactionEnd
@@ -311,6 +321,12 @@ public final class StepTabulator {
         addRead(index, Verb.SCAN, state, null);
       }
     }
+  }
+
+  /** Returns the first rank in the range whose key is not below {@code name}, or its end. */
+  private static int findRank(KeyState[] sorted, int startRank, int endRank, String name) {
+    int found = Arrays.binarySearch(sorted, startRank, endRank, new KeyState(name, NONE), BY_NAME);
+    return found >= 0 ? found : ~found;
   }
 
   private KeyState[] getSortedPermanentKeys() {

@@ -83,7 +83,9 @@ final class BatchExecutor implements Encodable {
         return;
       }
       LockSupport.parkNanos(step.isLast ? lastStepIntervalNanos : POLL_INTERVAL_NANOS);
- if (step.isLast) { lastStepIntervalNanos = Math.min(2 * lastStepIntervalNanos, POLL_INTERVAL_NANOS); }
+      if (step.isLast) {
+        lastStepIntervalNanos = Math.min(2 * lastStepIntervalNanos, POLL_INTERVAL_NANOS);
+      }
     }
   }
 
@@ -177,8 +179,7 @@ final class BatchExecutor implements Encodable {
       replyCount++;
       if (replies.hasPrefix(offset, "-ABORTED")) {
         abortedConnections.add(connection);
-      } else if (replies.hasPrefix(offset, "-")
-          || replies.hasPrefix(offset, "+YIELD")) {
+      } else if (replies.hasPrefix(offset, "-") || replies.hasPrefix(offset, "+YIELD")) {
         endBatch();
         return;
       }
