@@ -5,7 +5,6 @@ import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.run.ReplayMode;
 import isofarm.shrinker.cause.CauseClassifier;
-import isofarm.shrinker.cause.FaultCause;
 import isofarm.shrinker.publication.CauseCache;
 import isofarm.shrinker.publication.ProgressTracker;
 import isofarm.shrinker.publication.Publisher;
@@ -13,7 +12,6 @@ import isofarm.shrinker.reduction.FaultReducer;
 import isofarm.shrinker.reduction.Reducer;
 import isofarm.shrinker.reduction.SearchContext;
 import isofarm.shrinker.schedule.Recording;
-import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.trial.BudgetExceededException;
 import isofarm.shrinker.trial.ReplayCost;
 import isofarm.shrinker.trial.TrialRunner;
@@ -47,12 +45,7 @@ public final class Shrinker {
       ShrinkListener listener) {
     this.model = model;
     this.target = target;
-    causes =
-        new CauseCache(
-            reduced ->
-                Schedule.fromSteps(reduced.steps()).hasFault()
-                    ? FaultCause.describeCause(reduced)
-                    : classifier.classifyCounterexample(reduced, replayer));
+    causes = new CauseCache(reduced -> classifier.classifyCounterexample(reduced, replayer));
     progress = new ProgressTracker(listener);
     runner = new TrialRunner(replayer, progress::reportCost);
   }

@@ -26,6 +26,14 @@ public final class CampaignQueue {
    */
   private static final double HORIZON_MILLIS = 120_000;
 
+  /**
+   * With faults each replay needs a new instance, and a case costs more than its sighting. Required
+   * classes then have this multiple of their budgets, which decays after the horizon.
+   */
+  private static final int FAULT_BUDGET_FACTOR = 4;
+
+  private static final double FAULT_HORIZON_MILLIS = 600_000;
+
   private static final List<Priority> FUZZING_ORDER = List.of(Priority.values());
 
   /** The result of a retry can be required work, so retries would prolong a drain without bound. */
@@ -62,7 +70,8 @@ public final class CampaignQueue {
       long durationMillis,
       int slotCount,
       int caseCount,
-      Map<Priority, CoreUsage> usage) {}
+      Map<Priority, CoreUsage> usage,
+      boolean hasFaults) {}
 
   public CampaignQueue(String campaignId, Progress progress) {
     this.campaignId = campaignId;
@@ -103,11 +112,19 @@ public final class CampaignQueue {
       // Each preempted run costs another start.
       return progress.caseCount() == 0 ? slotCount : Math.max(1, slotCount / 2);
     }
-    return (int) Math.ceil(BURST_FACTOR * priority.getBudget() * slotCount);
+    return (int) Math.ceil(BURST_FACTOR * computeBudget(priority) * slotCount);
+  }
+
+  private double computeBudget(Priority priority) {
+    double factor =
+        progress.hasFaults() && priority.isRequired()
+            ? FAULT_BUDGET_FACTOR * Math.min(1, FAULT_HORIZON_MILLIS / slotMillis)
+            : 1;
+    return priority.getBudget() * Math.max(1, factor);
   }
 
   private double computeUnspentMillis(Priority priority) {
-    return priority.getBudget() * slotCount * computeBudgetedMillis(priority)
+    return computeBudget(priority) * slotCount * computeBudgetedMillis(priority)
         - computeCoreMillis(priority);
   }
 

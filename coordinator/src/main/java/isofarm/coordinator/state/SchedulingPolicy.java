@@ -211,7 +211,8 @@ public final class SchedulingPolicy {
                 campaign.getCampaign().duration().toMillis(),
                 slotCount,
                 campaign.caseIds.size(),
-                campaign.usage));
+                campaign.usage,
+                !campaign.getCampaign().target().faults().isEmpty()));
     Set<String> grantedIds = new HashSet<>();
     for (Command.GrantLease grant : pendingGrants) {
       if (grant.task().campaignId().equals(id)) {

@@ -17,6 +17,11 @@ public final class FaultContext {
   /** A longer value may be part of a trigger. */
   public static final int LONG_VALUE_SIZE = 32;
 
+  /**
+   * In a schedule with so few faults, one that precedes the transactions may still be a trigger.
+   */
+  private static final int REDUCED_FAULT_COUNT = 2;
+
   private static final int PAUSE_SEARCH_STEP_COUNT = 256;
 
   /** In descending order of significance. */
@@ -35,18 +40,44 @@ public final class FaultContext {
    *
    * @param endIndex the step that ends the fault, or the number of steps
    * @param pausePoint the point at which a statement is paused, or empty
+   * @param overlapsRead whether the last cited read is sent during the fault
    */
   public record Fault(
-      Action action, int index, int endIndex, Position position, String pausePoint) {}
+      Action action,
+      int index,
+      int endIndex,
+      Position position,
+      String pausePoint,
+      boolean overlapsRead) {
+    /** Returns the position as text that follows the fault's name. */
+    public String describePosition() {
+      return switch (position) {
+        case AT_PAUSE_POINT -> "at " + pausePoint;
+        case DURING_STATEMENT -> "during a statement";
+        case INSIDE_COMMIT -> "inside the commit";
+        case DURING_TRANSACTION -> "during a transaction";
+        case AROUND_COMMIT -> "before the commit";
+        case AFTER_COMMIT -> "after the commit";
+        case BEFORE_TRANSACTIONS -> "before the transactions";
+      };
+    }
+  }
 
   private final List<Step> steps;
   private final Transactions transactions;
   private final List<Transaction> cited;
+  private final int lastReadIndex;
 
   private FaultContext(List<Step> steps, Transactions transactions, Failure failure) {
     this.steps = steps;
     this.transactions = transactions;
     cited = failure.proof().listTransactions().stream().map(transactions::getTransaction).toList();
+    lastReadIndex =
+        failure.proof().listEvidence().stream()
+            .filter(each -> each.verb().isRead())
+            .mapToInt(each -> transactions.getStatement(each).stepIndex())
+            .max()
+            .orElse(0);
   }
 
   /** Returns the faults that begin before the proof's last step, in order. */
@@ -87,12 +118,22 @@ public final class FaultContext {
             .map(transaction -> findPosition(transaction, index, endIndex))
             .min(Comparator.naturalOrder())
             .orElse(Position.AFTER_COMMIT);
-    if (!pausePoint.isEmpty()) {
+    boolean isRelated =
+        position != Position.BEFORE_TRANSACTIONS
+            || transactions.getFaults().getFaultCount() <= REDUCED_FAULT_COUNT;
+    if (isRelated && !pausePoint.isEmpty()) {
       position = Position.AT_PAUSE_POINT;
-    } else if (steps.subList(Math.max(0, index - 2), index).stream().anyMatch(Step::raced)) {
+    } else if (isRelated
+        && steps.subList(Math.max(0, index - 2), index).stream().anyMatch(Step::raced)) {
       position = Position.DURING_STATEMENT;
     }
-    return new Fault(steps.get(index).action(), index, endIndex, position, pausePoint);
+    return new Fault(
+        steps.get(index).action(),
+        index,
+        endIndex,
+        position,
+        pausePoint,
+        index < lastReadIndex && lastReadIndex < endIndex);
   }
 
   private String findPausePoint(int faultIndex) {

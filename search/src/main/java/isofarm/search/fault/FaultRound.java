@@ -67,12 +67,53 @@ final class FaultRound {
 
   /** Adds the round. Its last reads cover {@code earlierKeys} too. */
   void addInstructions(List<String> earlierKeys) {
+    if (target.listNodes().size() > 1 && (!target.allowsAnyFault() || random.drawChance(50))) {
+      addCrossNodeConflicts();
+    }
+    if (!target.allowsAnyFault()) {
+      return;
+    }
     if (random.drawChance(50)) {
       script.addClient(drawNode(), transactions.createLoader());
       addTask(drawNode(), taskPercent);
     }
     addOutage(false);
     script.addInstruction(() -> addAudit(earlierKeys, List.of()));
+  }
+
+  /**
+   * Each node has a finished reader and an open one when a commit through one node changes their
+   * keys.
+   */
+  private void addCrossNodeConflicts() {
+    List<String> keys = transactions.drawSharedKeys(2, 2);
+    List<ScriptClient> readers = new ArrayList<>();
+    for (int node : target.listNodes()) {
+      addReaders(node, keys.subList(1, 2));
+      readers.add(
+          script.addClient(node, transactions.openTransaction(keys.subList(0, 1), List.of())));
+    }
+    for (List<String> written : drawGrouping(keys)) {
+      script.addClient(
+          drawNode(),
+          RoundTransactions.appendRequest(
+              transactions.openTransaction(List.of(), written), Request.COMMIT));
+    }
+    readers.forEach(
+        reader ->
+            script.addRequests(
+                reader,
+                transactions.finishBystander(
+                    keys.subList(1, 2), keys.subList(0, random.drawIndex(3) / 2))));
+    target.listNodes().forEach(node -> addReaders(node, keys));
+    script.addReplyWait();
+  }
+
+  /** Reads {@code keys} together, or each alone, for which targets often have a fast path. */
+  void addReaders(int node, List<String> keys) {
+    for (List<String> readKeys : drawGrouping(keys)) {
+      script.addClient(node, transactions.createReader(readKeys));
+    }
   }
 
   private void addOutage(boolean followsDirectly) {
@@ -212,6 +253,10 @@ final class FaultRound {
               script.addClient(node, List.of(task));
               addTask(node, percent);
             });
+  }
+
+  private List<List<String>> drawGrouping(List<String> keys) {
+    return random.drawChance(50) ? List.of(keys) : keys.stream().map(List::of).toList();
   }
 
   private int drawNode() {

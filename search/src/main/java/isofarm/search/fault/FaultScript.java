@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FaultScript {
   /** Bounds the connections that blocked clients add to those of the workload. */
-  private static final int CLIENT_LIMIT = 24;
+  private static final int CLIENT_LIMIT = 40;
 
   private final NodeSessions sessions;
   private final Deque<Runnable> instructions = new ArrayDeque<>();

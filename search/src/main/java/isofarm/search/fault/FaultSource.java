@@ -21,8 +21,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Alternates between a workload, whose transactions may stay open, and fault rounds. */
 public final class FaultSource implements StatementSource {
-  private static final int MINIMUM_WORKLOAD_STEPS = 30;
-  private static final int MAXIMUM_WORKLOAD_STEPS = 20_000;
+  private static final int MINIMUM_WORKLOAD_STEPS = 20;
+  private static final int FAULTLESS_WORKLOAD_STEPS = 1_000;
+
+  /** Only a run that has had many rounds can afford a long build-up before the next. */
+  private static final int WORKLOAD_STEP_LIMIT_PER_ROUND = 100;
 
   /**
    * The workload gets at most this many further steps to finish its blocked and paused statements.
@@ -102,13 +105,16 @@ public final class FaultSource implements StatementSource {
       }
       isInRound = false;
 
-      remainingWorkloadSteps = random.drawPareto(MINIMUM_WORKLOAD_STEPS, MAXIMUM_WORKLOAD_STEPS);
+      remainingWorkloadSteps =
+          campaign.target().faults().isEmpty()
+              ? FAULTLESS_WORKLOAD_STEPS
+              : random.drawPareto(
+                  MINIMUM_WORKLOAD_STEPS, roundCount * WORKLOAD_STEP_LIMIT_PER_ROUND);
       if (operationCount >= operationLimit) {
         return endRun();
       }
     }
-    if (campaign.target().faults().isEmpty()
-        || --remainingWorkloadSteps >= (workload.isIdle() ? 0 : -SETTLING_STEP_LIMIT)) {
+    if (--remainingWorkloadSteps >= (workload.isIdle() ? 0 : -SETTLING_STEP_LIMIT)) {
       return workload.chooseRelease();
     }
     startRound();

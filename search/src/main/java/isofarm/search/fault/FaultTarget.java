@@ -15,6 +15,10 @@ record FaultTarget(Campaign campaign, TargetInfo info, FaultState state) {
     return IntStream.rangeClosed(1, state.getNodeCount()).boxed().toList();
   }
 
+  boolean allowsAnyFault() {
+    return !campaign.target().faults().isEmpty();
+  }
+
   boolean allowsFault(FaultType type) {
     return campaign.target().faults().contains(type);
   }

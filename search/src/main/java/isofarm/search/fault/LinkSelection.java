@@ -33,7 +33,7 @@ final class LinkSelection {
   static List<Action.Stall> drawPartition(List<Integer> nodes, int node, SeededRandom random) {
     int peer = random.drawElement(nodes.stream().filter(other -> other != node).toList());
     Predicate<Action.Stall> isStalled =
-        switch (random.drawWeightedIndex(new int[] {55, 20, 15, 10})) {
+        switch (random.drawWeightedIndex(new int[] {65, 20, 10, 5})) {
           case 0 -> link -> link.from() == node || link.to() == node;
           case 1 -> link -> link.from() == node;
           case 2 -> link -> link.to() == node;
@@ -56,7 +56,7 @@ final class LinkSelection {
           .forEach(count -> candidates.add(new Action.Stall(link.from(), link.to(), count)));
     }
     random.shuffleElements(candidates);
-    int extent = random.drawWeightedIndex(new int[] {45, 40, 15});
+    int extent = random.drawWeightedIndex(new int[] {55, 35, 10});
     Map<List<Integer>, Action.Stall> stallsByLink = new LinkedHashMap<>();
     for (Action.Stall stall : candidates) {
       Action.Stall first = candidates.get(0);

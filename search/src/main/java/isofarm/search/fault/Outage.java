@@ -26,11 +26,13 @@ final class Outage {
     /** Directly after the request of a commit or maintenance task. */
     DURING_STATEMENT,
     AT_PAUSE_POINT,
-    /** Links stall before the transactions begin. */
-    BEFORE_TRANSACTIONS,
+    /** A node is cut off before the commits are sent. */
+    BEFORE_COMMITS,
     /** Links stall between the messages of a commit. */
     BETWEEN_MESSAGES
   }
+
+  private static final int STALLED_WRITER_COUNT = 10;
 
   private final FaultRound round;
   private final FaultTarget target;
@@ -44,8 +46,8 @@ final class Outage {
 
   private final List<String> keys;
 
-  /** For each further writer, the key that it reads and then those that it writes. */
-  private final List<List<String>> stalledWriterKeys = new ArrayList<>();
+  /** For each stalled writer, a transaction that reads what it writes and writes what it read. */
+  private final List<List<Request>> rivals = new ArrayList<>();
 
   private List<Action.Stall> stalls = List.of();
   private List<Integer> stoppedNodes = List.of();
@@ -58,7 +60,7 @@ final class Outage {
     random = round.random;
     nodes = target.listNodes();
     node = random.drawElement(nodes);
-    keys = transactions.drawSharedKeys(1, random.drawChance(15) ? 1 : 5);
+    keys = transactions.drawSharedKeys(1, 3);
   }
 
   /**
@@ -71,7 +73,7 @@ final class Outage {
         case AFTER_ACKNOWLEDGEMENT -> addAcknowledgedCommit();
         case DURING_STATEMENT -> addRacedStatement();
         case AT_PAUSE_POINT -> addPausedStatement();
-        case BEFORE_TRANSACTIONS -> addPartition();
+        case BEFORE_COMMITS -> addPartition();
         case BETWEEN_MESSAGES -> addStalledCommit();
       }
     }
@@ -88,7 +90,7 @@ final class Outage {
     int pausePoint = process * Math.min(3, script.listPausePoints().size());
     return Position.values()[
         random.drawWeightedIndex(
-            new int[] {15 * process, 3 * process, 7 * pausePoint, 28 * link, 54 * link})];
+            new int[] {20 * process, 3 * process, 8 * pausePoint, 27 * link, 50 * link})];
   }
 
   private List<Request> createWriter() {
@@ -134,14 +136,9 @@ final class Outage {
   }
 
   private void addPartition() {
-    ScriptClient client = script.addClient(node, transactions.openWriter(keys));
-    stallLinks(LinkSelection.drawPartition(nodes, node, random));
-    script.addRequests(client, List.of(random.drawChance(50) ? Request.COMMIT : Request.ROLLBACK));
-    if (random.drawChance(50)) {
-      transactions
-          .drawSharedKeys(2, 6)
-          .forEach(key -> script.addClient(node, transactions.createUpdater(key)));
-    }
+    stallLinksAtEnd(
+        LinkSelection.drawPartition(nodes, node, random),
+        random.drawChance(50) ? Request.COMMIT : Request.ROLLBACK);
   }
 
   /** A first commit of the same keys shows which links the second will use, and how often. */
@@ -158,27 +155,43 @@ final class Outage {
                 List<Action.Stall> used =
                     LinkSelection.drawUsedLinks(
                         before, LinkSelection.countMessages(target), random);
-                ScriptClient client = script.addClient(node, transactions.openWriter(keys));
-                stallLinks(
-                    used.isEmpty() ? LinkSelection.drawPartition(nodes, node, random) : used);
-                script.addRequests(client, List.of(Request.COMMIT));
+                stallLinksAtEnd(
+                    used.isEmpty() ? LinkSelection.drawPartition(nodes, node, random) : used,
+                    Request.COMMIT);
               });
         });
   }
 
-  private void stallLinks(List<Action.Stall> links) {
+  /**
+   * Stalls {@code links} and ends a transaction on {@link #keys} with {@code last}. Further commits
+   * then stop at other phases of the protocol, so that one outage tests many.
+   */
+  private void stallLinksAtEnd(List<Action.Stall> links, Request last) {
     stalls = links;
+    List<Integer> ends = stalls.stream().flatMap(link -> link.listNodes().stream()).toList();
+    List<ScriptClient> writers = new ArrayList<>();
+    for (int count = random.drawChance(80) ? STALLED_WRITER_COUNT : 0; count > 0; count--) {
+      List<String> readKeys = createKeys(random.drawIndex(3) / 2);
+      List<String> writtenKeys = createKeys(readKeys.isEmpty() ? random.drawInteger(1, 2) : 1);
+      writers.add(
+          script.addClient(
+              random.drawElement(ends), transactions.openTransaction(readKeys, writtenKeys)));
+      rivals.add(
+          RoundTransactions.appendRequest(
+              transactions.openTransaction(writtenKeys, readKeys), Request.COMMIT));
+    }
+    ScriptClient client = script.addClient(node, transactions.openWriter(keys));
     stalls.forEach(script::addAction);
+    script.addRequests(client, List.of(last));
+    writers.forEach(writer -> script.addRequests(writer, List.of(Request.COMMIT)));
   }
 
   private void addProcessFaultAndRecovery() {
     boolean kills =
         target.allowsFault(FaultType.KILL)
             && (!target.allowsFault(FaultType.PAUSE) || random.drawChance(80));
-    if (!stalls.isEmpty() && random.drawChance(60)) {
-      addStalledWriters();
-    }
-    if (allowsProcessFault() && (stalls.isEmpty() || random.drawChance(45))) {
+
+    if (allowsProcessFault() && (stalls.isEmpty() || random.drawChance(35))) {
       if (!stalls.isEmpty() && random.drawChance(35)) {
         addReaders();
       }
@@ -189,35 +202,20 @@ final class Outage {
     }
     stoppedNodes.forEach(
         each -> script.addAction(kills ? new Action.Kill(each) : new Action.Pause(each)));
-    if (!kills || stoppedNodes.size() < nodes.size()) {
+    if (!kills || 2 * stoppedNodes.size() <= nodes.size()) {
       addWait();
       addTraffic();
     }
     script.addInstruction(() -> addRecovery(kills));
   }
 
-  /** Further commits stop at other phases of the protocol, so that one outage tests many. */
-  private void addStalledWriters() {
-    for (int count = 0; count < 2 * nodes.size(); count++) {
-      List<String> ownKeys =
-          Stream.generate(transactions::createKey).limit(random.drawInteger(2, 3)).toList();
-      script.addClient(
-          nodes.get(count % nodes.size()),
-          transactions.createDependentWriter(ownKeys.get(0), ownKeys.subList(1, ownKeys.size())));
-      stalledWriterKeys.add(ownKeys);
-    }
+  private void addRivals(List<Integer> rivalNodes) {
+    rivals.forEach(rival -> script.addClient(random.drawElement(rivalNodes), rival));
+    rivals.clear();
   }
 
-  /** Each rival forms a write skew with a stalled writer, unless that one's locks have survived. */
-  private void addRivals(List<Integer> rivalNodes) {
-    for (List<String> ownKeys : stalledWriterKeys) {
-      script.addClient(
-          random.drawElement(rivalNodes),
-          ownKeys.size() == 2
-              ? transactions.createDependentWriter(ownKeys.get(1), ownKeys.subList(0, 1))
-              : transactions.createReader(ownKeys.subList(1, 3)));
-    }
-    stalledWriterKeys.clear();
+  private List<String> createKeys(int count) {
+    return Stream.generate(transactions::createKey).limit(count).toList();
   }
 
   private List<Integer> drawStoppedNodes(boolean kills) {
@@ -254,14 +252,14 @@ final class Outage {
   }
 
   private void addWait() {
+    if (random.drawChance(65)) {
+      addReaders();
+    }
     int limitMillis = listRunningNodes().isEmpty() ? 0 : round.timeouts.startOutage();
     if (limitMillis > 0) {
-      List<ScriptClient> probes = addUpdaters(transactions.drawSharedKeys(4, 4));
+      List<ScriptClient> probes = addUpdaters(createKeys(nodes.size()));
       script.addInstruction(() -> measureTimeouts(probes, 0, limitMillis));
       return;
-    }
-    if (random.drawChance(35)) {
-      addReaders();
     }
     int millis = round.timeouts.drawOutageMillis(random);
     if (millis > 0
@@ -282,10 +280,10 @@ final class Outage {
     if (pendingCount == 0 || elapsedMillis >= limitMillis) {
       return;
     }
-    int totalMillis = Math.max(2 * TargetTimeouts.RESOLUTION_MILLIS, 2 * elapsedMillis);
+    int totalMillis =
+        elapsedMillis + Math.max(2 * TargetTimeouts.RESOLUTION_MILLIS, elapsedMillis / 300 * 100);
     script.addSleep(totalMillis - elapsedMillis);
-    List<ScriptClient> retries =
-        addUpdaters(refusedCount == 0 ? List.of() : transactions.drawSharedKeys(4, 4));
+    List<ScriptClient> retries = addUpdaters(createKeys(refusedCount == 0 ? 0 : nodes.size()));
     script.addInstruction(
         () -> {
           if (script.countBlockedClients()
@@ -307,25 +305,34 @@ final class Outage {
   }
 
   private void addReaders() {
-    listRunningNodes().forEach(each -> script.addClient(each, transactions.createReader(keys)));
+    listRunningNodes().forEach(each -> round.addReaders(each, keys));
   }
 
   /** Each transaction has one key, so that an unavailable shard blocks no other. */
   private void addTraffic() {
-    if (listRunningNodes().isEmpty() || random.drawChance(15)) {
+    if (listRunningNodes().isEmpty() || random.drawChance(10)) {
       return;
     }
-    if (random.drawChance(50)) {
-      addReaders();
-    }
-    List<String> updatedKeys = transactions.drawSharedKeys(0, 6);
+    List<String> updatedKeys =
+        transactions.getSharedKeys().stream()
+            .filter(key -> !keys.contains(key) || random.drawChance(25))
+            .toList();
     addUpdaters(updatedKeys);
-    addKeyReaders(listRunningNodes(), updatedKeys);
+    addKeyReaders(
+        listRunningNodes().stream().filter(each -> !listConnectedNodes().contains(each)).toList(),
+        updatedKeys);
     round.addTask(random.drawElement(listRunningNodes()), 25);
     if (random.drawChance(50)) {
       round.finishBystanders();
       addRivals(listConnectedNodes());
     }
+    script.addInstruction(
+        () -> {
+          if (random.drawChance(stoppedNodes.isEmpty() ? 70 : 15)) {
+            script.addSleep(round.timeouts.getLongestMillis());
+          }
+          addReaders();
+        });
   }
 
   private void addKeyReaders(List<Integer> readerNodes, List<String> readKeys) {

@@ -102,17 +102,20 @@ final class RoundTransactions {
     return requests;
   }
 
-  /** Returns a transaction that reads {@code readKey} and writes {@code writtenKeys}. */
-  List<Request> createDependentWriter(String readKey, List<String> writtenKeys) {
-    List<Request> requests = new ArrayList<>(List.of(begin, createRead(readKey, true)));
+  /**
+   * Returns BEGIN and exactly these operations, since a further one may make the target validate
+   * more.
+   */
+  List<Request> openTransaction(List<String> readKeys, List<String> writtenKeys) {
+    List<Request> requests = new ArrayList<>(List.of(begin));
+    readKeys.forEach(key -> requests.add(createRead(key, false)));
     writtenKeys.forEach(key -> requests.add(createWrite(key, 0)));
-    return appendRequest(requests, Request.COMMIT);
+    return requests;
   }
 
   /** Returns a transaction that writes every shared key, so that later ones find rows to delete. */
   List<Request> createLoader() {
-    return Stream.concat(Stream.of(begin), finishBystander(List.of(), getSharedKeys()).stream())
-        .toList();
+    return appendRequest(openTransaction(List.of(), getSharedKeys()), Request.COMMIT);
   }
 
   List<String> getSharedKeys() {
@@ -134,10 +137,8 @@ final class RoundTransactions {
    * bystander.
    */
   List<Request> finishBystander(List<String> readKeys, List<String> writtenKeys) {
-    List<Request> requests = new ArrayList<>();
-    readKeys.forEach(key -> requests.add(createRead(key, false)));
-    writtenKeys.forEach(key -> requests.add(createWrite(key, 0)));
-    return appendRequest(requests, Request.COMMIT);
+    List<Request> requests = openTransaction(readKeys, writtenKeys);
+    return appendRequest(requests.subList(1, requests.size()), Request.COMMIT);
   }
 
   /**

@@ -16,7 +16,7 @@ final class TargetTimeouts {
   private static final int OUTAGES_PER_LIMIT = 4;
 
   /** The weights of no wait, of a wait below a timeout, and of one above it. */
-  private static final int[] SIDE_WEIGHTS = {25, 5, 70};
+  private static final int[] SIDE_WEIGHTS = {20, 5, 75};
 
   private final List<Integer> timeoutsMillis = new ArrayList<>();
   private int outageCount;
@@ -35,6 +35,10 @@ final class TargetTimeouts {
 
   void recordTimeout(int millis) {
     timeoutsMillis.add(millis);
+  }
+
+  int getLongestMillis() {
+    return timeoutsMillis.stream().max(Integer::compare).orElse(FIRST_LIMIT_MILLIS);
   }
 
   /** Prefers the shorter of two timeouts, so that a long one does not take all the time. */

@@ -1,6 +1,7 @@
 package isofarm.search.feedback;
 
 import isofarm.history.finding.Fingerprint;
+import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Edge;
 import isofarm.history.proof.Failure;
 import isofarm.history.proof.Observation;
@@ -68,6 +69,11 @@ public final class Fingerprinter {
     features.clear();
     involvedIds.clear();
     String key = failure instanceof TargetFailure ? failure.signature() : failure.anomaly();
+    if (failure instanceof Anomaly && transactions.getFaults().getFaultCount() > 0) {
+      List<String> faultFeatures = FaultFeatures.listFeatures(steps, transactions, failure);
+      features.addAll(faultFeatures);
+      key = String.join(", ", faultFeatures);
+    }
     features.add("type:" + key);
     if (failure instanceof TargetFailure) {
       features.addAll(rounds.listFeatures(steps.size() - 1));

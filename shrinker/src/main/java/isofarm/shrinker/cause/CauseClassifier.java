@@ -14,6 +14,7 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.cause.DeviationFinder.Deviation;
+import isofarm.shrinker.schedule.Schedule;
 import isofarm.target.TargetInfo;
 import java.util.EnumSet;
 import java.util.List;
@@ -47,6 +48,9 @@ public final class CauseClassifier {
   /** Returns what {@code reduced} needs, or its provisional cause if it does not reproduce. */
   public Cause classifyCounterexample(Counterexample reduced, Replayer replayer)
       throws InterruptedException {
+    if (Schedule.fromSteps(reduced.steps()).hasFault()) {
+      return FaultCause.describeCause(reduced);
+    }
     Failure failure = reduced.failure();
     Trace trace = recordWithoutRandomAborts(reduced, replayer);
     if (failure instanceof TargetFailure.Crash && failsUnderPlainLoad(failure, replayer)) {

@@ -17,19 +17,19 @@ import java.util.List;
  * Reads the cause of a failure that needs a fault from its reduced schedule, whose reduction was
  * the experiment.
  */
-public final class FaultCause {
+final class FaultCause {
   private static final int MANY_OPERATIONS = 14;
 
   private FaultCause() {}
 
-  public static Cause describeCause(Counterexample reduced) {
+  static Cause describeCause(Counterexample reduced) {
     List<Step> steps = reduced.steps();
     Failure failure = reduced.failure();
     List<Fault> faults = FaultContext.listFaults(steps, Transactions.splitSteps(steps), failure);
     List<String> needs = new ArrayList<>();
     faults.stream()
         .min(Comparator.comparing(Fault::position))
-        .ifPresent(fault -> needs.add(nameFault(fault) + " " + describePosition(fault)));
+        .ifPresent(fault -> needs.add(nameFault(fault) + " " + fault.describePosition()));
     faults.stream()
         .map(FaultCause::nameFault)
         .distinct()
@@ -45,6 +45,12 @@ public final class FaultCause {
         .distinct()
         .sorted()
         .forEach(needs::add);
+    if (faults.stream().anyMatch(Fault::overlapsRead)) {
+      needs.add("a read during the fault");
+    }
+    if (steps.stream().anyMatch(step -> step.hasVerb(Verb.SCAN))) {
+      needs.add("a scan");
+    }
     if (steps.stream().anyMatch(step -> step.hasVerb(Verb.DELETE))) {
       needs.add("a delete");
     }
@@ -71,17 +77,5 @@ public final class FaultCause {
     return fault.action() instanceof Action.Stall
         ? "a stalled link"
         : "a " + fault.action().getName();
-  }
-
-  private static String describePosition(Fault fault) {
-    return switch (fault.position()) {
-      case AT_PAUSE_POINT -> "at " + fault.pausePoint();
-      case DURING_STATEMENT -> "during a statement";
-      case INSIDE_COMMIT -> "inside the commit";
-      case DURING_TRANSACTION -> "during a transaction";
-      case AROUND_COMMIT -> "before the commit";
-      case AFTER_COMMIT -> "after the commit";
-      case BEFORE_TRANSACTIONS -> "before the transactions";
-    };
   }
 }

@@ -91,11 +91,8 @@ public final class Publisher {
   public Optional<Recording> findCandidate(Recording start) throws InterruptedException {
     progress.enterStage(ShrinkProgress.Stage.SIMPLIFYING);
     if (start.schedule().hasFault()) {
-      Optional<Recording> verified = context.verifyRecording(start);
-      return verified.isEmpty()
-          ? verified
-          : Optional.of(
-              new FaultReducer(context, verified.get(), unused -> {}).simplifyRecording());
+      // Only a fresh instance can have recorded a fault.
+      return Optional.of(new FaultReducer(context, start, unused -> {}).simplifyRecording());
     }
     if (isReuseTrusted) {
       Optional<Recording> candidate =

@@ -1,9 +1,11 @@
 package isofarm.shrinker.publication;
 
 import isofarm.history.finding.Minimality;
+import isofarm.history.proof.Anomaly;
 import isofarm.history.run.ReplayMode;
 import isofarm.shrinker.reduction.SearchContext;
 import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.Unit;
 import isofarm.shrinker.schedule.UnitTree;
 import isofarm.shrinker.statistics.SequentialTest;
@@ -105,7 +107,8 @@ final class RemovalCheck {
             createTrials(
                 unit ->
                     SequentialTest.forAbsence(
-                        unit.isCited() ? floor : uncitedFloor, ERROR_PROBABILITY)));
+                        unit.isCited() || unit.kind() == Unit.Kind.FAULT ? floor : uncitedFloor,
+                        ERROR_PROBABILITY)));
   }
 
   private Iterator<Trial> createTrials(Function<Unit, SequentialTest> chooseTest) {
@@ -120,10 +123,18 @@ final class RemovalCheck {
                     isStabilizing(unit) ? createStabilityTest() : chooseTest.apply(unit),
                     UNCOUNTED_RUN_LIMIT * context.getEffortFactor()))
         .filter(
-            trial ->
-                trial.getSchedule().countSteps() > 0
-                    && hashes.add(trial.getSchedule().hashActions()))
+            trial -> mayFail(trial.getSchedule()) && hashes.add(trial.getSchedule().hashActions()))
         .iterator();
+  }
+
+  /**
+   * Every anomaly cites a read. Where a replay takes seconds, a removal without one is not
+   * replayed.
+   */
+  private boolean mayFail(Schedule removal) {
+    boolean needsRead = recording.failure() instanceof Anomaly && recording.schedule().hasFault();
+    return removal.getSteps().stream()
+        .anyMatch(step -> !needsRead || (step.isOperation() && step.request().verb().isRead()));
   }
 
   /**

@@ -116,10 +116,10 @@ public final class FaultReducer {
               Rewrites::removeRaces,
               schedule -> Rewrites.removeYields(schedule, session -> true),
               FaultEdits::replaceDeletes,
+              schedule -> FaultEdits.replaceScans(schedule, listCitedKeys(current)),
               schedule ->
                   Renaming.renameValues(
-                      schedule, write -> write.second().length() > FaultContext.LONG_VALUE_SIZE),
-              FaultEdits::replaceResets)) {
+                      schedule, write -> write.second().length() > FaultContext.LONG_VALUE_SIZE))) {
         adoptCandidate(edit.apply(current.schedule()), 1);
       }
     } catch (BudgetExceededException e) {

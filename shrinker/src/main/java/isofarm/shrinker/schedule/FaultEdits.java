@@ -81,16 +81,6 @@ public final class FaultEdits {
         });
   }
 
-  /** Delivers the stalled messages instead of discarding them. */
-  public static Schedule replaceResets(Schedule schedule) {
-    return mapActions(
-        schedule,
-        action ->
-            action instanceof Action.Reset reset
-                ? new Action.Heal(reset.from(), reset.to())
-                : action);
-  }
-
   /** Replaces each delete with a write of a new value. */
   public static Schedule replaceDeletes(Schedule schedule) {
     PrimitiveIterator.OfInt numbers = IntStream.range(0, schedule.countSteps()).iterator();
@@ -99,6 +89,17 @@ public final class FaultEdits {
             request.verb() == Verb.DELETE
                 ? new Request(Verb.PUT, request.first(), "d" + numbers.nextInt())
                 : request);
+  }
+
+  /** Replaces each scan that covers exactly one of {@code keys} with a read of that key. */
+  public static Schedule replaceScans(Schedule schedule, List<String> keys) {
+    return schedule.mapRequests(
+        request -> {
+          List<String> covered = keys.stream().filter(request::coversKey).distinct().toList();
+          return request.verb() == Verb.SCAN && covered.size() == 1
+              ? new Request(Verb.GET, covered.get(0), "")
+              : request;
+        });
   }
 
   private static Schedule mapActions(Schedule schedule, UnaryOperator<Action> mapping) {
