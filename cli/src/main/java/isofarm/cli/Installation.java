@@ -19,8 +19,13 @@ public final class Installation {
     return requireNonNullElse(System.getenv("ISOFARM_PROGRAM"), "isofarm");
   }
 
-  /** Keeps zstd-jni from unpacking its library in the temporary directory, which may be noexec. */
+  /** Keeps JNA and zstd-jni from unpacking their libraries in a directory that may be noexec. */
   static void selectNativeLibrary() {
+    System.setProperty(
+        "jna.boot.library.path",
+        System.getProperty("isofarm.home", "")
+            + "/lib/jna/com/sun/jna/linux-"
+            + System.getProperty("os.arch").replace("amd64", "x86-64"));
     Path library =
         Path.of(
             System.getProperty("isofarm.home", ""),

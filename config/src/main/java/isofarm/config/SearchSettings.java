@@ -8,10 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The campaign keys that shape runs.
  *
  * @param strategy {@code portfolio}, {@code free} or one strategy's name
- * @param raceShare the share of runs that release several statements at once; 0 by default because
- *     a seed then no longer fixes the interleaving. Turn it on for a multi-threaded target without
- *     pause points, where it reaches races inside statements
- *     (journal/search-races-and-lifetimes.md)
+ * @param raceShare the share of runs that race statements; null lets the search choose
  * @param operations the number of operations in each run; null lets the search choose
  * @param disabledFeatures optional target features that workloads must not use
  * @param clientCommand an external client program that replaces the generated workload; empty for
@@ -20,12 +17,12 @@ import org.jspecify.annotations.Nullable;
 public record SearchSettings(
     SessionRange sessions,
     String strategy,
-    double raceShare,
+    @Nullable Double raceShare,
     @Nullable Integer operations,
     List<String> disabledFeatures,
     List<String> clientCommand) {
   public static final SearchSettings DEFAULT =
-      new SearchSettings(SessionRange.DEFAULT, "portfolio", 0, null, List.of(), List.of());
+      new SearchSettings(SessionRange.DEFAULT, "portfolio", null, null, List.of(), List.of());
 
   /** Returns these settings with {@code features} disabled as well. */
   public SearchSettings withDisabledFeatures(List<String> features) {

@@ -32,6 +32,7 @@ public final class Executor {
   /** How many stalls without a reply in between are resolved before they count as a hang. */
   private static final int MAX_CONSECUTIVE_STALLS = 2;
 
+  private final Instance instance;
   private final Driver driver;
   private final StatementSource source;
   private final Sessions sessions;
@@ -49,6 +50,8 @@ public final class Executor {
   /** The latest release, if it raced and quiescence is still to be awaited. */
   private @Nullable Session racing;
 
+  private @Nullable RaceTimer raceTimer;
+
   private int consecutiveStallCount;
 
   private boolean isFinished;
@@ -60,6 +63,7 @@ public final class Executor {
 
   /** Creates an executor that uses and trains {@code timeout} if the target has no wait probe. */
   public Executor(Instance instance, StatementSource source, AdaptiveTimeout timeout) {
+    this.instance = instance;
     driver = instance.getDriver();
     this.source = source;
     sessions = new Sessions(driver);
@@ -90,8 +94,17 @@ public final class Executor {
     }
   }
 
-  /** Runs until the source is exhausted or the target fails. */
+  /** Times later races with the returned timer. Without it, their requests are sent at once. */
+  public RaceTimer enableRaceTimer() {
+    raceTimer = new RaceTimer(instance, sessions);
+    return raceTimer;
+  }
+
+  /**
+   * Runs until the source is exhausted or the target fails. A source may be refilled afterwards.
+   */
   public void executeAllSteps() throws InterruptedException {
+    isFinished = hasTerminalFailure();
     executeSteps(Integer.MAX_VALUE, UNLIMITED);
   }
 
@@ -117,8 +130,18 @@ public final class Executor {
         executeNextStep();
       }
     } catch (TargetFailureException e) {
+      if (raceTimer != null
+          && raceTimer.hasSuspendedThread()
+          && e.getFailure() instanceof TargetFailure.Hang) {
+        throw new IllegalStateException(
+            "the driver waited for a target with a suspended thread", e);
+      }
       terminalFailure = e.getFailure();
       isFinished = true;
+    } finally {
+      if (raceTimer != null) {
+        raceTimer.resumeThread();
+      }
     }
     if (batches.isUnanswered() && !wasFinished) {
       for (Step step : batches.listUnansweredSteps()) {
@@ -190,6 +213,9 @@ public final class Executor {
   private void executeNextStep() throws InterruptedException {
     Release release = source.chooseRelease();
     batches.checkRelease(release);
+    if (raceTimer != null && (release == null || !release.isRequest())) {
+      raceTimer.endRace();
+    }
     if (release != null && !release.isRequest()) {
       executeAction(release.session(), release.action());
     } else if (release != null) {
@@ -224,6 +250,9 @@ public final class Executor {
       isFinished = true;
       return;
     }
+    if (raceTimer != null) {
+      raceTimer.prepareRelease(release);
+    }
     sessions.startRelease(release, steps.getSize(), batchedReply != null);
     steps.reserveStep();
     interner.rememberRequest(release.request());
@@ -231,7 +260,9 @@ public final class Executor {
     if (batchedReply != null && !BatchStep.PENDING.equals(batchedReply)) {
       sessions.acceptReply(released.number, batchedReply);
     }
-    if (release.raced()) {
+    if (raceTimer != null) {
+      timeRequest(raceTimer, released);
+    } else if (release.raced()) {
       racing = released;
     } else if (batches.hasReplies()
         || (batchedReply != null && sessions.getOutstanding().isEmpty())) {
@@ -241,12 +272,29 @@ public final class Executor {
     }
   }
 
+  private void timeRequest(RaceTimer timer, Session released) throws InterruptedException {
+    timer.awaitNextRelease(released);
+    if (released.isRaced) {
+      recordReplies();
+      racing = released;
+    } else if (racing != null) {
+      settleTarget(released);
+    } else {
+      settleTarget(released);
+      timer.recordQuiescence(released);
+    }
+  }
+
   private void executeAction(int session, Action action) throws InterruptedException {
     int stepIndex = steps.getSize();
     steps.reserveStep();
     steps.setStep(stepIndex, new Step(session, action, Reply.OK, 0));
     if (action instanceof Action.Sleep sleep) {
       Thread.sleep(sleep.millis());
+    } else if (action instanceof Action.Clear) {
+      if (driver.getInfo().features().contains(Feature.RESET) && !sessions.hasActiveSession()) {
+        var unused = driver.resetData();
+      }
     } else if (action instanceof Action.Disconnect) {
       sessions.closeSession(sessions.getSession(session));
     } else if (faults != null) {

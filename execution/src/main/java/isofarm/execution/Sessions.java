@@ -55,6 +55,10 @@ final class Sessions implements ReplyConsumer {
     return false;
   }
 
+  boolean hasActiveSession() {
+    return sessions.stream().anyMatch(Session::isActive);
+  }
+
   /** Makes {@code release} outstanding, and sends it unless a batch has done so. */
   void startRelease(Release release, int stepIndex, boolean isSent) throws InterruptedException {
     Session session = getSession(release.session());

@@ -6,6 +6,7 @@ import isofarm.config.ConsistencyModel;
 import isofarm.execution.ContentionGuard;
 import isofarm.execution.Lookahead;
 import isofarm.execution.StatementSource;
+import isofarm.history.run.RaceMode;
 import isofarm.history.run.RunFeedback;
 import isofarm.history.run.RunParameters;
 import isofarm.history.run.RunStatistics;
@@ -62,7 +63,7 @@ final class RunGenerator implements PlanListener {
         new DispatchLimits(
             parameters.sessionCount(),
             parameters.operationCount(),
-            strategy.isScheduled() ? parameters.raceWidth() : DispatchLimits.UNSCHEDULED,
+            strategy.isScheduled() ? parameters.races() : RaceMode.STATEMENTS,
             parameters.spanLimit());
     Plan plan =
         strategy.usesRounds()
@@ -161,7 +162,7 @@ final class RunGenerator implements PlanListener {
         coverage.encodePatterns());
   }
 
-  private static TargetInfo selectUsableFeatures(
+  static TargetInfo selectUsableFeatures(
       Campaign campaign, TargetInfo info, StrategyName strategy) {
     Set<Feature> features = EnumSet.noneOf(Feature.class);
     features.addAll(info.features());

@@ -1,6 +1,7 @@
 package isofarm.search;
 
 import isofarm.config.Campaign;
+import isofarm.history.run.RaceMode;
 import isofarm.history.run.RunFeedback;
 import isofarm.search.swarm.SeededRandom;
 import java.time.Duration;
@@ -58,6 +59,18 @@ final class RunLengthPolicy {
     startSeconds = DECAY * startSeconds + feedback.startTime().toNanos() / 1e9;
     runSeconds = DECAY * runSeconds + feedback.runTime().toNanos() / 1e9;
     operationCount = DECAY * operationCount + feedback.operationCount();
+  }
+
+  /**
+   * Returns the time in which a run with {@code races} uses as much core time as an ordinary one.
+   */
+  Duration estimateTime(RunLength length, RaceMode races) {
+    double coreRatio =
+        (double) campaign.target().getCoreCount() / races.countCores(campaign.target());
+    return runCount == 0
+        ? length.timeLimit()
+        : Duration.ofNanos(
+            (long) (1e9 * coreRatio * length.operationCount() * runSeconds / operationCount));
   }
 
   RunLength chooseLength(SeededRandom random) {

@@ -4,6 +4,7 @@ import isofarm.base.InvalidInputException;
 import isofarm.config.Campaign;
 import isofarm.config.SearchSettings;
 import isofarm.history.run.KnownGroup;
+import isofarm.history.run.RaceMode;
 import isofarm.history.run.RunFeedback;
 import isofarm.history.run.RunParameters;
 import isofarm.search.RunLengthPolicy.RunLength;
@@ -23,15 +24,25 @@ public final class SearchGuide {
   /** The other runs keep the default weights, so that no setting is ever excluded. */
   private static final int AVOIDING_PERCENT = 80;
 
-  private static final int MAXIMUM_RACE_WIDTH = 4;
-
   private final SearchSettings settings;
   private final RunLengthPolicy lengthPolicy;
+  private final RacePolicy racePolicy;
 
   private final BitSet patterns = new BitSet();
   private int spanLimit;
 
+  /** Creates a guide whose seeds fix their runs, unless {@code campaign} sets a race share. */
   public SearchGuide(Campaign campaign) {
+    this(campaign, false);
+  }
+
+  /** Returns a guide under which a default share of the runs race. */
+  public static SearchGuide forFarm(Campaign campaign) {
+    return new SearchGuide(campaign, true);
+  }
+
+  private SearchGuide(Campaign campaign, boolean allowsDefaultRaces) {
+    racePolicy = new RacePolicy(campaign, allowsDefaultRaces);
     settings = campaign.search();
     lengthPolicy = new RunLengthPolicy(campaign);
   }
@@ -51,10 +62,7 @@ public final class SearchGuide {
     StrategyName strategy = StrategyName.parseName(settings.strategy());
     int sessionCount =
         random.drawInteger(settings.sessions().minimum(), settings.sessions().maximum());
-    int raceWidth =
-        random.drawFraction() < settings.raceShare()
-            ? random.drawInteger(2, MAXIMUM_RACE_WIDTH)
-            : 1;
+    RaceMode races = racePolicy.chooseMode(seed);
     boolean avoidsKnownBugs = random.drawChance(AVOIDING_PERCENT);
     RunLength length = lengthPolicy.chooseLength(random);
     return new RunParameters(
@@ -62,14 +70,18 @@ public final class SearchGuide {
         strategy.toString(),
         sessionCount,
         length.operationCount(),
-        length.timeLimit(),
-        raceWidth,
+        races.racesStatements() ? lengthPolicy.estimateTime(length, races) : length.timeLimit(),
+        races,
         spanLimit,
         avoidsKnownBugs ? BugAvoidance.chooseWeights(knownGroups, random) : Map.of(),
         lengthPolicy.chooseSleepMillis(length, random));
   }
 
   public void acceptFeedback(RunParameters parameters, RunFeedback feedback) {
+    if (parameters.races().racesStatements()) {
+      racePolicy.acceptFeedback(feedback);
+      return;
+    }
     lengthPolicy.acceptFeedback(feedback);
 
     patterns.or(BitSet.valueOf(feedback.patterns()));

@@ -79,6 +79,9 @@ public final class SeedRunner {
     if (!campaign.search().clientCommand().isEmpty()) {
       return ClientSeedRunner.runSeed(instance, startTime, campaign, seed, parameters, listener);
     }
+    if (parameters.races().racesStatements()) {
+      return RaceRunner.runSeed(instance, campaign, seed, parameters, listener);
+    }
     RunGenerator generator = new RunGenerator(campaign, instance.getInfo(), seed, parameters);
     return new SeedRunner(campaign.model(), generator, instance, listener)
         .completeRun(startTime, parameters.timeLimit(), parameters.operationCount());

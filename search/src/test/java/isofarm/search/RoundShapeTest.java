@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import isofarm.base.Json;
 import isofarm.config.Campaign;
 import isofarm.execution.Release;
+import isofarm.history.run.RaceMode;
 import isofarm.history.run.RunParameters;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
@@ -57,7 +58,7 @@ class RoundShapeTest {
             24,
             OPERATION_COUNT,
             Duration.ofHours(1),
-            1,
+            RaceMode.NONE,
             0,
             weights,
             120);
@@ -158,7 +159,7 @@ class RoundShapeTest {
             24,
             300_000,
             Duration.ofHours(1),
-            1,
+            RaceMode.NONE,
             0,
             Map.of("build-up", List.of(0, 0, 1, 0, 0, 0, 0, 0), "clearing", List.of(1, 0)),
             0);

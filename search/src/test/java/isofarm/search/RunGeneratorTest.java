@@ -12,6 +12,7 @@ import isofarm.config.CampaignFile;
 import isofarm.config.SearchSettings;
 import isofarm.config.SessionRange;
 import isofarm.execution.Release;
+import isofarm.history.run.RaceMode;
 import isofarm.history.run.RunParameters;
 import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Request;
@@ -162,7 +163,7 @@ class RunGeneratorTest {
         createCampaign("portfolio", 0, null)
             .withSearch(
                 new SearchSettings(
-                    new SessionRange(2, 2), "portfolio", 0, 20_000, List.of(), List.of()));
+                    new SessionRange(2, 2), "portfolio", null, 20_000, List.of(), List.of()));
 
     ScriptedTarget target = new ScriptedTarget(0, NO_LIFETIME_LIMIT);
     target.executeRun(createGenerator(campaign, FULL_TARGET, 1).getSource());
@@ -172,13 +173,13 @@ class RunGeneratorTest {
 
   @Test
   void disconnectsBeforeACommitsReplyOnlyInRacingRuns() {
-    assertThat(executeDisconnectingRun(1).disconnectedStates)
+    assertThat(executeDisconnectingRun(RaceMode.NONE).disconnectedStates)
         .containsExactlyInAnyOrder("idle", "open", "paused");
-    assertThat(executeDisconnectingRun(2).disconnectedStates)
+    assertThat(executeDisconnectingRun(RaceMode.DISCONNECTS).disconnectedStates)
         .containsExactlyInAnyOrder("idle", "open", "paused", "unanswered COMMIT");
   }
 
-  private static ScriptedTarget executeDisconnectingRun(int raceWidth) {
+  private static ScriptedTarget executeDisconnectingRun(RaceMode races) {
     RunParameters parameters =
         new RunParameters(
             RunParameters.FORMAT,
@@ -186,7 +187,7 @@ class RunGeneratorTest {
             16,
             30_000,
             Duration.ofHours(1),
-            raceWidth,
+            races,
             0,
             Map.of("disconnect", List.of(0, 1)),
             0);
@@ -206,14 +207,6 @@ class RunGeneratorTest {
 
     assertThat(target.peakOpenCount)
         .isEqualTo(new SearchGuide(campaign).chooseParameters(1).sessionCount());
-  }
-
-  @Test
-  void raceShareReleasesSomeStatementsTogether() {
-    List<Release> releases = generateRun(createCampaign("portfolio", 1, null), FULL_TARGET, 1);
-
-    assertThat(releases.stream().filter(Release::raced).count())
-        .isBetween(releases.size() / 20L, releases.size() / 2L);
   }
 
   @Test

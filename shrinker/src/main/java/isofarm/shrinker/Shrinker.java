@@ -8,6 +8,7 @@ import isofarm.shrinker.cause.CauseClassifier;
 import isofarm.shrinker.publication.CauseCache;
 import isofarm.shrinker.publication.ProgressTracker;
 import isofarm.shrinker.publication.Publisher;
+import isofarm.shrinker.race.RaceReducer;
 import isofarm.shrinker.reduction.FaultReducer;
 import isofarm.shrinker.reduction.Reducer;
 import isofarm.shrinker.reduction.SearchContext;
@@ -151,12 +152,14 @@ public final class Shrinker {
     progress.enterStage(ShrinkProgress.Stage.REDUCING);
     SearchContext context = new SearchContext(runner, model, target, effort);
     Recording start = Recording.fromCounterexample(finding);
-    if (!start.schedule().hasFault()) {
+    if (!start.schedule().hasFault() && !start.isRepeated()) {
       return new Reducer(context, finding, progress::saveCheckpoint).reduceFinding(modes);
     }
     Optional<Recording> reduced =
-        new FaultReducer(context, start, progress::saveCheckpoint).reduceFinding();
-    return reduced.isEmpty() || reduced.get().schedule().hasFault()
+        start.isRepeated()
+            ? RaceReducer.reduceBlock(context, start)
+            : new FaultReducer(context, start, progress::saveCheckpoint).reduceFinding();
+    return reduced.isEmpty() || reduced.get().schedule().hasFault() || reduced.get().isRepeated()
         ? reduced
         : reduceInModes(reduced.get().toCounterexample(), effort, modes);
   }

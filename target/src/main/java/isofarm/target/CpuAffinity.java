@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import isofarm.base.InconclusiveException;
 import isofarm.config.TargetSpec;
+import isofarm.target.thread.CoreAllocator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -29,7 +31,16 @@ public final class CpuAffinity {
 
   /** Returns the cores that this process may run on, in ascending order. */
   public static List<Integer> listAllowedCores() {
-    try (Stream<String> lines = Files.lines(Path.of("/proc/self/status"), ISO_8859_1)) {
+    return readCores(Path.of("/proc/self/status"));
+  }
+
+  /** Returns the cores that the calling thread may run on, in ascending order. */
+  public static List<Integer> listThreadCores() {
+    return readCores(Path.of("/proc/thread-self/status"));
+  }
+
+  private static List<Integer> readCores(Path statusFile) {
+    try (Stream<String> lines = Files.lines(statusFile, ISO_8859_1)) {
       return lines
           .filter(line -> line.startsWith(ALLOWED_CORES_FIELD))
           .flatMap(line -> Arrays.stream(line.substring(ALLOWED_CORES_FIELD.length()).split(",")))
@@ -47,29 +58,43 @@ public final class CpuAffinity {
   }
 
   /**
-   * Restricts the calling thread to the core that it is running on, so that the instances that it
-   * starts share that core. Does nothing for a SQL target, whose start can use several cores.
+   * Restricts the calling thread to {@code coreCount} cores, which the instances that it starts
+   * then share. Does nothing for a SQL target without {@code cores}, whose start can use several.
    */
-  public static void shareCoreWithTarget(TargetSpec spec) throws InterruptedException {
-    if (spec.protocol().isSql()) {
-      return;
+  public static void shareCoresWithTarget(TargetSpec spec, int coreCount)
+      throws InterruptedException {
+    if (spec.cores() != null || !spec.protocol().isSql()) {
+      pinCurrentThread(
+          new CoreAllocator(listAllowedCores()).acquireCores(coreCount, List.of(getCurrentCore())));
     }
+  }
+
+  public static void shareCoreWithTarget(TargetSpec spec) throws InterruptedException {
+    shareCoresWithTarget(spec, spec.getCoreCount());
+  }
+
+  public static int getCurrentCore() {
     try {
       String status = Files.readString(Path.of("/proc/thread-self/stat"), ISO_8859_1);
       String[] fields = status.substring(status.lastIndexOf(')') + 2).split(" ", -1);
-      pinCurrentThread(Integer.parseInt(fields[PROCESSOR_FIELD_INDEX]));
+      return Integer.parseInt(fields[PROCESSOR_FIELD_INDEX]);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  /** Restricts the calling thread to {@code core}, one of {@link #listAllowedCores}. */
   public static void pinCurrentThread(int core) throws InterruptedException {
+    pinCurrentThread(List.of(core));
+  }
+
+  /** Restricts the calling thread to {@code cores}, which are among {@link #listAllowedCores}. */
+  public static void pinCurrentThread(List<Integer> cores) throws InterruptedException {
+    String coreList = cores.stream().map(String::valueOf).collect(Collectors.joining(","));
     try {
       String threadId =
           Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName().toString();
       Process taskset =
-          new ProcessBuilder("taskset", "-pc", Integer.toString(core), threadId)
+          new ProcessBuilder("taskset", "-pc", coreList, threadId)
               .redirectErrorStream(true)
               .start();
       String output = new String(taskset.getInputStream().readAllBytes(), UTF_8);
@@ -78,7 +103,7 @@ public final class CpuAffinity {
       }
     } catch (IOException e) {
       throw new InconclusiveException(
-          "cannot pin a thread to core " + core + ": " + e.getMessage(), e);
+          "cannot pin a thread to cores " + coreList + ": " + e.getMessage(), e);
     }
   }
 }

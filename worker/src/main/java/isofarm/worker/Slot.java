@@ -11,6 +11,7 @@ import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.base.TimeSource;
 import isofarm.worker.build.SlotBuilds;
+import isofarm.worker.load.SlotCores;
 import isofarm.worker.load.StartConcurrency;
 import isofarm.worker.outbox.CoordinatorLink;
 import isofarm.worker.task.HeldTask;
@@ -36,6 +37,7 @@ final class Slot implements AutoCloseable {
   private final WorkerContext context;
   private final WorkerState state;
   private final TimeSource clock;
+  private final SlotCores cores;
   private final SlotBuilds builds;
   private final TaskRunner runner;
   private final OfflineFuzzer offlineFuzzer;
@@ -45,12 +47,13 @@ final class Slot implements AutoCloseable {
 
   private long lastWorkNanos;
 
-  Slot(int index, WorkerContext context, StartConcurrency startConcurrency) {
+  Slot(int index, WorkerContext context, StartConcurrency startConcurrency, SlotCores cores) {
+    this.cores = cores;
     this.index = index;
     this.context = context;
     state = context.state();
     clock = context.environment().clock();
-    builds = new SlotBuilds(context.builds(), startConcurrency);
+    builds = new SlotBuilds(context.builds(), startConcurrency, cores);
     runner = new TaskRunner(context.link(), context.outbox(), builds, state.getIdentity(), clock);
     offlineFuzzer = new OfflineFuzzer(context, builds, runner);
     lastWorkNanos = clock.getNanos();
@@ -132,6 +135,8 @@ final class Slot implements AutoCloseable {
         throw new InterruptedException();
       }
       return held.isEnding() ? new TaskResult.Released() : describeFailure(e);
+    } finally {
+      cores.releaseCores();
     }
   }
 

@@ -5,9 +5,11 @@ import isofarm.api.work.Heartbeat;
 import isofarm.base.DirectoryLocks;
 import isofarm.target.CpuAffinity;
 import isofarm.target.DaemonThreadFactory;
+import isofarm.target.thread.CoreAllocator;
 import isofarm.worker.build.Builds;
 import isofarm.worker.load.CoreLoad;
 import isofarm.worker.load.MachineLoad;
+import isofarm.worker.load.SlotCores;
 import isofarm.worker.load.SlotScaler;
 import isofarm.worker.load.StartConcurrency;
 import java.io.IOException;
@@ -34,6 +36,7 @@ public final class Worker implements AutoCloseable {
   private final FileChannel directoryLock;
   private final WorkerContext context;
   private final WorkerState state;
+  private final CoreAllocator coreAllocator;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(new DaemonThreadFactory("worker"));
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
@@ -52,6 +55,9 @@ public final class Worker implements AutoCloseable {
                 + "; give each worker its own --data directory");
     context = WorkerContext.openContext(config, environment);
     state = context.state();
+    coreAllocator =
+        new CoreAllocator(
+            config.cores().isEmpty() ? CpuAffinity.listAllowedCores() : config.cores());
   }
 
   public static Worker startWorker(WorkerConfig config, WorkerEnvironment environment)
@@ -137,7 +143,7 @@ public final class Worker implements AutoCloseable {
         index < config.slotCount()
             ? StartConcurrency.forCores(cores)
             : StartConcurrency.createSerial();
-    try (Slot slot = new Slot(index, context, starts)) {
+    try (Slot slot = new Slot(index, context, starts, new SlotCores(coreAllocator, cores))) {
       while (!state.isStopping()) {
         Thread.sleep(slot.runNextTask().toMillis());
       }

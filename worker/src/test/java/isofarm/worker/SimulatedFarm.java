@@ -29,6 +29,7 @@ import isofarm.standin.engine.EngineKind;
 import isofarm.standin.server.Database;
 import isofarm.target.Instance;
 import isofarm.target.Target;
+import isofarm.worker.load.SlotCores;
 import isofarm.worker.load.StartConcurrency;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
@@ -178,7 +179,13 @@ final class SimulatedFarm implements TimeSource, AutoCloseable {
                 (spec, unused) -> new Target(spec, this::startInstance, () -> {})));
     List<Slot> slots =
         IntStream.range(0, SLOT_COUNT)
-            .mapToObj(index -> new Slot(index, context, StartConcurrency.createSerial()))
+            .mapToObj(
+                index ->
+                    new Slot(
+                        index,
+                        context,
+                        StartConcurrency.createSerial(),
+                        SlotCores.createUnpinned()))
             .toList();
     return new SimulatedWorker(workerDirectory, context, slots);
   }

@@ -40,7 +40,7 @@ class CatalogTest {
         Catalog.listBuilds(part).stream().filter(build -> build.bugNames().size() > 1).toList();
     assertThat(combined)
         .extracting(Build::engine)
-        .containsOnly("lsm", "sharded", "locking", "h2", "je");
+        .containsOnly("lsm", "sharded", "locking", "threaded", "h2", "je");
     assertThat(combined)
         .flatExtracting(Build::bugNames)
         .doesNotContain("h2-mvstore.tx.TransactionMap-372-drop-0", "je-txn.Txn-1704-return-0");

@@ -67,7 +67,7 @@ public record Subject(
             fault.getViolatedModel())
         .withSearch(
             new SearchSettings(
-                SessionRange.DEFAULT, "portfolio", 0, operationCount, List.of(), List.of()));
+                SessionRange.DEFAULT, "portfolio", 0.0, operationCount, List.of(), List.of()));
   }
 
   public Target openTarget(Path workDirectory) {

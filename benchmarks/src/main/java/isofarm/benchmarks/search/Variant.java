@@ -47,7 +47,7 @@ record Variant(
         new SearchSettings(
             search.sessions(),
             strategy,
-            isRaced ? 1 : 0,
+            isRaced ? 1.0 : 0.0,
             search.operations(),
             Stream.concat(search.disabledFeatures().stream(), disabledFeatures.stream()).toList(),
             search.clientCommand()));
@@ -62,7 +62,7 @@ record Variant(
         parameters.sessionCount(),
         parameters.operationCount(),
         parameters.timeLimit(),
-        parameters.raceWidth(),
+        parameters.races(),
         parameters.spanLimit(),
         merged,
         parameters.sleepMillis());

@@ -6,6 +6,7 @@ import isofarm.benchmarks.search.mutant.Fault;
 import isofarm.benchmarks.search.mutant.MutantDriver;
 import isofarm.benchmarks.search.mutant.Trigger;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.run.RaceMode;
 import isofarm.history.run.RunParameters;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
@@ -158,7 +159,7 @@ class MutantSearchTest {
                 16,
                 20_000,
                 Duration.ofHours(1),
-                1,
+                RaceMode.NONE,
                 0,
                 weights,
                 0),

@@ -58,7 +58,8 @@ public final class FuzzCommand implements Callable<Integer> {
 
     RunParameters parameters = chooseParameters(campaign);
     Files.createDirectories(outputDirectory);
-    CpuAffinity.shareCoreWithTarget(campaign.target());
+    CpuAffinity.shareCoresWithTarget(
+        campaign.target(), parameters.races().countCores(campaign.target()));
     try (Target target = Targets.openTemporaryTarget(campaign.target())) {
       try (Instance instance = target.startInstance()) {
         Preflight.checkInstance(instance, campaign);

@@ -87,6 +87,6 @@ public final class SearchSteering {
   private Steering createSteering(String campaignId) {
     Campaign campaign = state.readLocal(view -> view.getDefinition(campaignId)).campaign();
     return new Steering(
-        new SearchGuide(campaign), state.readLocal(view -> view.getNextSeed(campaignId)));
+        SearchGuide.forFarm(campaign), state.readLocal(view -> view.getNextSeed(campaignId)));
   }
 }

@@ -118,12 +118,12 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
       if (replay == null) {
         return null;
       }
-      isReusable = replay.isComplete();
+      isReusable = replay.repetitions() == null && replay.isComplete();
       if (instance.getDriver().formatSql(new Step(1, Request.COMMIT, Reply.OK, 0)) == null
           || schedule.size() > MAX_STEPS_WITH_SQL) {
         return replay;
       }
-      return replay.withSteps(ScheduleReplay.attachSql(instance, replay.steps()));
+      return replay.mapSteps(steps -> ScheduleReplay.attachSql(instance, steps));
     } finally {
       if (isReusable) {
         pool.releaseInstance(instance);

@@ -2,7 +2,9 @@ package isofarm.execution.replay;
 
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Step;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param failures each distinct error reply, and then the failure that ended the replay, if any
  * @param isComplete false if the last of {@code failures} ended the replay
  * @param targetLog the end of the target's log
+ * @param repetitions null unless the schedule is a race block; {@code steps} are then its usual
+ *     trace
  */
 public record Replay(
     List<Step> steps,
@@ -23,7 +27,56 @@ public record Replay(
     int firstDivergentStep,
     List<TargetFailure> failures,
     boolean isComplete,
-    String targetLog) {
+    String targetLog,
+    @Nullable Repetitions repetitions) {
+  public Replay(
+      List<Step> steps,
+      int[] sourceIndexes,
+      int firstDivergentStep,
+      List<TargetFailure> failures,
+      boolean isComplete,
+      String targetLog) {
+    this(steps, sourceIndexes, firstDivergentStep, failures, isComplete, targetLog, null);
+  }
+
+  /**
+   * Returns the distinct traces of a race block, most frequent first, or else this replay alone.
+   */
+  public List<Repetitions.Trace> listTraces() {
+    return repetitions == null
+        ? List.of(new Repetitions.Trace(this, 1))
+        : repetitions.traces().stream()
+            .sorted(Comparator.comparingInt(Repetitions.Trace::count).reversed())
+            .toList();
+  }
+
+  public int countRepetitions() {
+    return repetitions == null ? 1 : repetitions.count();
+  }
+
+  /** Applies {@code mapping}, which keeps each step's index, to the steps of every trace. */
+  public Replay mapSteps(UnaryOperator<List<Step>> mapping) {
+    Repetitions mapped =
+        repetitions == null
+            ? null
+            : new Repetitions(
+                repetitions.count(),
+                repetitions.traces().stream()
+                    .map(
+                        each ->
+                            new Repetitions.Trace(each.replay().mapSteps(mapping), each.count()))
+                    .toList(),
+                repetitions.raceCounts());
+    return new Replay(
+        mapping.apply(steps),
+        sourceIndexes,
+        firstDivergentStep,
+        failures,
+        isComplete,
+        targetLog,
+        mapped);
+  }
+
   /** Returns the failure that ended the replay, or else the first error reply, or else null. */
   public @Nullable TargetFailure failure() {
     return failures.isEmpty() ? null : failures.get(isComplete ? 0 : failures.size() - 1);
@@ -31,6 +84,7 @@ public record Replay(
 
   /** Returns this result with {@code newSteps}, which correspond to {@code steps} one to one. */
   public Replay withSteps(List<Step> newSteps) {
-    return new Replay(newSteps, sourceIndexes, firstDivergentStep, failures, isComplete, targetLog);
+    return new Replay(
+        newSteps, sourceIndexes, firstDivergentStep, failures, isComplete, targetLog, repetitions);
   }
 }

@@ -4,6 +4,7 @@ import isofarm.execution.AdaptiveTimeout;
 import isofarm.execution.Executor;
 import isofarm.execution.UnplannedReleaseException;
 import isofarm.history.step.Action;
+import isofarm.history.step.RaceBlock;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.target.Instance;
@@ -12,6 +13,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,10 @@ public final class ScheduleReplay {
   public static Replay replaySchedule(
       Instance instance, List<Step> schedule, ReplayObserver observer, AdaptiveTimeout timeout)
       throws InterruptedException {
+    Optional<RaceBlock> block = RaceBlock.fromSchedule(schedule);
+    if (block.isPresent()) {
+      return BlockRunner.replayBlock(instance, block.get(), observer);
+    }
     ScheduleSource source = new ScheduleSource(schedule, observer, false);
     return runReplay(instance, schedule, source, new Executor(instance, source, timeout));
   }
@@ -39,6 +45,9 @@ public final class ScheduleReplay {
    */
   public static @Nullable Replay replayInBatches(
       Instance instance, List<Step> schedule, AdaptiveTimeout timeout) throws InterruptedException {
+    if (RaceBlock.isRepeated(schedule)) {
+      return replaySchedule(instance, schedule, ReplayObserver.NONE);
+    }
     ScheduleSource source = new ScheduleSource(schedule, ReplayObserver.NONE, true);
     Executor executor = new Executor(instance, source, timeout);
     try {

@@ -71,6 +71,12 @@ final class ScheduleSource implements StatementSource {
 
   @Override
   public @Nullable Release chooseRelease() {
+    // An inner statement of a timed race has replied, so its session can continue the race.
+    while (isRacing
+        && !changedScripts.isEmpty()
+        && changedScripts.element().findImmediateRepair() == null) {
+      var unused = repairScript(changedScripts.remove());
+    }
     if (isRacing
         && (readyScripts.isEmpty()
             || readyScripts.element().getNextIndex() != highestReleasedIndex + 1)) {

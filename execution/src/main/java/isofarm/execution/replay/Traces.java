@@ -21,20 +21,35 @@ public final class Traces {
   public static long hashTrace(List<Step> steps) {
     long hash = steps.size();
     for (Step step : steps) {
-      Object reply =
-          step.reply() instanceof Reply.Failure failure ? getErrorCode(failure) : step.reply();
+
       for (int part :
           new int[] {
             step.session(),
             step.action().hashCode(),
             step.action().getClass().hashCode(),
             step.delay(),
-            reply.hashCode()
+            hashReply(step.reply())
           }) {
         hash = HashCommon.murmurHash3(hash + part);
       }
     }
     return hash;
+  }
+
+  /** Returns a hash of each scheduled step's reply, whatever their order and blocking. */
+  public static long hashReplies(Replay replay) {
+    long hash = 0;
+    for (int index = 0; index < replay.steps().size(); index++) {
+      long sourceIndex = replay.sourceIndexes()[index];
+      hash +=
+          HashCommon.murmurHash3(
+              (sourceIndex << Integer.SIZE) + hashReply(replay.steps().get(index).reply()));
+    }
+    return hash;
+  }
+
+  private static int hashReply(Reply reply) {
+    return (reply instanceof Reply.Failure failure ? getErrorCode(failure) : reply).hashCode();
   }
 
   private static boolean areEqualSteps(Step first, Step second) {

@@ -29,6 +29,8 @@ import isofarm.history.proof.Proof;
 import isofarm.history.proof.TargetFailure.Crash;
 import isofarm.history.proof.TargetFailure.ErrorReply;
 import isofarm.history.proof.TargetFailure.Hang;
+import isofarm.history.step.Action;
+import isofarm.history.step.RaceBlock;
 import isofarm.history.step.Step;
 import isofarm.history.step.StepJson;
 import isofarm.history.step.StepParser;
@@ -37,6 +39,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** The self-contained JSON case file. */
@@ -83,10 +86,14 @@ public final class CaseFormat {
         .put("file", "cases/" + source.id() + ".json")
         .putPOJO("replays", source.replays());
     root.setAll((ObjectNode) Json.MAPPER.valueToTree(source.origin()));
+    Optional<RaceBlock> block = RaceBlock.fromSchedule(counterexample.steps());
+    block.ifPresent(
+        each -> root.putPOJO("repeat", new Action.Repeat(each.count(), each.coreCount())));
     ArrayNode steps = root.putArray("steps");
     root.putPOJO("proof", counterexample.failure().proof()).put("target_log", source.targetLog());
     try {
-      for (String line : StepJson.formatSteps(counterexample.steps())) {
+      for (String line :
+          StepJson.formatSteps(block.map(RaceBlock::expandSteps).orElse(counterexample.steps()))) {
         steps.addRawValue(new RawValue(line));
       }
       DefaultIndenter indenter = new DefaultIndenter("  ", "\n");
@@ -147,12 +154,25 @@ public final class CaseFormat {
         parseField(root, "id", String.class),
         parseField(root, "group", String.class),
         origin,
-        new Counterexample(steps, failure),
+        new Counterexample(foldRepetitions(root, steps), failure),
         parseField(root, "label", Label.class),
         parseField(root, "replays", ReplayCounts.class),
         root.hasNonNull("minimality") ? parseField(root, "minimality", Minimality.class) : null,
         root.path("published_after_seconds").doubleValue(),
         root.path("target_log").asText(""));
+  }
+
+  /** Returns the schedule of a race block, or {@code steps} if they are not, or no longer, one. */
+  private static List<Step> foldRepetitions(JsonNode root, List<Step> steps) {
+    Action.Repeat repeat =
+        root.has("repeat") ? parseField(root, "repeat", Action.Repeat.class) : null;
+    if (repeat == null || repeat.count() < 1 || repeat.count() > steps.size()) {
+      return steps;
+    }
+    RaceBlock block =
+        new RaceBlock(
+            steps.subList(0, steps.size() / repeat.count()), repeat.count(), repeat.cores());
+    return block.expandSteps().equals(steps) ? block.toSchedule() : steps;
   }
 
   private static Failure parseFailure(JsonNode root) {

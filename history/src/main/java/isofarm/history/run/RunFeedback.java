@@ -9,10 +9,26 @@ import java.time.Duration;
  * @param runTime how long the run took, including its checks
  * @param spanLimit the lifetime limit that the run inferred, in steps; 0 for none
  * @param patterns the bit set of the coverage patterns that the run observed
+ * @param isTargetSerial whether a race run found that one thread executes all statements
  */
 public record RunFeedback(
-    Duration startTime, Duration runTime, int operationCount, int spanLimit, byte[] patterns) {
+    Duration startTime,
+    Duration runTime,
+    int operationCount,
+    int spanLimit,
+    byte[] patterns,
+    boolean isTargetSerial) {
   /** The feedback of a run that says nothing about the search, such as an external client's. */
   public static final RunFeedback EMPTY =
       new RunFeedback(Duration.ZERO, Duration.ZERO, 0, 0, new byte[0]);
+
+  public RunFeedback(
+      Duration startTime, Duration runTime, int operationCount, int spanLimit, byte[] patterns) {
+    this(startTime, runTime, operationCount, spanLimit, patterns, false);
+  }
+
+  /** Returns feedback without a speed, because that of a race run says nothing about other runs. */
+  public static RunFeedback forRaceRun(boolean isTargetSerial) {
+    return new RunFeedback(Duration.ZERO, Duration.ZERO, 0, 0, new byte[0], isTargetSerial);
+  }
 }

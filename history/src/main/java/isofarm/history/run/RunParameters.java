@@ -1,9 +1,11 @@
 package isofarm.history.run;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import isofarm.base.InvalidInputException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * The stored parameters that fix a run together with its seed and the target's features.
@@ -13,25 +15,27 @@ import java.util.Map;
  * @param strategy the campaign's strategy name
  * @param operationCount the number of operations after which no transaction begins
  * @param timeLimit truncates a run on a slow target; it never changes the released statements
- * @param raceWidth how many statements are released at once; 1 for a deterministic run
  * @param spanLimit the number of steps that earlier runs found a transaction to survive; 0 if the
  *     target has shown no lifetime limit
  * @param weights by swarm parameter, the weight of each level; a missing entry means the default
  * @param sleepMillis how long the run once releases nothing, so that timers in the target fire
  */
+@JsonIgnoreProperties("race_width")
 public record RunParameters(
     int format,
     String strategy,
     int sessionCount,
     int operationCount,
     Duration timeLimit,
-    int raceWidth,
+    RaceMode races,
     int spanLimit,
     Map<String, List<Integer>> weights,
     int sleepMillis) {
   public static final int FORMAT = 2;
 
   public RunParameters {
+    // Format 1 stored a race_width instead.
+    races = Objects.requireNonNullElse(races, RaceMode.NONE);
     if (format < 1 || format > FORMAT) {
       throw new InvalidInputException(
           "run parameters have format " + format + "; this version reads formats 1 to " + FORMAT);
@@ -45,7 +49,7 @@ public record RunParameters(
         sessionCount,
         newOperationCount,
         newTimeLimit,
-        raceWidth,
+        races,
         spanLimit,
         weights,
         sleepMillis);
@@ -59,7 +63,7 @@ public record RunParameters(
         sessionCount,
         operationCount,
         timeLimit,
-        raceWidth,
+        races,
         spanLimit,
         weights,
         sleepMillis);

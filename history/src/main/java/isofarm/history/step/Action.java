@@ -10,6 +10,8 @@ public sealed interface Action
         Action.Connect,
         Action.Disconnect,
         Action.Sleep,
+        Action.Clear,
+        Action.Repeat,
         Action.AwaitRecovery,
         Action.NodeAction,
         Action.LinkAction {
@@ -50,6 +52,18 @@ public sealed interface Action
 
   /** Releases nothing for {@code millis}, so that timers in the target fire. */
   record Sleep(int millis) implements Action {}
+
+  /**
+   * Empties the store, by RESET or TRUNCATE, if the target can do that now. No transaction is open,
+   * and later steps use no earlier key, so the checker ignores this step.
+   */
+  record Clear() implements Action {}
+
+  /**
+   * Ends a {@link RaceBlock}: the preceding steps run {@code count} times, on new keys each time,
+   * with the target on {@code cores} cores.
+   */
+  record Repeat(int count, int cores) implements Action {}
 
   /** Waits until {@code node} serves transactions, for at most {@code timeoutMillis}. */
   record AwaitRecovery(int node, int timeoutMillis) implements Action {}

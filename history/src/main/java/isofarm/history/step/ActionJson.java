@@ -53,6 +53,8 @@ final class ActionJson {
       case "connect" -> new Action.Connect(takeField("node"));
       case "disconnect" -> new Action.Disconnect();
       case "sleep" -> new Action.Sleep(takeField("millis"));
+      case "clear" -> new Action.Clear();
+      case "repeat" -> new Action.Repeat(takeField("count"), takeField("cores"));
       case "await-recovery" ->
           new Action.AwaitRecovery(takeField("node"), takeField("timeout_millis"));
       case "kill" -> new Action.Kill(takeField("node"));

@@ -2,6 +2,7 @@ package isofarm.history.step;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * Moves a schedule to a key range of its own, so that it finds no keys on a used instance. Key
@@ -19,6 +20,22 @@ public record KeyPrefix(String text) {
     return new KeyPrefix("__" + Integer.toString(resetCount, Character.MAX_RADIX) + "_");
   }
 
+  /** Returns the prefix of repetition {@code index} of a {@link RaceBlock}; the first has none. */
+  public static KeyPrefix forRepetition(int index) {
+    return index == 0 ? NONE : new KeyPrefix("_" + index + "_");
+  }
+
+  /** Returns {@code step} with this prefix in its request and reply, and without its SQL text. */
+  Step addToStep(Step step) {
+    Reply reply = mapKeys(step.reply(), key -> text + key);
+    return new Step(
+        step.session(), addToAction(step.action()), reply, step.delay(), step.raced(), null);
+  }
+
+  public Action addToAction(Action action) {
+    return action instanceof Request request ? addToRequest(request) : action;
+  }
+
   public Request addToRequest(Request request) {
     if (text.isEmpty() || !request.verb().isOperation()) {
       return request;
@@ -29,14 +46,16 @@ public record KeyPrefix(String text) {
 
   /** A scanned key without the prefix is outside the scanned range, and is left as it is. */
   public Reply removeFromReply(Reply reply) {
+    return mapKeys(reply, key -> key.startsWith(text) ? key.substring(text.length()) : key);
+  }
+
+  private Reply mapKeys(Reply reply, UnaryOperator<String> mapping) {
     if (text.isEmpty() || !(reply instanceof Reply.Rows rows)) {
       return reply;
     }
     List<String> keysAndValues = new ArrayList<>(rows.keysAndValues());
     for (int index = 0; index < keysAndValues.size(); index += 2) {
-      if (keysAndValues.get(index).startsWith(text)) {
-        keysAndValues.set(index, keysAndValues.get(index).substring(text.length()));
-      }
+      keysAndValues.set(index, mapping.apply(keysAndValues.get(index)));
     }
     return new Reply.Rows(keysAndValues);
   }

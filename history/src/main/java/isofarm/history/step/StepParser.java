@@ -21,7 +21,15 @@ public final class StepParser {
           "session", "request", "form", "model", "blocked", "delay", "raced", "reply", "sql",
           "action");
   private static final Set<String> ACTION_FIELDS =
-      Set.of("node", "millis", "timeout_millis", "from", "to", "after_message_count");
+      Set.of(
+          "node",
+          "millis",
+          "timeout_millis",
+          "from",
+          "to",
+          "after_message_count",
+          "count",
+          "cores");
   private static final int ABSENT = -1;
 
   /** Marks a step that is {@code blocked} and gives no {@code delay}. */

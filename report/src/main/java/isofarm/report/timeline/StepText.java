@@ -27,6 +27,8 @@ public final class StepText {
       return formatRequest(request);
     } else if (action instanceof Action.Sleep sleep) {
       return "sleep " + sleep.millis() + " ms";
+    } else if (action instanceof Action.Clear) {
+      return "empty the store";
     } else if (action instanceof Action.Connect connect) {
       return "connect to node " + connect.node();
     } else if (action instanceof Action.AwaitRecovery await) {

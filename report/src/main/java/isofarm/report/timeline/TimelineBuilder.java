@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -161,6 +162,15 @@ final class TimelineBuilder {
     Step step = steps.get(stepIndex);
     if (step.action() instanceof Action.Connect) {
       return; // The column name shows the node.
+    } else if (step.action() instanceof Action.Repeat repeat) {
+      closeFold();
+      rows.add(
+          new Timeline.Fold(
+              String.format(
+                  Locale.ROOT,
+                  "these steps run %,d times on new keys; this repetition failed",
+                  repeat.count())));
+      return;
     } else if (!step.isRequest()) {
       addEvent(Kind.STATEMENT, stepIndex, "");
       return;

@@ -2,6 +2,7 @@ package isofarm.search.dispatch;
 
 import isofarm.execution.Release;
 import isofarm.execution.StatementSource;
+import isofarm.history.run.RaceMode;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
@@ -27,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Dispatcher implements StatementSource {
   private static final int BACKGROUND_LIMIT = 3;
-  private static final int RACE_PERCENT = 40;
 
   /** With fewer idle sessions, a parked stage continues instead of a new one starting. */
   private static final int MINIMUM_IDLE_SESSIONS = 4;
@@ -62,7 +62,6 @@ public final class Dispatcher implements StatementSource {
   private boolean isProbingLimit;
   private int stepCount;
   private int operationCount;
-  private int racedCount;
   private int blockedCount;
   private int outstandingCount;
   private int lastUnblockedStep;
@@ -84,7 +83,7 @@ public final class Dispatcher implements StatementSource {
 
   @Override
   public @Nullable Release chooseRelease() {
-    if (racedCount == 0 && lastReleased != null && lastReleased.isOutstanding()) {
+    if (lastReleased != null && lastReleased.isOutstanding()) {
       blockedCount++;
       drawBlockedDisconnect(lastReleased);
     }
@@ -96,7 +95,7 @@ public final class Dispatcher implements StatementSource {
     }
     if (!pendingActions.isEmpty()) {
       stepCount++;
-      racedCount = 0;
+
       lastReleased = null;
       return pendingActions.remove();
     }
@@ -116,12 +115,16 @@ public final class Dispatcher implements StatementSource {
     outstandingCount++;
     stepCount++;
     operationCount += request.verb().isOperation() ? 1 : 0;
-    boolean isRaced = drawRace();
+
     // Whether such a commit takes effect depends on timing, so only a racing run has one.
-    if (isRaced && request.verb() == Verb.COMMIT && drawDisconnect(task, Verb.COMMIT)) {
+    if (limits.races() != RaceMode.NONE
+        && request.verb() == Verb.COMMIT
+        && drawDisconnect(task, Verb.COMMIT)) {
       pendingActions.add(new Release(session.number, new Action.Disconnect()));
+      lastReleased = null;
+      return new Release(session.number, request, true);
     }
-    return new Release(session.number, request, isRaced);
+    return new Release(session.number, request, limits.races() == RaceMode.STATEMENTS);
   }
 
   @Override
@@ -373,19 +376,6 @@ public final class Dispatcher implements StatementSource {
     return pendingCount == 0
         ? Integer.MAX_VALUE
         : lifetimeLimit.getLimit() - oldestAge - pendingCount;
-  }
-
-  /** Returns whether the next statement is released together with the one just chosen. */
-  private boolean drawRace() {
-    if (limits.raceWidth() == DispatchLimits.UNSCHEDULED) {
-      return true;
-    }
-    boolean isRaced =
-        racedCount + 1 < limits.raceWidth()
-            && (racedCount > 0 || random.drawChance(RACE_PERCENT))
-            && selectTask() != null;
-    racedCount = isRaced ? racedCount + 1 : 0;
-    return isRaced;
   }
 
   private void recordOutcome(RunningProgram task, Verb verb, Reply reply) {

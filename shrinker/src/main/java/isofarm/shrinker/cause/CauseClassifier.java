@@ -9,6 +9,7 @@ import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
+import isofarm.history.step.RaceBlock;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
@@ -52,6 +53,10 @@ public final class CauseClassifier {
       return FaultCause.describeCause(reduced);
     }
     Failure failure = reduced.failure();
+    Optional<RaceBlock> block = RaceBlock.fromSchedule(reduced.steps());
+    if (block.isPresent()) {
+      return RaceCause.formatCause(block.get(), failure);
+    }
     Trace trace = recordWithoutRandomAborts(reduced, replayer);
     if (failure instanceof TargetFailure.Crash && failsUnderPlainLoad(failure, replayer)) {
       return CauseFormatter.formatCause(failure, List.of());

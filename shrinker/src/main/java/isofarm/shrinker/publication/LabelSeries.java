@@ -101,7 +101,10 @@ public final class LabelSeries {
     if (hit.isEmpty()) {
       return;
     }
-    plainHitCount += hit.get().schedule().countSteps() == replay.steps().size() ? 1 : 0;
+    plainHitCount +=
+        hit.get().isRepeated() || hit.get().schedule().countSteps() == replay.steps().size()
+            ? 1
+            : 0;
     int traceCount =
         hitCountsByTrace.merge(Traces.hashTrace(hit.get().schedule().getSteps()), 1, Integer::sum);
     if (traceCount > typicalCount) {

@@ -5,6 +5,7 @@ import isofarm.history.run.ReplayMode;
 import isofarm.shrinker.LabeledSchedule;
 import isofarm.shrinker.MinimalCase;
 import isofarm.shrinker.ShrinkProgress;
+import isofarm.shrinker.race.RepeatCountSearch;
 import isofarm.shrinker.reduction.DeltaDebugger;
 import isofarm.shrinker.reduction.FaultReducer;
 import isofarm.shrinker.reduction.Reduction;
@@ -94,6 +95,9 @@ public final class Publisher {
       // Only a fresh instance can have recorded a fault.
       return Optional.of(new FaultReducer(context, start, unused -> {}).simplifyRecording());
     }
+    if (start.isRepeated()) {
+      return RepeatCountSearch.sizeForCase(context, start);
+    }
     if (isReuseTrusted) {
       Optional<Recording> candidate =
           new CandidateSearch(context, causes, ReplayMode.ACCELERATED).findCandidate(start);
@@ -115,6 +119,9 @@ public final class Publisher {
   private LabelSeries labelAndStabilize(Recording recording) throws InterruptedException {
     progress.saveCheckpoint(recording);
     LabelSeries series = labelRecording(recording);
+    if (recording.isRepeated()) {
+      return series.isPassed() ? series : labelRecording(RepeatCountSearch.extendBlock(recording));
+    }
     if (series.isPassed()
         || series.getUndisturbedRate() > HIGHEST_STABILIZED_RATE
         || isStabilizationTried) {

@@ -3,6 +3,7 @@ package isofarm.shrinker.retest;
 import static isofarm.shrinker.retest.SerialRun.isSettled;
 
 import isofarm.config.ConsistencyModel;
+import isofarm.execution.replay.Repetitions;
 import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Counterexample;
@@ -216,11 +217,15 @@ public final class ReplaySeries {
       reproduction = reproduction == null ? match.get().toCounterexample() : reproduction;
       return Outcome.REPRODUCED;
     }
-    List<Step> steps = schedule.mapReplay(replay).getSteps();
-    List<Failure> failures = Failures.listFailures(replay.withSteps(steps), model);
-    failures.forEach(
-        each -> otherFailures.putIfAbsent(each.signature(), new Counterexample(steps, each)));
-    return failures.isEmpty() ? Outcome.ABSENT : Outcome.DIVERGED;
+    Outcome outcome = Outcome.ABSENT;
+    for (Repetitions.Trace trace : replay.listTraces()) {
+      List<Step> steps = schedule.mapReplay(trace.replay()).getSteps();
+      for (Failure failure : Failures.listFailures(trace.replay().withSteps(steps), model)) {
+        otherFailures.putIfAbsent(failure.signature(), new Counterexample(steps, failure));
+        outcome = Outcome.DIVERGED;
+      }
+    }
+    return outcome;
   }
 
   /** Returns whether each decisive step succeeded or was aborted. */

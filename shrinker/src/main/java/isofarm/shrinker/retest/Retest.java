@@ -130,8 +130,10 @@ public final class Retest {
     Optional<Recording> failing = Optional.empty();
     // The context switches of an unreduced history mostly have nothing to do with its failure.
     boolean isReduced = stored.schedule().isShort() || storedCase.minimality() != null;
+    // The repetitions of a race block already vary its timing.
     for (Schedule neighbor :
-        Reordering.listNeighbors(stored.schedule(), isReduced ? MAXIMUM_NEIGHBOR_COUNT : 0)) {
+        Reordering.listNeighbors(
+            stored.schedule(), isReduced && !stored.isRepeated() ? MAXIMUM_NEIGHBOR_COUNT : 0)) {
       // A long case needs accumulated state, which a reset may not clear.
       if (failing.isEmpty()
           && (!neighbor.isShort()

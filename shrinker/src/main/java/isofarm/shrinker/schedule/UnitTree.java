@@ -106,12 +106,17 @@ public final class UnitTree {
     Map<String, Unit> latestBySubject = new HashMap<>();
     for (int index = 0; index < schedule.countSteps(); index++) {
       Step step = schedule.getStep(index);
-      if (transactions.findTransactionOfStep(index) != null || Schedule.isSetUp(step)) {
+      if (transactions.findTransactionOfStep(index) != null
+          || Schedule.isSetUp(step)
+          || step.action() instanceof Action.Repeat) {
         continue;
       }
       Unit unit = continuesUnit(step) ? latestBySubject.get(formatSubject(step)) : null;
       if (unit == null) {
-        boolean isBackground = step.isRequest() || step.action() instanceof Action.Sleep;
+        boolean isBackground =
+            step.isRequest()
+                || step.action() instanceof Action.Sleep
+                || step.action() instanceof Action.Clear;
         unit =
             new Unit(
                 isBackground ? Unit.Kind.BACKGROUND : Unit.Kind.FAULT,

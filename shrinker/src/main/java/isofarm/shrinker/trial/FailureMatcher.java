@@ -49,6 +49,12 @@ public record FailureMatcher(ConsistencyModel model, Recording reference, Criter
 
   /** Returns the recording of {@code replay}, a replay of {@code schedule}, if it matches. */
   public Optional<Recording> matchReplay(Schedule schedule, Replay replay) {
+    return replay.listTraces().stream()
+        .flatMap(trace -> matchTrace(schedule, trace.replay()).stream())
+        .findFirst();
+  }
+
+  private Optional<Recording> matchTrace(Schedule schedule, Replay replay) {
     Schedule recorded = schedule.mapReplay(replay);
     List<Failure> failures = Failures.listFailures(replay.withSteps(recorded.getSteps()), model);
     Optional<Recording> match = chooseMatch(recorded, failures);

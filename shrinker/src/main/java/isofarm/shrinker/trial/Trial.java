@@ -78,7 +78,9 @@ public final class Trial {
   }
 
   private void countMiss(Replay replay) {
-    Map<Integer, String> errors = collectNewErrors(replay);
+    // A race block's usual trace has the abort that its failure lacks.
+    Map<Integer, String> errors =
+        replay.repetitions() == null ? collectNewErrors(replay) : Map.of();
     if ((errors.isEmpty() && replay.isComplete())
         || (usualErrors != null && usualErrors.contains(errors))) {
       undisturbedMissCount++;

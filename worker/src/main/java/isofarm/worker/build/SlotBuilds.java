@@ -1,5 +1,6 @@
 package isofarm.worker.build;
 
+import isofarm.worker.load.SlotCores;
 import isofarm.worker.load.StartConcurrency;
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -11,9 +12,11 @@ public final class SlotBuilds implements AutoCloseable {
 
   private final Builds builds;
   private final StartConcurrency startConcurrency;
+  private final SlotCores cores;
   private final Map<String, SlotInstances> leastRecentFirst = new LinkedHashMap<>(4, 1, true);
 
-  public SlotBuilds(Builds builds, StartConcurrency startConcurrency) {
+  public SlotBuilds(Builds builds, StartConcurrency startConcurrency, SlotCores cores) {
+    this.cores = cores;
     this.builds = builds;
     this.startConcurrency = startConcurrency;
   }
@@ -24,7 +27,7 @@ public final class SlotBuilds implements AutoCloseable {
       if (leastRecentFirst.size() == OPEN_BUILD_LIMIT) {
         closeLeastRecent();
       }
-      instances = new SlotInstances(builds.acquireBuild(campaignId), startConcurrency);
+      instances = new SlotInstances(builds.acquireBuild(campaignId), startConcurrency, cores);
       leastRecentFirst.put(campaignId, instances);
     }
     return instances;

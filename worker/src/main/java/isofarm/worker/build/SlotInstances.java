@@ -5,11 +5,14 @@ import static java.util.Objects.requireNonNull;
 import isofarm.config.Campaign;
 import isofarm.execution.replay.LocalReplayer;
 import isofarm.execution.replay.Replay;
+import isofarm.history.run.RaceMode;
 import isofarm.history.run.ReplayMode;
+import isofarm.history.step.RaceBlock;
 import isofarm.history.step.Step;
 import isofarm.target.Instance;
 import isofarm.target.InstancePool;
 import isofarm.target.TargetInfo;
+import isofarm.worker.load.SlotCores;
 import isofarm.worker.load.StartConcurrency;
 import java.time.Duration;
 import java.util.List;
@@ -26,10 +29,15 @@ public final class SlotInstances implements AutoCloseable {
 
   private final Build build;
   private final StartConcurrency startConcurrency;
-  private final InstancePool pool;
-  private final LocalReplayer replayer;
+  private final SlotCores cores;
+  private InstancePool pool;
+  private LocalReplayer replayer;
 
-  SlotInstances(Build build, StartConcurrency startConcurrency) {
+  /** The cores of the threads and instances of {@code pool}; empty before its first use. */
+  private List<Integer> poolCores = List.of();
+
+  SlotInstances(Build build, StartConcurrency startConcurrency, SlotCores cores) {
+    this.cores = cores;
     this.build = build;
     this.startConcurrency = startConcurrency;
     pool = new InstancePool(build.getTarget(), 0);
@@ -49,7 +57,8 @@ public final class SlotInstances implements AutoCloseable {
   }
 
   /** Returns a fresh instance, which the caller passes to {@link #returnInstance}. */
-  public Instance acquireInstanceForRun() throws InterruptedException {
+  public Instance acquireInstanceForRun(RaceMode races) throws InterruptedException {
+    useCores(races.countCores(getCampaign().target()));
     startConcurrency.startBatch(MAX_BATCH_FOR_RUNS, pool::prepareFreshInstances);
     build.checkSetup(pool);
     return pool.acquireFreshInstance();
@@ -67,6 +76,7 @@ public final class SlotInstances implements AutoCloseable {
   /** Starts an instance only if the worker has had none of this build. */
   public TargetInfo fetchTargetInfo() throws InterruptedException {
     if (build.getInfo() == null) {
+      useCores(1);
       returnInstance(pool.acquireResetInstance(), true);
     }
     return requireNonNull(build.getInfo());
@@ -74,10 +84,21 @@ public final class SlotInstances implements AutoCloseable {
 
   /** Replays on the calling thread. */
   public Replay replaySchedule(List<Step> schedule, ReplayMode mode) throws InterruptedException {
+    useCores(RaceBlock.fromSchedule(schedule).map(RaceBlock::coreCount).orElse(1));
     if (LocalReplayer.needsFreshInstance(schedule, mode)) {
       startConcurrency.startBatch(MAX_BATCH_FOR_REPLAYS, pool::prepareFreshInstances);
     }
     return replayer.runReplay(schedule, mode);
+  }
+
+  private void useCores(int coreCount) throws InterruptedException {
+    List<Integer> pinned = cores.pinThread(getCampaign().target(), coreCount);
+    if (!poolCores.isEmpty() && !poolCores.equals(pinned)) {
+      close();
+      pool = new InstancePool(build.getTarget(), 0);
+      replayer = new LocalReplayer(pool, 1);
+    }
+    poolCores = pinned;
   }
 
   @Override

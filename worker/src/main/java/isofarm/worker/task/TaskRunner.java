@@ -65,14 +65,15 @@ public record TaskRunner(
       throws IOException, InterruptedException {
     SlotInstances instances = builds.getInstances(task.campaignId());
     Campaign campaign = instances.getCampaign();
-    Instance instance = instances.acquireInstanceForRun();
+    Instance instance = instances.acquireInstanceForRun(task.parameters().races());
     boolean isReusable = false;
     try {
       FuzzRun run = new FuzzRun(this, task, held, campaign, instance);
       RunResult result =
           SeedRunner.runSeed(
               instance, instances.getStartTime(), campaign, task.seed(), task.parameters(), run);
-      isReusable = result.failure() == null;
+      // A race run has lowered the priority of its instance.
+      isReusable = result.failure() == null && !task.parameters().races().racesStatements();
       return run.createResult(result);
     } finally {
       instances.returnInstance(instance, isReusable);

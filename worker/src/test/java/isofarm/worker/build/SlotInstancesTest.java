@@ -17,6 +17,7 @@ import isofarm.standin.server.Database;
 import isofarm.target.Driver;
 import isofarm.target.Instance;
 import isofarm.target.Target;
+import isofarm.worker.load.SlotCores;
 import isofarm.worker.load.StartConcurrency;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -65,7 +66,8 @@ class SlotInstancesTest {
             new Target(campaign.target(), this::startInstance, () -> {}));
 
     try (SlotInstances instances =
-        new SlotInstances(build, new StartConcurrency(() -> 0, () -> 1))) {
+        new SlotInstances(
+            build, new StartConcurrency(() -> 0, () -> 1), SlotCores.createUnpinned())) {
       for (int index = 0; index < 10; index++) {
         instances.replaySchedule(SCHEDULE, ReplayMode.FRESH);
       }

@@ -63,7 +63,26 @@ public enum InjectedBug {
   /** The process exits on a deadlock of four or more transactions. */
   LOCKING_LONG_CYCLE_CRASH,
   /** A third write of one key in a transaction returns an error. */
-  LOCKING_UNDO_CHAIN_ERROR;
+  LOCKING_UNDO_CHAIN_ERROR,
+
+  /** A commit validates before it takes the commit lock. */
+  THREADED_UNLOCKED_VALIDATION,
+  /** A commit publishes its timestamp before it installs its versions. */
+  THREADED_EARLY_TIMESTAMP,
+  /** BEGIN reads its timestamp before it takes the lock that garbage collection takes. */
+  THREADED_UNREGISTERED_SNAPSHOT,
+  /** A flush does not take the commit lock, and drops what a commit adds during its copy. */
+  THREADED_UNLOCKED_FLUSH,
+  /** A flush replaces the memtable before it has copied the rows. */
+  THREADED_EARLY_MEMTABLE_SWITCH,
+  /** A read fills the row cache without a lock, and so after a commit's invalidation. */
+  THREADED_UNLOCKED_CACHE_FILL,
+  /** All sessions encode written values in one buffer. */
+  THREADED_SHARED_BUFFER,
+  /** The first writers to an empty store can each create the table. */
+  THREADED_DOUBLE_TABLE_CREATION,
+  /** A scan iterates over the key index without its lock, and can return an error. */
+  THREADED_UNLOCKED_SCAN;
 
   public String getName() {
     return name().toLowerCase(Locale.ROOT).replace('_', '-');

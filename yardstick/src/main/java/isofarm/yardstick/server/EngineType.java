@@ -7,6 +7,7 @@ public enum EngineType {
   LSM("engine.LsmEngine", "serializable"),
   SHARDED("engine.ShardedEngine", "snapshot-isolation"),
   LOCKING("engine.LockingEngine", "serializable"),
+  THREADED("engine.ThreadedEngine", "serializable"),
   H2("embedded.H2Engine", "snapshot-isolation"),
   JE("embedded.JeEngine", "serializable"),
   DUCKDB("embedded.DuckDbEngine", "snapshot-isolation");

@@ -1,0 +1,254 @@
+package isofarm.execution;
+
+import isofarm.history.step.Request;
+import isofarm.history.step.Verb;
+import isofarm.target.CpuAffinity;
+import isofarm.target.Instance;
+import isofarm.target.thread.SuspendedThread;
+import isofarm.target.thread.ThreadActivity;
+import isofarm.target.thread.ThreadPriorities;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Times the statements of the race of a {@link isofarm.history.step.RaceBlock}, differently in each
+ * repetition. It waits for a random part of the outer statement's latency, suspends the thread that
+ * executes it, and lets the inner statements complete. Every instruction of the outer statement is
+ * thereby a pause point, also on one core (journal/races.md).
+ *
+ * <p>While a thread is suspended, nothing may wait for the target without a short timeout, because
+ * that thread can hold any mutex.
+ */
+public final class RaceTimer {
+  /** In this many first repetitions of a block, the outer statement runs alone. */
+  public static final int INITIAL_MEASUREMENT_COUNT = 2;
+
+  private static final int LATENCY_MEASUREMENT_PERIOD = 12;
+
+  /** Reading the activity of all threads takes as long as several repetitions. */
+  private static final int THREAD_MEASUREMENT_PERIOD = 200;
+
+  /** A statement that takes this many times its usual latency counts as blocked. */
+  private static final int TIMEOUT_FACTOR = 8;
+
+  private static final long DEFAULT_LATENCY_NANOS = 500_000;
+
+  /** One race in this many has no suspension, which reaches what needs two running threads. */
+  private static final int PARALLEL_PERIOD = Integer.getInteger("pp", 4);
+
+  /** One offset in this many is uniform. The others are near one that was useful. */
+  private static final int UNIFORM_OFFSET_PERIOD = Integer.getInteger("up", 3);
+
+  private static final double OFFSET_DEVIATION = 0.1;
+
+  private final Instance instance;
+  private final Sessions sessions;
+  private final boolean hasSeveralCores = CpuAffinity.listThreadCores().size() > 1;
+  private final Map<Verb, RecentSamples<Long>> latenciesByVerb = new EnumMap<>(Verb.class);
+  private final Map<Executable, RecentSamples<List<Integer>>> activeThreads = new HashMap<>();
+
+  /**
+   * The offsets that found a thread in user code, where a short statement spends a tenth of its
+   * latency.
+   */
+  private final Map<Verb, RecentSamples<Long>> usefulOffsetsByVerb = new EnumMap<>(Verb.class);
+
+  private final ThreadPriorities priorities = new ThreadPriorities();
+  private RecentSamples<Long> outerLatencies = new RecentSamples<>();
+
+  private @Nullable Session outer;
+  private @Nullable ThreadActivity activity;
+  private @Nullable SuspendedThread suspended;
+  private int raceCount;
+  private int refusalCount;
+
+  private int overlapCount;
+
+  /** Statements that the same threads execute: those of one session, or one maintenance task. */
+  private record Executable(int session, String task) {}
+
+  RaceTimer(Instance instance, Sessions sessions) {
+    this.instance = instance;
+    this.sessions = sessions;
+  }
+
+  /** Forgets the latency of the outer statement, because later races have another. */
+  public void startBlock() {
+    outerLatencies = new RecentSamples<>();
+  }
+
+  public RaceCounts getCounts() {
+    return new RaceCounts(raceCount, refusalCount, overlapCount);
+  }
+
+  /** Must precede the sending of each request. */
+  void prepareRelease(Release release) {
+    if (outer == null
+        && release.raced()
+        && isMeasurementDue(
+            getActiveThreads(release.session(), release.request()), THREAD_MEASUREMENT_PERIOD)) {
+      // The thread of the previous statement may not have returned to its wait yet.
+      LockSupport.parkNanos(getLatencyNanos(Verb.BEGIN));
+      activity = new ThreadActivity(instance.listProcessIds());
+    }
+  }
+
+  private static boolean isMeasurementDue(RecentSamples<?> samples, int period) {
+    return samples.countSamples() < INITIAL_MEASUREMENT_COUNT
+        || ThreadLocalRandom.current().nextInt(period) == 0;
+  }
+
+  private RecentSamples<List<Integer>> getActiveThreads(int session, Request request) {
+    return activeThreads.computeIfAbsent(
+        new Executable(session, request.verb() == Verb.MAINTAIN ? request.first() : ""),
+        unused -> new RecentSamples<>());
+  }
+
+  /** Returns when the step after the request that {@code released} has just sent is due. */
+  void awaitNextRelease(Session released) throws InterruptedException {
+    if (outer != null) {
+      awaitInnerStatements(outer, released);
+    } else if (released.isRaced) {
+      outer = released;
+      if (activity != null || isMeasurementDue(outerLatencies, LATENCY_MEASUREMENT_PERIOD)) {
+        measureStatement(released);
+      } else {
+        startRace(released);
+      }
+    }
+  }
+
+  private void measureStatement(Session released) throws InterruptedException {
+    long timeoutNanos = TIMEOUT_FACTOR * getLatencyNanos(released.request.verb());
+    while (released.isOutstanding && sessions.pollReplies(timeoutNanos)) {
+      // The reply was that of a statement that this one woke.
+    }
+    outerLatencies.addSample(
+        released.isOutstanding
+            ? getLatencyNanos(released.request.verb())
+            : System.nanoTime() - released.releaseNanos);
+    if (activity != null) {
+      getActiveThreads(released.number, released.request).addSample(activity.listActiveThreads());
+      activity = null;
+    }
+  }
+
+  private void startRace(Session released) {
+    raceCount++;
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    long latencyNanos = Math.min(outerLatencies.drawSample(), outerLatencies.drawSample());
+    long offsetNanos = random.nextLong(latencyNanos + 1);
+    if (hasSeveralCores && random.nextInt(PARALLEL_PERIOD) == 0) {
+      // Both statements need about the same time to reach the engine, so small offsets matter most.
+      spinFor((long) (offsetNanos * random.nextDouble() * random.nextDouble()));
+      return;
+    }
+    List<Integer> threadIds = listLikelyThreads(released);
+    if (threadIds.isEmpty()) {
+      LockSupport.parkNanos(offsetNanos);
+      return;
+    }
+    int threadId = threadIds.get(random.nextInt(threadIds.size()));
+    priorities.lowerPriority(threadId);
+    RecentSamples<Long> usefulOffsets =
+        usefulOffsetsByVerb.computeIfAbsent(
+            released.request.verb(), unused -> new RecentSamples<>());
+    if (usefulOffsets.countSamples() > 0 && random.nextInt(UNIFORM_OFFSET_PERIOD) > 0) {
+      offsetNanos = (long) (usefulOffsets.drawSample() * random.nextGaussian(1, OFFSET_DEVIATION));
+    }
+    LockSupport.parkNanos(offsetNanos);
+    suspended = SuspendedThread.suspendThread(threadId);
+    refusalCount += suspended == null ? 1 : 0;
+    if (suspended != null && suspended.isInUserCode() && offsetNanos < 2 * latencyNanos) {
+      usefulOffsets.addSample(offsetNanos);
+    }
+  }
+
+  /** A background thread is seldom active in two measurements. A pool may have no such thread. */
+  private List<Integer> listLikelyThreads(Session released) {
+    RecentSamples<List<Integer>> samples = getActiveThreads(released.number, released.request);
+    List<Integer> first = samples.drawSample();
+    List<Integer> common = new ArrayList<>(first);
+    common.retainAll(samples.drawSample());
+    common.retainAll(samples.drawSample());
+    return common.isEmpty() ? first : common;
+  }
+
+  private static void spinFor(long nanos) {
+    long startNanos = System.nanoTime();
+    while (System.nanoTime() - startNanos < nanos) {
+      Thread.onSpinWait();
+    }
+  }
+
+  private void awaitInnerStatements(Session outerSession, Session released)
+      throws InterruptedException {
+    awaitReply(released);
+    overlapCount +=
+        suspended != null && outerSession.isOutstanding && !released.isOutstanding ? 1 : 0;
+    // A lost connection is followed by a health check and a new connection.
+    if (!released.isRaced
+        || sessions.getAnswered().stream().anyMatch(session -> session.state.isClosed())) {
+      endRace();
+    }
+  }
+
+  /** Resumes the outer statement, if a race is in progress, and gives it time to complete. */
+  void endRace() throws InterruptedException {
+    Session resumed = outer;
+    resumeThread();
+    if (resumed != null) {
+      awaitReply(resumed);
+    }
+  }
+
+  void resumeThread() {
+    outer = null;
+    if (suspended != null) {
+      suspended.resumeThread();
+      suspended = null;
+    }
+  }
+
+  boolean hasSuspendedThread() {
+    return suspended != null;
+  }
+
+  private void awaitReply(Session session) throws InterruptedException {
+    long latencyNanos = getLatencyNanos(session.request.verb());
+    long resolutionNanos = instance.getDriver().getPollResolution().toNanos();
+    long remainingNanos = TIMEOUT_FACTOR * latencyNanos;
+    long deadlineNanos = System.nanoTime() + remainingNanos;
+    while (session.isOutstanding && remainingNanos > 0) {
+      if (remainingNanos >= resolutionNanos) {
+        sessions.pollReplies(remainingNanos);
+      } else if (!sessions.pollReplies(0)) {
+        LockSupport.parkNanos(latencyNanos);
+        sessions.pollReplies(0);
+      }
+      remainingNanos = deadlineNanos - System.nanoTime();
+    }
+  }
+
+  /** Records that the target is quiescent after a request of {@code released} that did not race. */
+  void recordQuiescence(Session released) {
+    latenciesByVerb
+        .computeIfAbsent(released.request.verb(), unused -> new RecentSamples<>())
+        .addSample(System.nanoTime() - released.releaseNanos);
+  }
+
+  /** A verb that has only ever raced is assumed to take a few times as long as BEGIN. */
+  private long getLatencyNanos(Verb verb) {
+    return Optional.ofNullable(latenciesByVerb.get(verb))
+        .flatMap(RecentSamples::findMedian)
+        .orElseGet(
+            () -> verb == Verb.BEGIN ? DEFAULT_LATENCY_NANOS : 3 * getLatencyNanos(Verb.BEGIN));
+  }
+}

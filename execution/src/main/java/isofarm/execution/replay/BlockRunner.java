@@ -1,0 +1,127 @@
+package isofarm.execution.replay;
+
+import isofarm.execution.Executor;
+import isofarm.execution.RaceCounts;
+import isofarm.execution.RaceTimer;
+import isofarm.execution.StatementSource;
+import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.RaceBlock;
+import isofarm.history.step.Step;
+import isofarm.target.Instance;
+import isofarm.target.thread.PreciseSleep;
+import isofarm.target.thread.SharedCore;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Runs repetitions of {@link RaceBlock}s on one instance. Only its creating thread may use it. */
+public final class BlockRunner implements AutoCloseable {
+  /** Bounds the size of a result. Failures are rare, so the most frequent traces are dropped. */
+  private static final int MAXIMUM_TRACE_COUNT = 200;
+
+  private final RepetitionSource source;
+  private final PreciseSleep preciseSleep = new PreciseSleep();
+  private final Executor executor;
+  private final RaceTimer timer;
+  private List<Step> previousSteps = List.of();
+  private int latestStartIndex;
+
+  /** {@code observedSource} is {@code source}, or a wrapper that changes no release or reply. */
+  public BlockRunner(Instance instance, RepetitionSource source, StatementSource observedSource) {
+    this.source = source;
+    executor = new Executor(instance, observedSource);
+    timer = executor.enableRaceTimer();
+  }
+
+  /** Runs all repetitions of {@code block}, or those up to a crash or hang. */
+  static Replay replayBlock(Instance instance, RaceBlock block, ReplayObserver observer)
+      throws InterruptedException {
+    Map<Long, Repetitions.Trace> traces = new LinkedHashMap<>();
+    RepetitionSource source = new RepetitionSource();
+    try (SharedCore unused = block.coreCount() == 1 ? new SharedCore(instance) : null;
+        BlockRunner runner = new BlockRunner(instance, source, source)) {
+      Executor executor = runner.executor;
+      int index = 0;
+      do {
+        Replay replay =
+            runner.runRepetition(block.steps(), index == 0 ? observer : ReplayObserver.NONE);
+        traces.merge(
+            Traces.hashTrace(replay.steps()) + replay.failures().hashCode(),
+            new Repetitions.Trace(replay, 1),
+            (first, second) -> new Repetitions.Trace(first.replay(), first.count() + 1));
+      } while (++index < block.count() && !executor.hasTerminalFailure());
+      List<Repetitions.Trace> rarestFirst =
+          traces.values().stream()
+              .sorted(Comparator.comparingInt(Repetitions.Trace::count))
+              .limit(MAXIMUM_TRACE_COUNT)
+              .map(
+                  each ->
+                      new Repetitions.Trace(appendRepeatStep(each.replay(), block), each.count()))
+              .toList();
+      Replay typical = rarestFirst.get(rarestFirst.size() - 1).replay();
+      return new Replay(
+          typical.steps(),
+          typical.sourceIndexes(),
+          -1,
+          executor.listFailures(),
+          !executor.hasTerminalFailure(),
+          instance.readLog(),
+          new Repetitions(index, rarestFirst, runner.getRaceCounts()));
+    }
+  }
+
+  private static Replay appendRepeatStep(Replay replay, RaceBlock block) {
+    int[] sourceIndexes = Arrays.copyOf(replay.sourceIndexes(), replay.steps().size() + 1);
+    sourceIndexes[replay.steps().size()] = block.steps().size();
+    List<Step> steps = block.withSteps(replay.steps()).toSchedule();
+    return new Replay(steps, sourceIndexes, -1, replay.failures(), replay.isComplete(), "");
+  }
+
+  /**
+   * Runs {@code steps} once on new keys. The result has no log, no divergent step, and only the
+   * error replies that no earlier repetition had.
+   */
+  public Replay runRepetition(List<Step> steps, ReplayObserver observer)
+      throws InterruptedException {
+    if (!steps.equals(previousSteps)) {
+      timer.startBlock();
+      previousSteps = steps;
+    }
+    latestStartIndex = executor.getStepCount();
+    int earlierFailureCount = executor.listFailures().size();
+    // A connection cannot be opened while a thread is suspended.
+    executor.openSessions(source.startRepetition(steps, observer));
+    executor.executeAllSteps();
+    List<Step> recorded =
+        source.restoreSteps(executor.getSteps().subList(latestStartIndex, executor.getStepCount()));
+    List<TargetFailure> failures = executor.listFailures();
+    return new Replay(
+        recorded,
+        Arrays.copyOf(source.buildSourceIndexes(), recorded.size()),
+        -1,
+        failures.subList(earlierFailureCount, failures.size()),
+        !executor.hasTerminalFailure(),
+        "");
+  }
+
+  /** Returns the executor, which holds the history of all repetitions. */
+  public Executor getExecutor() {
+    return executor;
+  }
+
+  /** Returns the index, in that history, of the first step of the latest repetition. */
+  public int getLatestStartIndex() {
+    return latestStartIndex;
+  }
+
+  public RaceCounts getRaceCounts() {
+    return timer.getCounts();
+  }
+
+  @Override
+  public void close() {
+    preciseSleep.close();
+  }
+}

@@ -1,0 +1,35 @@
+package isofarm.history.run;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import isofarm.base.EnumNames;
+import isofarm.config.TargetSpec;
+
+/** What races in a run. Only with {@link #NONE} does the seed fix the schedule. */
+public enum RaceMode {
+  NONE,
+  /** An otherwise ordinary run in which some clients disconnect before the reply to COMMIT. */
+  DISCONNECTS,
+  /** A run of {@link isofarm.history.step.RaceBlock}s. */
+  STATEMENTS,
+  /** The same on several cores, for races that need threads that run at once. */
+  MULTICORE;
+
+  private static final int MULTICORE_CORE_COUNT = 2;
+
+  public boolean racesStatements() {
+    return this == STATEMENTS || this == MULTICORE;
+  }
+
+  /** Returns the number of cores that a run in this mode occupies. */
+  public int countCores(TargetSpec target) {
+    return this == MULTICORE && target.cores() == null
+        ? MULTICORE_CORE_COUNT
+        : target.getCoreCount();
+  }
+
+  @JsonValue
+  @Override
+  public String toString() {
+    return EnumNames.formatName(this);
+  }
+}

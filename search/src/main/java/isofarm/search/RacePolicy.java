@@ -1,0 +1,66 @@
+package isofarm.search;
+
+import isofarm.config.Campaign;
+import isofarm.config.SearchSettings;
+import isofarm.history.run.RaceMode;
+import isofarm.history.run.RunFeedback;
+import isofarm.search.strategy.StrategyName;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses which runs of a campaign race. */
+final class RacePolicy {
+  /** The default of {@code race_share} (journal/races.md). */
+  private static final double DEFAULT_SHARE = 0.1;
+
+  /** One thread can still interleave statements, in an event loop. Such runs also end early. */
+  private static final double SERIAL_TARGET_SHARE = 0.01;
+
+  /** Such runs cost nothing but their determinism. */
+  private static final double DISCONNECT_SHARE = 0.05;
+
+  /** One core finds most races several times faster, so only one race run in this many has more. */
+  private static final int MULTICORE_PERIOD = 4;
+
+  private final @Nullable Double requestedShare;
+  private final boolean hasDefaultShare;
+  private final boolean isFarm;
+  private long runCount;
+  private boolean isTargetSerial;
+
+  RacePolicy(Campaign campaign, boolean isFarm) {
+    this.isFarm = isFarm;
+    SearchSettings settings = campaign.search();
+    requestedShare = settings.raceShare();
+    hasDefaultShare =
+        isFarm
+            && StrategyName.parseName(settings.strategy()) == StrategyName.PORTFOLIO
+            && settings.clientCommand().isEmpty();
+  }
+
+  /** Spaces the racing runs evenly, so that a short campaign gets its share too. */
+  RaceMode chooseMode(long seed) {
+    // A lone run has no position in a campaign.
+    long index = isFarm ? runCount++ : Math.floorMod(seed, Integer.MAX_VALUE);
+    double defaultShare = isTargetSerial ? SERIAL_TARGET_SHARE : DEFAULT_SHARE;
+    double share = Objects.requireNonNullElse(requestedShare, hasDefaultShare ? defaultShare : 0);
+    if (isSelected(index, share)) {
+      return countSelected(index, share) % MULTICORE_PERIOD == 2
+          ? RaceMode.MULTICORE
+          : RaceMode.STATEMENTS;
+    }
+    return share > 0 && isSelected(index, DISCONNECT_SHARE) ? RaceMode.DISCONNECTS : RaceMode.NONE;
+  }
+
+  private static boolean isSelected(long index, double share) {
+    return countSelected(index, share) > countSelected(index - 1, share);
+  }
+
+  private static long countSelected(long lastIndex, double share) {
+    return (long) ((lastIndex + 1.5) * share);
+  }
+
+  void acceptFeedback(RunFeedback raceFeedback) {
+    isTargetSerial = raceFeedback.isTargetSerial();
+  }
+}

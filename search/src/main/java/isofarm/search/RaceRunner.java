@@ -1,0 +1,230 @@
+package isofarm.search;
+
+import isofarm.checker.Checker;
+import isofarm.config.Campaign;
+import isofarm.config.ConsistencyModel;
+import isofarm.execution.replay.BlockRunner;
+import isofarm.execution.replay.RepetitionSource;
+import isofarm.execution.replay.Replay;
+import isofarm.execution.replay.ReplayObserver;
+import isofarm.execution.replay.Traces;
+import isofarm.history.finding.Fingerprint;
+import isofarm.history.proof.Failure;
+import isofarm.history.run.RunFeedback;
+import isofarm.history.run.RunParameters;
+import isofarm.history.run.RunStatistics;
+import isofarm.history.step.RaceBlock;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
+import isofarm.history.step.Transactions;
+import isofarm.search.feedback.Fingerprinter;
+import isofarm.search.feedback.PatternCoverage;
+import isofarm.search.feedback.RoundLog;
+import isofarm.search.race.RaceGenerator;
+import isofarm.search.strategy.StrategyName;
+import isofarm.target.CpuAffinity;
+import isofarm.target.Instance;
+import isofarm.target.TargetInfo;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Executes a race run: a series of rounds, each of which repeats one {@link RaceBlock}. Repetitions
+ * share no key, so each distinct trace is checked alone, and once.
+ */
+final class RaceRunner {
+  private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(200);
+
+  /** The repetitions of a round, and the further ones for each sign that it is promising. */
+  private static final int BASE_REPETITION_COUNT = 8;
+
+  private static final int BONUS_REPETITION_COUNT = 16;
+
+  /** A round may take as long as this many of the run's fastest repetitions, despite timeouts. */
+  private static final int ROUND_TIME_FACTOR = 600;
+
+  /** A failure needs its race unless one of this many runs without the race fails too. */
+  private static final int CONTROL_COUNT = 24;
+
+  /** The repeat count of a finding. Reduction replaces it by a measured one. */
+  private static final int FINDING_REPETITION_COUNT = 1000;
+
+  private final ConsistencyModel model;
+  private final Instance instance;
+  private final RunListener listener;
+  private final BlockRunner blocks;
+  private final RunTally tally;
+  private final Set<String> serialSignatures = new HashSet<>();
+  private long fastestRepetitionNanos = Long.MAX_VALUE;
+  private int sightingCount;
+
+  private RaceRunner(ConsistencyModel model, Instance instance, RunListener listener) {
+    this.model = model;
+    this.instance = instance;
+    this.listener = listener;
+    RepetitionSource source = new RepetitionSource();
+    tally = new RunTally(source, new PatternCoverage());
+    blocks = new BlockRunner(instance, source, tally);
+  }
+
+  static RunResult runSeed(
+      Instance instance,
+      Campaign campaign,
+      long seed,
+      RunParameters parameters,
+      RunListener listener)
+      throws InterruptedException {
+    RaceRunner runner = new RaceRunner(campaign.model(), instance, listener);
+    try (runner.blocks) {
+      runner.executeRounds(campaign, seed, parameters);
+    } catch (InterruptedException e) {
+      if (!listener.keepsInterruptedRun()) {
+        throw e;
+      }
+    }
+    return runner.createResult();
+  }
+
+  private void executeRounds(Campaign campaign, long seed, RunParameters parameters)
+      throws InterruptedException {
+    TargetInfo target =
+        RunGenerator.selectUsableFeatures(campaign, instance.getInfo(), StrategyName.PORTFOLIO);
+    RaceGenerator generator = new RaceGenerator(campaign, target, seed);
+    boolean isRequested = campaign.search().raceShare() != null;
+    long startNanos = System.nanoTime();
+    long progressNanos = startNanos;
+    int coreCount =
+        Math.min(
+            parameters.races().countCores(campaign.target()), CpuAffinity.listThreadCores().size());
+    while (!blocks.getExecutor().hasTerminalFailure()
+        && (isRequested || !blocks.getRaceCounts().showsSerialTarget())) {
+      executeRound(new RaceBlock(generator.drawSteps(), FINDING_REPETITION_COUNT, coreCount));
+      RunStatistics statistics = tally.summarizeCounts(List.of());
+      long nowNanos = System.nanoTime();
+      boolean isProgressDue = nowNanos - progressNanos > PROGRESS_INTERVAL.toNanos();
+      progressNanos = isProgressDue ? nowNanos : progressNanos;
+      if ((isProgressDue && !listener.acceptProgress(statistics))
+          || statistics.operationCount() >= parameters.operationCount()
+          || Duration.ofNanos(nowNanos - startNanos).compareTo(parameters.timeLimit()) >= 0) {
+        return;
+      }
+    }
+  }
+
+  /**
+   * A round is promising if the target has to abort a transaction, and again for each further
+   * result that the timing of its race gives.
+   */
+  private void executeRound(RaceBlock block) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    Replay serial = runRepetition(block.listSerialOrders().get(0));
+    if (reportSerialFailures(serial)) {
+      return;
+    }
+    Set<Long> checkedTraces = new HashSet<>();
+    Set<Long> results = new HashSet<>(List.of(Traces.hashReplies(serial)));
+    int abortCount =
+        serial.steps().stream().anyMatch(step -> Reply.isAborted(step.reply())) ? 1 : 0;
+    for (int index = 0;
+        index < BASE_REPETITION_COUNT + BONUS_REPETITION_COUNT * (abortCount + results.size() - 1)
+            && (System.nanoTime() - startNanos) / ROUND_TIME_FACTOR < fastestRepetitionNanos;
+        index++) {
+      Replay replay = runRepetition(block.steps());
+      if (checkedTraces.add(Traces.hashTrace(replay.steps())) || !replay.failures().isEmpty()) {
+        results.add(Traces.hashReplies(replay));
+        List<Failure> failures = listFailures(replay);
+        if (!failures.isEmpty()) {
+          reportRacingFailures(block, replay, failures);
+          return;
+        }
+      }
+    }
+  }
+
+  private Replay runRepetition(List<Step> steps) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    Replay replay = blocks.runRepetition(steps, ReplayObserver.NONE);
+    fastestRepetitionNanos = Math.min(fastestRepetitionNanos, System.nanoTime() - startNanos);
+    return replay;
+  }
+
+  private List<Failure> listFailures(Replay replay) {
+    List<Failure> failures = new ArrayList<>(Checker.checkSteps(replay.steps(), model).anomalies());
+    failures.addAll(replay.failures());
+    return failures;
+  }
+
+  /** Runs controls first, so that a bug that needs no race does not flood the sample of races. */
+  private void reportRacingFailures(RaceBlock block, Replay replay, List<Failure> failures)
+      throws InterruptedException {
+    List<List<Step>> orders = block.listSerialOrders();
+    for (int index = 0;
+        index < CONTROL_COUNT && !blocks.getExecutor().hasTerminalFailure();
+        index++) {
+      Replay control = runRepetition(orders.get(index % orders.size()));
+      if (!replay.failures().isEmpty()
+          && Traces.hashReplies(control) == Traces.hashReplies(replay)) {
+        // Only the first occurrence of an error reply is a failure of its repetition.
+        reportFailures(blocks.getExecutor().getSteps(), replay.failures(), "");
+        reportSerialFailures(control);
+        return;
+      } else if (reportSerialFailures(control) && control.failures().isEmpty()) {
+        return;
+      }
+    }
+    reportFailures(
+        block.withSteps(replay.steps()).toSchedule(),
+        failures,
+        "race:" + block.listRacingSteps().get(0).request().verb() + ":");
+  }
+
+  /**
+   * Returns whether {@code latest}, a repetition without a race, failed. The first failure of each
+   * signature is reported with the whole history, since it may need the state that this built up.
+   */
+  private boolean reportSerialFailures(Replay latest) {
+    List<Failure> failures = listFailures(latest);
+    if (serialSignatures.addAll(failures.stream().map(Failure::signature).toList())) {
+      List<Step> history = blocks.getExecutor().getSteps();
+      List<Failure> located = new ArrayList<>(latest.failures());
+      Checker.checkSteps(history, model).anomalies().stream()
+          .filter(
+              each -> each.proof().listCoreTransactions().get(0) >= blocks.getLatestStartIndex())
+          .forEach(located::add);
+      // The checker lists a sample of a long history's anomalies.
+      reportFailures(
+          located.isEmpty() ? latest.steps() : history, located.isEmpty() ? failures : located, "");
+    }
+    return !failures.isEmpty();
+  }
+
+  private void reportFailures(
+      List<Step> steps, List<? extends Failure> failures, String keyPrefix) {
+    Fingerprinter fingerprinter =
+        new Fingerprinter(steps, Transactions.splitSteps(steps), new RoundLog());
+    List<Sighting> sightings = new ArrayList<>();
+    for (Failure failure : failures) {
+      Fingerprint plain = fingerprinter.createFingerprint(failure);
+      List<String> features = plain.features().stream().map(keyPrefix::concat).toList();
+      sightings.add(
+          new Sighting(failure, new Fingerprint(keyPrefix + plain.key(), features), steps.size()));
+    }
+    sightingCount += sightings.size();
+    listener.acceptSightings(steps, sightings);
+  }
+
+  private RunResult createResult() {
+    List<Step> history = blocks.getExecutor().getSteps();
+    return new RunResult(
+        history,
+        sightingCount == 0 ? List.of() : Checker.checkSteps(history, model).anomalies(),
+        sightingCount,
+        tally.summarizeCounts(List.of()),
+        RunFeedback.forRaceRun(blocks.getRaceCounts().showsSerialTarget()),
+        blocks.getExecutor().getFailure(),
+        instance.readLog());
+  }
+}

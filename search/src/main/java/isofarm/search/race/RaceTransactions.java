@@ -1,0 +1,135 @@
+package isofarm.search.race;
+
+import isofarm.config.ConsistencyModel;
+import isofarm.history.step.Request;
+import isofarm.history.step.Verb;
+import isofarm.search.swarm.SeededRandom;
+import isofarm.target.Feature;
+import isofarm.target.TargetInfo;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * The transactions of one race round: a dependency cycle over a few keys, and reads that prove it.
+ */
+final class RaceTransactions {
+  private static final List<String> KEYS = List.of("a", "b", "c");
+  private static final String SCAN_END = "d";
+
+  private static final int THREE_TRANSACTIONS_PERCENT = 20;
+  private static final int SHARED_KEY_PERCENT = 35;
+  private static final int FURTHER_OPERATION_PERCENT = 15;
+  private static final int READS_FIRST_PERCENT = 70;
+  private static final int ROLLBACK_PERCENT = 8;
+  private static final int LIST_PERCENT = 65;
+  private static final int SCAN_PERCENT = 25;
+  private static final int LOCKING_READ_PERCENT = 10;
+  private static final int DELETE_PERCENT = 25;
+  private static final int OTHER_FORM_PERCENT = 30;
+
+  /** Indexed like the edge weights. */
+  private enum Edge {
+    READ_WRITE,
+    WRITE_READ,
+    WRITE_WRITE
+  }
+
+  private static final int[] SERIALIZABLE_EDGE_WEIGHTS = {60, 22, 18};
+
+  /** Weaker models permit cycles of several anti-dependencies. */
+  private static final int[] WEAKER_EDGE_WEIGHTS = {40, 30, 30};
+
+  private final TargetInfo target;
+  private final Request begin;
+  private final SeededRandom random;
+  private final boolean usesLists;
+
+  private final Set<String> usedKeys = new TreeSet<>();
+  private int valueCount;
+
+  RaceTransactions(TargetInfo target, Request begin, SeededRandom random) {
+    this.target = target;
+    this.begin = begin;
+    this.random = random;
+    usesLists = drawFeature(Feature.APPEND, LIST_PERCENT);
+  }
+
+  /** Returns transactions of which each conflicts with the next, and the last with the first. */
+  List<List<Request>> drawCycle(ConsistencyModel model) {
+    int count = random.drawChance(THREE_TRANSACTIONS_PERCENT) ? 3 : 2;
+    List<List<Request>> bodies =
+        Stream.<List<Request>>generate(ArrayList::new).limit(count).toList();
+    int[] weights =
+        model.implies(ConsistencyModel.SERIALIZABLE)
+            ? SERIALIZABLE_EDGE_WEIGHTS
+            : WEAKER_EDGE_WEIGHTS;
+    for (int index = 0; index < count; index++) {
+      Edge edge = Edge.values()[random.drawWeightedIndex(weights)];
+      String key = KEYS.get(random.drawChance(SHARED_KEY_PERCENT) ? 0 : index);
+      bodies.get(index).add(drawOperation(key, edge == Edge.READ_WRITE));
+      bodies.get((index + 1) % count).add(drawOperation(key, edge == Edge.WRITE_READ));
+    }
+    return bodies.stream().map(this::completeTransaction).toList();
+  }
+
+  private List<Request> completeTransaction(List<Request> body) {
+    while (random.drawChance(FURTHER_OPERATION_PERCENT)) {
+      body.add(drawOperation(random.drawElement(KEYS), random.drawIndex(2) == 0));
+    }
+    body.replaceAll(this::drawForm);
+    random.shuffleElements(body);
+    if (random.drawChance(READS_FIRST_PERCENT)) {
+      body.sort(Comparator.comparing(request -> request.verb().isWrite()));
+    }
+    return wrapBody(body, random.drawChance(ROLLBACK_PERCENT) ? Request.ROLLBACK : Request.COMMIT);
+  }
+
+  /** Returns a transaction that writes each key of the cycle. */
+  List<Request> createLoad() {
+    return wrapBody(usedKeys.stream().map(this::createWrite).toList(), Request.COMMIT);
+  }
+
+  /** Returns a transaction that reads each key of the cycle. */
+  List<Request> createFinalRead() {
+    return wrapBody(
+        usedKeys.stream().map(key -> new Request(Verb.GET, key, "")).toList(), Request.COMMIT);
+  }
+
+  private Request drawForm(Request operation) {
+    return random.drawChance(OTHER_FORM_PERCENT)
+        ? operation.withForm(random.drawIndex(target.forms().countVariants(operation.verb())))
+        : operation;
+  }
+
+  private List<Request> wrapBody(List<Request> body, Request end) {
+    return Stream.of(List.of(begin), body, List.of(end)).flatMap(List::stream).toList();
+  }
+
+  private Request drawOperation(String key, boolean isRead) {
+    usedKeys.add(key);
+    if (!isRead) {
+      return !usesLists && drawFeature(Feature.DELETE, DELETE_PERCENT)
+          ? new Request(Verb.DELETE, key, "")
+          : createWrite(key);
+    } else if (drawFeature(Feature.SCAN, SCAN_PERCENT)) {
+      return new Request(Verb.SCAN, random.drawElement(List.of(KEYS.get(0), key)), SCAN_END);
+    }
+    boolean isLocking = drawFeature(Feature.LOCK, LOCKING_READ_PERCENT);
+    return new Request(isLocking ? Verb.GETFORUPDATE : Verb.GET, key, "");
+  }
+
+  private boolean drawFeature(Feature feature, int percent) {
+    return target.features().contains(feature) && random.drawChance(percent);
+  }
+
+  private Request createWrite(String key) {
+    String value = Integer.toString(++valueCount);
+    return usesLists
+        ? new Request(Verb.APPEND, key, value + Request.ELEMENT_TERMINATOR)
+        : new Request(Verb.PUT, key, value);
+  }
+}

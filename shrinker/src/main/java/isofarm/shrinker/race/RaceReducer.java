@@ -1,0 +1,153 @@
+package isofarm.shrinker.race;
+
+import isofarm.history.run.ReplayMode;
+import isofarm.history.step.RaceBlock;
+import isofarm.history.step.Step;
+import isofarm.shrinker.reduction.Reduction;
+import isofarm.shrinker.reduction.SearchContext;
+import isofarm.shrinker.reduction.Stabilizer;
+import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.schedule.Unit;
+import isofarm.shrinker.schedule.UnitTree;
+import isofarm.shrinker.statistics.SequentialTest;
+import isofarm.shrinker.trial.FailureMatcher;
+import isofarm.shrinker.trial.Trial;
+import isofarm.target.Feature;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Reduces a race block to the units and the inner statements that its failure needs. A candidate
+ * takes hundreds of repetitions, so it gets a fresh process, as the case will, and few are tried.
+ */
+public final class RaceReducer {
+
+  /** Rejects a candidate after two misses. */
+  private static final SequentialTest CANDIDATE_TEST = SequentialTest.forAbsence(0.8, 0.05);
+
+  private static final int UNCOUNTED_RUN_LIMIT = 2;
+
+  private final SearchContext context;
+
+  private Recording current;
+
+  private RaceReducer(SearchContext context, Recording start) {
+    this.context = context;
+
+    current = start;
+  }
+
+  /**
+   * Returns a reduced block, or a schedule without repetitions if the failure needs no race, or
+   * nothing if {@code finding} does not reproduce.
+   */
+  public static Optional<Recording> reduceBlock(SearchContext context, Recording finding)
+      throws InterruptedException {
+    // On one core repetitions are faster, and they fail more often unless they need parallelism.
+    RaceBlock block = RepeatCountSearch.getBlock(finding);
+    List<Step> confined = new RaceBlock(block.steps(), block.count(), 1).toSchedule();
+    Optional<Recording> sized =
+        RepeatCountSearch.sizeForReduction(
+            context, new Recording(Schedule.fromSteps(confined), finding.failure()));
+    if (sized.isEmpty() && block.coreCount() > 1) {
+      sized = RepeatCountSearch.sizeForReduction(context, finding);
+    }
+    if (sized.isEmpty()) {
+      return sized;
+    }
+    RaceReducer reducer = new RaceReducer(context, sized.get());
+    Optional<Recording> paused = reducer.findPausedSchedule();
+    if (paused.isPresent()) {
+      return paused;
+    }
+    reducer.removeUncitedUnits();
+    reducer.narrowRace();
+    return reducer.findSerialFailure().or(() -> Optional.of(reducer.current));
+  }
+
+  /** A pause point of the target inside the race's window makes the failure deterministic. */
+  private Optional<Recording> findPausedSchedule() throws InterruptedException {
+    Reduction reduction =
+        new Reduction(context, removeRepetitions(current), ReplayMode.ACCELERATED);
+    return context.target().features().contains(Feature.YIELD)
+            && Stabilizer.stabilizeReduction(reduction, context.target(), 0, List.of())
+        ? Optional.of(reduction.getCurrent())
+        : Optional.empty();
+  }
+
+  private void removeUncitedUnits() throws InterruptedException {
+    List<Unit> all = listUncitedUnits();
+    if (all.size() > 1 && adoptCandidate(current.schedule().removeUnits(all).getSteps())) {
+      return;
+    }
+    for (int index = 0; index < listUncitedUnits().size(); ) {
+      Unit unit = listUncitedUnits().get(index);
+      index += adoptCandidate(current.schedule().removeUnits(List.of(unit)).getSteps()) ? 0 : 1;
+    }
+  }
+
+  private List<Unit> listUncitedUnits() {
+    return UnitTree.listUnits(current).stream().filter(unit -> !unit.isCited()).toList();
+  }
+
+  /** Moves inner statements behind the outer one, and then before it, in chunks of halving size. */
+  private void narrowRace() throws InterruptedException {
+    for (boolean movesEnd : List.of(true, false)) {
+      for (int size = countInnerSteps() / 2;
+          size > 0;
+          size = Math.min(size, countInnerSteps() / 2)) {
+        RaceBlock block = RepeatCountSearch.getBlock(current);
+        int innerCount = countInnerSteps();
+        RaceBlock narrowed =
+            movesEnd
+                ? block.moveRace(block.findOuterIndex(), block.findRaceEnd() - size)
+                : block.moveRace(block.findOuterIndex() + size, block.findRaceEnd());
+        if (!adoptCandidate(narrowed.toSchedule()) || countInnerSteps() >= innerCount) {
+          size /= 2;
+        }
+      }
+    }
+  }
+
+  private int countInnerSteps() {
+    return RepeatCountSearch.getBlock(current).listRacingSteps().size() - 1;
+  }
+
+  /** A bug that depends on chance or on a timer also fails in repetitions without a race. */
+  private Optional<Recording> findSerialFailure() throws InterruptedException {
+    RaceBlock block = RepeatCountSearch.getBlock(current);
+    if (block.listRacingSteps().isEmpty()) {
+      return Optional.of(removeRepetitions(current));
+    }
+    return findHit(
+            block.listSerialOrders().stream().map(order -> block.withSteps(order).toSchedule()))
+        .map(RaceReducer::removeRepetitions);
+  }
+
+  private static Recording removeRepetitions(Recording block) {
+    return new Recording(
+        Schedule.fromSteps(RepeatCountSearch.getBlock(block).steps()), block.failure());
+  }
+
+  private boolean adoptCandidate(List<Step> candidate) throws InterruptedException {
+    Optional<Recording> hit = findHit(Stream.of(candidate));
+    current = hit.orElse(current);
+
+    return hit.isPresent();
+  }
+
+  private Optional<Recording> findHit(Stream<List<Step>> candidates) throws InterruptedException {
+    FailureMatcher matcher =
+        new FailureMatcher(context.model(), current, FailureMatcher.Criterion.SIGNATURE);
+    Stream<Trial> trials =
+        candidates.map(
+            steps ->
+                new Trial(Schedule.fromSteps(steps), matcher, CANDIDATE_TEST, UNCOUNTED_RUN_LIMIT));
+    return context
+        .runner()
+        .searchTrials(trials.iterator(), ReplayMode.FRESH)
+        .flatMap(Trial::findAcceptedHit);
+  }
+}

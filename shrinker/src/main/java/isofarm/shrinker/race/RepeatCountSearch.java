@@ -1,0 +1,99 @@
+package isofarm.shrinker.race;
+
+import isofarm.execution.replay.Repetitions;
+import isofarm.execution.replay.Replay;
+import isofarm.history.step.RaceBlock;
+import isofarm.shrinker.reduction.SearchContext;
+import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.trial.FailureMatcher;
+import java.util.Optional;
+
+/** Chooses the repeat count of a race block from its measured failure rate. */
+public final class RepeatCountSearch {
+  /**
+   * How a rate is measured and used.
+   *
+   * @param sampleHitCount the failed repetitions from which the rate is estimated
+   * @param repetitionLimit the repetitions after which the measurement ends at effort 0
+   * @param hitsPerReplay the failed repetitions that a replay of the result expects
+   */
+  private record Goal(int sampleHitCount, long repetitionLimit, double hitsPerReplay) {}
+
+  /** A replay fails 999 times in 1,000, and 97 times in 100 if the rate is half the estimate. */
+  private static final Goal CASE_GOAL = new Goal(12, 30_000, 7);
+
+  private static final Goal REDUCTION_GOAL = new Goal(3, 12_000, 2.5);
+
+  /** The first repetitions measure the outer statement, and a new process answers them slowly. */
+  private static final int MINIMUM_COUNT = 20;
+
+  /** Keeps a case file, which lists every repetition, to about 20 MB. */
+  private static final int MAXIMUM_COUNT = 20_000;
+
+  private static final int FIRST_COUNT = 100;
+  private static final int GROWTH_FACTOR = 3;
+  private static final int BATCH_SIZE = 3;
+
+  private RepeatCountSearch() {}
+
+  /**
+   * Returns a new recording of {@code block} that fails in nearly every replay, if it fails at all.
+   */
+  public static Optional<Recording> sizeForCase(SearchContext context, Recording block)
+      throws InterruptedException {
+    return sizeBlock(context, block, CASE_GOAL);
+  }
+
+  /** Returns a new recording of {@code block} that fails in most replays, if it fails at all. */
+  static Optional<Recording> sizeForReduction(SearchContext context, Recording block)
+      throws InterruptedException {
+    return sizeBlock(context, block, REDUCTION_GOAL);
+  }
+
+  /** Returns {@code block} with more repetitions, for a rate that varies between processes. */
+  public static Recording extendBlock(Recording block) {
+    return setCount(block, (double) GROWTH_FACTOR * getBlock(block).count());
+  }
+
+  private static Optional<Recording> sizeBlock(SearchContext context, Recording block, Goal goal)
+      throws InterruptedException {
+    FailureMatcher matcher =
+        new FailureMatcher(context.model(), block, FailureMatcher.Criterion.SIGNATURE);
+    long repetitionLimit = goal.repetitionLimit() * context.getEffortFactor();
+    Optional<Recording> firstHit = Optional.empty();
+    long repetitionCount = 0;
+    int hitCount = 0;
+    for (Recording trial = setCount(block, FIRST_COUNT);
+        hitCount < (block.isHang() ? 1 : goal.sampleHitCount())
+            && repetitionCount < repetitionLimit;
+        trial = extendBlock(trial)) {
+      for (Replay replay : context.runner().collectFreshReplays(trial.schedule(), BATCH_SIZE)) {
+        repetitionCount += replay.countRepetitions();
+        for (Repetitions.Trace trace : replay.listTraces()) {
+          Optional<Recording> hit = matcher.matchReplay(trial.schedule(), trace.replay());
+          hitCount += hit.isPresent() ? trace.count() : 0;
+          firstHit = firstHit.or(() -> hit);
+        }
+      }
+    }
+    double count = goal.hitsPerReplay() * repetitionCount / hitCount;
+    return firstHit.map(hit -> setCount(hit, count));
+  }
+
+  /** Rounds {@code count} up to two significant digits. */
+  private static Recording setCount(Recording block, double count) {
+    double bounded = Math.min(MAXIMUM_COUNT, Math.max(MINIMUM_COUNT, count));
+    double unit = Math.pow(10, Math.floor(Math.log10(bounded)) - 1);
+    RaceBlock sized =
+        new RaceBlock(
+            getBlock(block).steps(),
+            (int) (Math.ceil(bounded / unit) * unit),
+            getBlock(block).coreCount());
+    return new Recording(Schedule.fromSteps(sized.toSchedule()), block.failure());
+  }
+
+  static RaceBlock getBlock(Recording recording) {
+    return RaceBlock.fromSchedule(recording.schedule().getSteps()).orElseThrow();
+  }
+}

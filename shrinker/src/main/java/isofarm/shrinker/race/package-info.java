@@ -1,0 +1,2 @@
+/** Reduces race blocks, and measures how often they must repeat. */
+package isofarm.shrinker.race;

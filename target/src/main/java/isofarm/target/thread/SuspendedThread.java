@@ -1,0 +1,70 @@
+package isofarm.target.thread;
+
+import com.sun.jna.Native;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A thread of a target that ptrace(2) has stopped at whichever instruction it had reached, as a
+ * preemption could. The thread that suspended it must resume it; if that one dies, the kernel does.
+ */
+public final class SuspendedThread {
+  private static final int PTRACE_DETACH = 17;
+  private static final int PTRACE_SEIZE = 0x4206;
+  private static final int PTRACE_INTERRUPT = 0x4207;
+  private static final int WAIT_ALL = 0x40000000;
+  private static final int EINTR = 4;
+  private static final int STOPPED_STATUS = 0x7f;
+
+  private final int threadId;
+
+  /** The signal whose delivery stopped the thread before the interrupt did, or 0. */
+  private final int pendingSignal;
+
+  private SuspendedThread(int threadId, int pendingSignal) {
+    this.threadId = threadId;
+    this.pendingSignal = pendingSignal;
+  }
+
+  /**
+   * Suspends one of {@link ThreadActivity#listActiveThreads}. Returns null if it has exited, or if
+   * the system does not permit tracing it.
+   */
+  public static @Nullable SuspendedThread suspendThread(int threadId) {
+    if (Libc.ptrace(PTRACE_SEIZE, threadId, 0, 0) != 0) {
+      return null;
+    }
+    Libc.ptrace(PTRACE_INTERRUPT, threadId, 0, 0);
+    int status = awaitStatus(threadId);
+    boolean isInterrupt = status >> 16 != 0;
+    return (status & 0xff) == STOPPED_STATUS
+        ? new SuspendedThread(threadId, isInterrupt ? 0 : status >> 8)
+        : null;
+  }
+
+  private static int awaitStatus(int threadId) {
+    int[] status = new int[1];
+    while (Libc.waitpid(threadId, status, WAIT_ALL) < 0 && Native.getLastError() == EINTR) {
+      // A signal handler of this process ran.
+    }
+    return status[0];
+  }
+
+  /** Returns whether the thread was computing, and not in a system call, when it stopped. */
+  public boolean isInUserCode() {
+    try {
+      return Files.readString(Path.of("/proc/" + threadId + "/syscall")).startsWith("-1");
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  public void resumeThread() {
+    if (Libc.ptrace(PTRACE_DETACH, threadId, 0, pendingSignal) != 0) {
+      // The thread was killed, and its process cannot exit until the tracer has reaped it.
+      var unused = awaitStatus(threadId);
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package isofarm.target.thread;
+
+import isofarm.target.CpuAffinity;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Lowers the priority of threads of a target. Otherwise a thread on its client's core completes a
+ * short statement before the client's timer can preempt it (journal/races.md). A system that
+ * refuses this only makes races rarer.
+ */
+public final class ThreadPriorities {
+  private static final int PRIO_PROCESS = 0;
+
+  /** Such a thread does not preempt the client that has just sent it a request. */
+  private static final int SCHED_BATCH = 3;
+
+  private static final int NICE_INCREMENT = 5;
+  private static final int MAXIMUM_GROUP_NICE = 15;
+  private static final double WEIGHT_RATIO_PER_NICE = 1.25;
+
+  private final Set<Integer> loweredThreadIds = new HashSet<>();
+
+  public void lowerPriority(int threadId) {
+    if (loweredThreadIds.contains(threadId)) {
+      return;
+    }
+    Libc.sched_setscheduler(threadId, SCHED_BATCH, new int[1]);
+    Libc.setpriority(PRIO_PROCESS, threadId, Libc.getpriority(PRIO_PROCESS, 0) + NICE_INCREMENT);
+    Path autogroup = Path.of("/proc/" + threadId + "/autogroup");
+    try {
+      if (Files.isWritable(autogroup)) {
+        Files.writeString(autogroup, Long.toString(computeGroupNice()));
+      }
+      loweredThreadIds.add(threadId);
+    } catch (IOException e) {
+      // The kernel allows ten such writes a second, so the next call repeats this one.
+    }
+  }
+
+  /**
+   * With autogroups, see sched(7), each session has one weight. A target has a session of its own,
+   * whereas isofarm's weight is divided among all cores that its session keeps busy.
+   */
+  private static long computeGroupNice() {
+    double busyCoreCount =
+        Math.max(
+            CpuAffinity.listAllowedCores().size(),
+            ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage());
+    return Math.min(
+        MAXIMUM_GROUP_NICE,
+        Math.round(Math.log(busyCoreCount + 1) / Math.log(WEIGHT_RATIO_PER_NICE)));
+  }
+}
