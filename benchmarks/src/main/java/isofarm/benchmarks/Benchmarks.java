@@ -11,6 +11,7 @@ import isofarm.benchmarks.fault.ObserveCommand;
 import isofarm.benchmarks.fault.UploadCommand;
 import isofarm.benchmarks.grouping.GroupingBenchmark;
 import isofarm.benchmarks.replication.ReplicationBenchmark;
+import isofarm.benchmarks.search.ReachBenchmark;
 import isofarm.benchmarks.search.SearchBenchmark;
 import isofarm.benchmarks.shrinker.CaseBenchmark;
 import isofarm.benchmarks.shrinker.FaultBugBenchmark;
@@ -46,6 +47,7 @@ public final class Benchmarks {
     commandLine.addSubcommand(new CommandsBenchmark());
     // Search.
     commandLine.addSubcommand(new SearchBenchmark());
+    commandLine.addSubcommand(new ReachBenchmark());
     // Shrinker.
     commandLine.addSubcommand(new GroupingBenchmark());
     commandLine.addSubcommand(new CaseBenchmark());
