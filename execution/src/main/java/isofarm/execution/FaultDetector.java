@@ -101,10 +101,13 @@ final class FaultDetector implements QuiescenceDetector {
       throws InterruptedException {
     long timeoutNanos = Math.min(Math.max(minTimeoutNanos, MIN_TIMEOUT_NANOS), replyTimeoutNanos);
     long deadlineNanos = System.nanoTime() + timeoutNanos + MAX_BUSY_NANOS;
+    // A check for idleness reads the state of every thread, so the checks become rarer.
+    long intervalNanos = MIN_TIMEOUT_NANOS;
     while (!awaitReplies(filter, timeoutNanos)
         && System.nanoTime() - deadlineNanos < 0
         && !driver.getDeployment().isIdle()) {
-      timeoutNanos = MIN_TIMEOUT_NANOS;
+      intervalNanos *= 2;
+      timeoutNanos = intervalNanos;
     }
     sessions.pollReplies(0);
   }

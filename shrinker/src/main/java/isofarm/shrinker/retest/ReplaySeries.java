@@ -13,6 +13,8 @@ import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Step;
+import isofarm.history.step.Transaction;
+import isofarm.history.step.Transactions;
 import isofarm.shrinker.retest.ReplayReport.Divergence;
 import isofarm.shrinker.retest.ReplayReport.Outcome;
 import isofarm.shrinker.retest.ReplayReport.Run;
@@ -228,17 +230,35 @@ public final class ReplaySeries {
     return outcome;
   }
 
-  /** Returns whether each decisive step succeeded or was aborted. */
+  /** Returns whether each decisive step succeeded, was aborted, or overlapped a fault. */
   private boolean recordSettlement(Replay replay) {
+    Transactions transactions = Transactions.splitSteps(replay.steps());
     for (int index = 0; index < replay.steps().size(); index++) {
       int sourceIndex = replay.sourceIndexes()[index];
       Step step = replay.steps().get(index);
-      if (sourceIndex >= 0 && decisiveIndexes.get(sourceIndex) && !isSettled(step.reply())) {
+      if (sourceIndex >= 0
+          && decisiveIndexes.get(sourceIndex)
+          && !isSettled(step.reply())
+          && !overlapsFault(transactions, index, step)) {
         unsettledStatement = SerialRun.describeFailedStep(step);
         return false;
       }
     }
     return true;
+  }
+
+  /** The fix of a lost commit may be that the commit now waits until the fault ends it. */
+  private static boolean overlapsFault(Transactions transactions, int index, Step step) {
+    Transaction transaction = transactions.findTransactionOfStep(index);
+    long beginIndex =
+        transaction == null ? transactions.getStatementStart(index) : transaction.id();
+    return transactions
+        .getFaults()
+        .getEndIndexesByFault()
+        .headMap(index + step.delay(), true)
+        .values()
+        .stream()
+        .anyMatch(endIndex -> endIndex > beginIndex);
   }
 
   private @Nullable Divergence findDivergence(Replay replay) {

@@ -3,6 +3,7 @@ package isofarm.shrinker.retest;
 import isofarm.checker.Checker;
 import isofarm.config.ConsistencyModel;
 import isofarm.execution.replay.Replay;
+import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Statement;
@@ -42,7 +43,7 @@ final class SerialRun {
     return serial;
   }
 
-  /** Every transaction commits, and a last one reads the written keys. */
+  /** Every transaction commits, and a last one reads the written keys after the faults, if any. */
   private static Schedule createSchedule(Schedule schedule) {
     List<Step> steps = schedule.getSteps();
     List<List<Request>> bodies = new ArrayList<>();
@@ -59,13 +60,38 @@ final class SerialRun {
             .toList());
     List<Step> serial = new ArrayList<>();
     for (Request begin : TransactionMode.findDefaultBegin(steps).stream().toList()) {
-      for (List<Request> body : bodies) {
-        Stream.of(List.of(begin), body, List.of(Request.COMMIT))
+      List<Step> faultSteps = listFaultSteps(steps);
+      for (int index = 0; index < bodies.size(); index++) {
+        boolean followsFaults = index == bodies.size() - 1 && serial.addAll(faultSteps);
+        int session = followsFaults ? SESSION + 1 : SESSION;
+        Stream.of(List.of(begin), bodies.get(index), List.of(Request.COMMIT))
             .flatMap(List::stream)
-            .forEach(request -> serial.add(new Step(SESSION, request, Reply.OK, 0)));
+            .forEach(request -> serial.add(new Step(session, request, Reply.OK, 0)));
       }
     }
     return Schedule.fromSteps(serial);
+  }
+
+  /** Returns each distinct fault of {@code steps}, then their ends, then a wait for each node. */
+  private static List<Step> listFaultSteps(List<Step> steps) {
+    List<Action> faults =
+        steps.stream().map(Step::action).filter(Action::startsFault).distinct().toList();
+    List<Action> actions = new ArrayList<>(faults);
+    for (Action fault : faults) {
+      int node = fault.listNodes().get(0);
+      if (fault instanceof Action.Stall stall) {
+        actions.add(new Action.Heal(node, stall.to()));
+      } else {
+        actions.add(
+            fault instanceof Action.Kill ? new Action.Start(node) : new Action.Resume(node));
+      }
+    }
+    int nodeCount =
+        faults.isEmpty() ? 0 : Transactions.splitSteps(steps).getFaults().getHighestNode();
+    for (int node = 1; node <= nodeCount; node++) {
+      actions.add(new Action.AwaitRecovery(node, 0));
+    }
+    return actions.stream().map(action -> new Step(0, action, Reply.OK, 0)).toList();
   }
 
   /**

@@ -84,6 +84,10 @@ record ProcessStatus(long pid, long parentPid, long sessionId, long startTicks) 
         .sum();
   }
 
+  boolean isYoungerThanJvm() {
+    return startTicks > JVM_START_TICKS;
+  }
+
   boolean isAlive() {
     ProcessStatus current = readStatus(pid);
     return current != null && current.startTicks == startTicks;

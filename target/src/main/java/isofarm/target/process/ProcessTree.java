@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
@@ -13,9 +14,24 @@ import java.util.concurrent.locks.LockSupport;
  * The processes that one command started: its session, every process with its marker, and their
  * descendants.
  */
-record ProcessTree(ProcessSession session, ProcessMarker marker) {
+final class ProcessTree {
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final Duration KILL_TIMEOUT = Duration.ofSeconds(2);
+
+  private final ProcessSession session;
+  private final ProcessMarker marker;
+
+  /** A marker is inherited, so a process that lacks it once never gets it. */
+  private final Set<ProcessStatus> unmarkedProcesses = ConcurrentHashMap.newKeySet();
+
+  ProcessTree(ProcessSession session, ProcessMarker marker) {
+    this.session = session;
+    this.marker = marker;
+  }
+
+  ProcessSession getSession() {
+    return session;
+  }
 
   /** Returns the live processes, oldest first. */
   List<ProcessStatus> listProcesses() {
@@ -23,15 +39,29 @@ record ProcessTree(ProcessSession session, ProcessMarker marker) {
     Set<ProcessStatus> sessionMembers = Set.copyOf(session.selectMembers(candidates));
     List<ProcessStatus> members = new ArrayList<>();
     Set<Long> memberPids = new HashSet<>();
+    // An orphan is adopted by an ancestor, so the children of other recent processes are no
+    // members.
+    Set<Long> otherPids = new HashSet<>();
     for (ProcessStatus status : candidates) {
       if (sessionMembers.contains(status)
           || memberPids.contains(status.parentPid())
-          || marker.marksProcess(status.pid())) {
+          || (!otherPids.contains(status.parentPid()) && isMarked(status))) {
         members.add(status);
         memberPids.add(status.pid());
+      } else if (status.isYoungerThanJvm()) {
+        otherPids.add(status.pid());
       }
     }
+    unmarkedProcesses.retainAll(new HashSet<>(candidates));
     return members;
+  }
+
+  private boolean isMarked(ProcessStatus status) {
+    if (!unmarkedProcesses.contains(status) && marker.marksProcess(status.pid())) {
+      return true;
+    }
+    unmarkedProcesses.add(status);
+    return false;
   }
 
   /** Sends SIGTERM to every process, then SIGKILL to those that outlast {@code timeout}. */

@@ -137,7 +137,7 @@ public final class TargetProcess implements AutoCloseable {
     state = NodeState.KILLED;
     knownProcesses = List.of();
     getProcess().waitFor();
-    getTree().session().releaseIdentifier();
+    getTree().getSession().releaseIdentifier();
     initializer.cleanAfterKill(getDataDirectory());
   }
 
@@ -279,7 +279,7 @@ public final class TargetProcess implements AutoCloseable {
     try {
       placeholders.close();
       if (tree != null) {
-        tree.session().releaseIdentifier();
+        tree.getSession().releaseIdentifier();
       }
       if (launcher.keepsData()) {
         log.awaitEndOfStream();
