@@ -1,5 +1,8 @@
 package isofarm.shrinker;
 
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.execution.replay.Replay;
@@ -70,7 +73,61 @@ class CauseClassifierTest {
         .isEqualTo("wrong-version+task:gc");
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(strings = {"3 PUT account 1; 3 COMMIT;", "3 PUT other 1; 3 COMMIT;"})
+  void stepsThatOnlySetACommitCountDoNotSeparateGroups(String prefix) throws Exception {
+    InMemoryBuild build = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
+    Replayer onEveryThirdWriter =
+        new SynchronousReplayer(
+            (schedule, mode) -> {
+              long writerCount = schedule.stream().filter(step -> step.hasVerb(Verb.PUT)).map(Step::session).distinct().count();
+              return (writerCount % 3 == 0 ? build : build.withoutBugs()).replaySchedule(schedule, mode).join();
+            });
+    Counterexample reduced = build.recordFinding(prefix + Scripts.LOST_UPDATE).counterexample();
+
+    assertThat(classifyCase(reduced, build, onEveryThirdWriter).title())
+        .isEqualTo("lost update; needs a particular number of earlier commits");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1 GET x; 1 COMMIT", "3 GET x; 3 COMMIT; 1 ROLLBACK"})
+  void laterSymptomsOfDamagedDataShareTheKeyOfTheFirst(String suffix) throws Exception {
+    InMemoryBuild build = InMemoryBuild.withBugs(Bug.LOST_UPDATE).withoutBugs();
+    Replayer damaging =
+        new SynchronousReplayer(
+            (schedule, mode) -> {
+              Replay replay = build.replaySchedule(schedule, mode).join();
+              return replay.withSteps(misassignOpenWrites(replay.steps()));
+            });
+    List<Step> script = Scripts.parseScript("1 PUT x 1; 2 PUT y 2; 2 COMMIT;" + suffix, build.getIsolation());
+    List<Step> steps = damaging.replaySchedule(script, ReplayMode.FRESH).join().steps();
+    Counterexample reduced = new Counterexample(steps, build.findAnomalies(steps).get(0));
+
+    assertThat(classifyCase(reduced, build, damaging).key()).isEqualTo("dirty-read+third-transaction");
+  }
+
+  /** After a commit, each open write is visible to every session but its own. */
+  private static List<Step> misassignOpenWrites(List<Step> steps) {
+    List<Step> result = new ArrayList<>();
+    List<Step> openWrites = new ArrayList<>();
+    Map<String, Step> damagedWrites = new HashMap<>();
+    for (Step step : steps) {
+      Step write = step.hasVerb(Verb.GET) ? damagedWrites.get(step.request().first()) : null;
+      Reply reply = step.reply();
+      if (write != null) {
+        reply = write.session() == step.session() ? Reply.NIL : new Reply.Value(write.request().second());
+      } else if (step.hasVerb(Verb.PUT)) {
+        openWrites.add(step);
+      } else if (step.hasVerb(Verb.COMMIT)) {
+        openWrites.removeIf(own -> own.session() == step.session());
+        openWrites.forEach(open -> damagedWrites.put(open.request().first(), open));
+      }
+      result.add(new Step(step.session(), step.action(), reply, step.delay()));
+    }
+    return result;
+  }
+
+@Test
   void crashesAreSeparatedByNeedsAndNotByText() throws Exception {
     TargetFailure exit = new TargetFailure.Crash("the target exited with code 134");
     TargetFailure refusal = new TargetFailure.Crash("the target stopped accepting connections");

@@ -1,5 +1,10 @@
 package isofarm.shrinker;
 
+import isofarm.shrinker.trial.FailureMatcher;
+import isofarm.history.run.ReplayMode;
+import isofarm.execution.replay.Replay;
+import isofarm.shrinker.schedule.Cuts;
+import isofarm.history.finding.Cause;
 import static isofarm.shrinker.Scripts.LOST_UPDATE;
 import static isofarm.shrinker.Scripts.createFiller;
 import static isofarm.shrinker.Scripts.formatScript;
@@ -86,7 +91,42 @@ class ShrinkerTest {
     assertThat(result.cost().freshReplayCount()).isEqualTo(33);
   }
 
-  @ParameterizedTest
+  @Test
+  void wrongCauseOfAReductionIsCorrectedByItsPublication() throws Exception {
+    InMemoryBuild build = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
+    Finding finding = build.recordFinding(LOST_UPDATE);
+    ReducedFinding reduced = new ReducedFinding(finding.counterexample(), new Cause("wrong", "plain", "", ""));
+
+    MinimalCase result = Shrunk.createShrinker(finding, build, ShrinkListener.NONE)
+        .publishCase(finding.counterexample(), reduced, null, 0).orElseThrow();
+
+    assertThat(result.cause().key()).isEqualTo("lost-update+read-of-key");
+  }
+
+  @Test
+  void sparseCutsIncludeAnAbortedWriteLongBeforeTheProof() {
+    Finding finding = InMemoryBuild.withBugs(Bug.LOST_UPDATE)
+        .recordFinding("3 PUT account 3; 3 ROLLBACK\n" + createFiller("between", 100) + LOST_UPDATE);
+
+    assertThat(new Cuts(Recording.fromCounterexample(finding.counterexample())).listSparseCuts())
+        .map(cut -> formatScript(cut.get().getSteps()))
+        .anyMatch(script -> script.startsWith("3 BEGIN; 3 PUT account 3; 3 ROLLBACK; 1 BEGIN"));
+  }
+
+  @Test
+  void reductionRejectsAReplayInWhichACitedReadNewlyWaits() {
+    InMemoryBuild build = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
+    Recording reference = Recording.fromCounterexample(build.recordFinding(LOST_UPDATE).counterexample());
+    Replay replay = build.replaySchedule(reference.schedule().getSteps(), ReplayMode.FRESH).join();
+    List<Step> waiting = new ArrayList<>(replay.steps());
+    waiting.set(1, new Step(1, waiting.get(1).action(), waiting.get(1).reply(), 1));
+    FailureMatcher matcher = new FailureMatcher(build.getModel(), reference, FailureMatcher.Criterion.OWN_PROOF);
+
+    assertThat(matcher.matchReplay(reference.schedule(), replay)).isPresent();
+    assertThat(matcher.matchReplay(reference.schedule(), replay.withSteps(waiting))).isEmpty();
+  }
+
+@ParameterizedTest
   @ValueSource(ints = {1, 8})
   void abortedTransactionOutsideTheCycleIsKept(int parallelism) throws Exception {
     InMemoryBuild build =

@@ -151,10 +151,7 @@ final class Backlog {
     return entries;
   }
 
-  /** Returns the number of jobs that a drain waits for. */
-  int countRequiredJobs() {
-    return (int) entries.stream().filter(entry -> entry.priority().isRequired()).count();
-  }
+  
 
   int countRequiredReductions() {
     return (int)

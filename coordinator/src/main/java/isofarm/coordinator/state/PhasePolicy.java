@@ -1,5 +1,7 @@
 package isofarm.coordinator.state;
 
+import java.util.stream.Stream;
+import isofarm.coordinator.queue.CoreUsage;
 import static java.util.Objects.requireNonNullElse;
 
 import isofarm.api.campaign.CampaignState;
@@ -29,7 +31,10 @@ final class PhasePolicy {
 
   private static final long MIN_STRAGGLER_MILLIS = 60_000;
 
-  /** A drain waits this long for the spool of a silent worker. A later upload reopens it. */
+  /** A drain waits this long for repeated reductions; on a slow target, half the cost of a case. */
+private static final long MIN_RETRY_TIMEOUT_MILLIS = 25_000;
+
+/** A drain waits this long for the spool of a silent worker. A later upload reopens it. */
   private static final long SPOOL_TIMEOUT_MILLIS = 10_000;
 
   /**
@@ -71,9 +76,22 @@ final class PhasePolicy {
   static boolean hasRequiredWork(FarmState state, CampaignRecord campaign) {
     return !campaign.seeds.pending.isEmpty()
         || campaign.seeds.countLeased() > 0
-        || state.getBacklog(campaign).listEntries().stream()
-            .anyMatch(
-                entry -> entry.priority().isRequired() && !isStraggler(state, campaign, entry));
+        || streamRequiredJobs(state, campaign).anyMatch(entry -> !isStraggler(state, campaign, entry));
+  }
+
+  static Stream<Backlog.Entry> streamRequiredJobs(FarmState state, CampaignRecord campaign) {
+    boolean awaitsRetries = !hasRetryTimeoutExpired(state, campaign);
+    return state.getBacklog(campaign).listEntries().stream().filter(entry -> entry.priority().isRequired())
+        .filter(entry -> awaitsRetries || entry.priority() != Priority.FIRST_RETRY);
+  }
+
+  /** Once a campaign has a case, most findings that do not reproduce are consequences of its bug. */
+  private static boolean hasRetryTimeoutExpired(FarmState state, CampaignRecord campaign) {
+    if (campaign.resumed || campaign.caseIds.isEmpty()) {
+      return false;
+    }
+    long caseMillis = campaign.usage.getOrDefault(Priority.FIRST_CASE, CoreUsage.ZERO).computeCoreMillis(state.getNow()) / campaign.caseIds.size();
+    return state.getNow() - campaign.fuzzEndMillis > Math.max(MIN_RETRY_TIMEOUT_MILLIS, caseMillis / 2);
   }
 
   /** Returns whether a further sample of a key with a cause has run far longer than is usual. */

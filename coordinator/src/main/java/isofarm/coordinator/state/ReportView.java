@@ -96,7 +96,7 @@ public final class ReportView {
         campaign.caseIds.size(),
         (int) campaign.seeds.countLeased(),
         state.listLeases(campaign).stream().mapToLong(lease -> lease.transactionCount).sum(),
-        state.getBacklog(campaign).countRequiredJobs(),
+        (int) PhasePolicy.streamRequiredJobs(state, campaign).count(),
         campaign.failure);
   }
 

@@ -38,7 +38,7 @@ final class SetupPolicy {
   static boolean startsNowhere(FarmState state, CampaignRecord campaign) {
     return findFailure(campaign).isPresent()
         && state.getNow() - campaign.startMillis >= GRACE_MILLIS
-        && state.getBacklog(campaign).countRequiredJobs() == 0
+        && PhasePolicy.streamRequiredJobs(state, campaign).findAny().isEmpty()
         && streamWorkingIds(state, campaign).findAny().isEmpty()
         && campaign.setupFailures.values().stream()
             .anyMatch(

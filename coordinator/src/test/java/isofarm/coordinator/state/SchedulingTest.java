@@ -304,6 +304,19 @@ class SchedulingTest {
     assertThat(farm.getSummary(campaignId).unfinishedTaskCount()).isEqualTo(1);
   }
 
+  @Test
+  void drainWithACaseWaitsOnlyBrieflyForARepeatedReduction() {
+    farm.publishCase(campaignId, "key", "g");
+    farm.runTask(new Task.Reduce(0, campaignId, farm.addFinding(campaignId, "key"), false, 0), new Outcome.Plain(FarmDriver.NOT_REPRODUCED));
+    farm.advanceSeconds(620, "a");
+    assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.DRAINING);
+
+    farm.advanceSeconds(10, "a");
+
+    assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.FINISHED);
+    assertThat(farm.getReport(campaignId).pending()).hasSize(1);
+  }
+
   private Task leasePublishTask() {
     farm.addReducedFinding(campaignId, "v", "g");
     return farm.leaseTask("a");

@@ -132,7 +132,8 @@ final class NeedExtractor {
       if (step.isBlocked() && !step.raced() && !step.reply().equals(Reply.CLOSED)) {
         waitEndIndex = Math.max(waitEndIndex, index + step.delay());
       }
-      hasDeadlock |= index <= waitEndIndex && step.isOperation() && Reply.isAborted(step.reply());
+      // A waiter that is aborted when its blocker commits is no deadlock victim.
+hasDeadlock |= index <= waitEndIndex && Reply.isAborted(step.reply()) && trace.getStep(Math.min(index + step.delay(), trace.countSteps() - 1)).isOperation();
     }
 
     if (hasDeadlock) {

@@ -35,7 +35,7 @@ final class OperationEdits {
     String name = trace.findUnusedName();
     String value = trace.createPut(name).second();
     if (!candidates.getOccurrence().isCoreStep(index)) {
-      candidates.addCandidate().replaceRequest(index, new Request(Verb.GET, name, ""));
+      candidates.addCandidate().replaceRequest(index, createGet(trace.hasPrivateKey(index) ? write.first() : name));
       if (!trace.hasPrivateKey(index)) {
         candidates.addCandidate().replaceRequest(index, new Request(Verb.PUT, name, value));
       }
