@@ -1,8 +1,5 @@
 package isofarm.shrinker;
 
-import java.util.HashMap;
-import java.util.Map;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.execution.replay.Replay;
@@ -19,11 +16,14 @@ import isofarm.history.step.Verb;
 import isofarm.shrinker.cause.CauseClassifier;
 import isofarm.standin.engine.Bug;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CauseClassifierTest {
   private static final String GC_CASE =
@@ -80,8 +80,15 @@ class CauseClassifierTest {
     Replayer onEveryThirdWriter =
         new SynchronousReplayer(
             (schedule, mode) -> {
-              long writerCount = schedule.stream().filter(step -> step.hasVerb(Verb.PUT)).map(Step::session).distinct().count();
-              return (writerCount % 3 == 0 ? build : build.withoutBugs()).replaySchedule(schedule, mode).join();
+              long writerCount =
+                  schedule.stream()
+                      .filter(step -> step.hasVerb(Verb.PUT))
+                      .map(Step::session)
+                      .distinct()
+                      .count();
+              return (writerCount % 3 == 0 ? build : build.withoutBugs())
+                  .replaySchedule(schedule, mode)
+                  .join();
             });
     Counterexample reduced = build.recordFinding(prefix + Scripts.LOST_UPDATE).counterexample();
 
@@ -99,11 +106,13 @@ class CauseClassifierTest {
               Replay replay = build.replaySchedule(schedule, mode).join();
               return replay.withSteps(misassignOpenWrites(replay.steps()));
             });
-    List<Step> script = Scripts.parseScript("1 PUT x 1; 2 PUT y 2; 2 COMMIT;" + suffix, build.getIsolation());
+    List<Step> script =
+        Scripts.parseScript("1 PUT x 1; 2 PUT y 2; 2 COMMIT;" + suffix, build.getIsolation());
     List<Step> steps = damaging.replaySchedule(script, ReplayMode.FRESH).join().steps();
     Counterexample reduced = new Counterexample(steps, build.findAnomalies(steps).get(0));
 
-    assertThat(classifyCase(reduced, build, damaging).key()).isEqualTo("dirty-read+third-transaction");
+    assertThat(classifyCase(reduced, build, damaging).key())
+        .isEqualTo("dirty-read+third-transaction");
   }
 
   /** After a commit, each open write is visible to every session but its own. */
@@ -115,7 +124,10 @@ class CauseClassifierTest {
       Step write = step.hasVerb(Verb.GET) ? damagedWrites.get(step.request().first()) : null;
       Reply reply = step.reply();
       if (write != null) {
-        reply = write.session() == step.session() ? Reply.NIL : new Reply.Value(write.request().second());
+        reply =
+            write.session() == step.session()
+                ? Reply.NIL
+                : new Reply.Value(write.request().second());
       } else if (step.hasVerb(Verb.PUT)) {
         openWrites.add(step);
       } else if (step.hasVerb(Verb.COMMIT)) {
@@ -127,7 +139,7 @@ class CauseClassifierTest {
     return result;
   }
 
-@Test
+  @Test
   void crashesAreSeparatedByNeedsAndNotByText() throws Exception {
     TargetFailure exit = new TargetFailure.Crash("the target exited with code 134");
     TargetFailure refusal = new TargetFailure.Crash("the target stopped accepting connections");

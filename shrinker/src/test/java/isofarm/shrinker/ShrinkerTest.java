@@ -1,10 +1,5 @@
 package isofarm.shrinker;
 
-import isofarm.shrinker.trial.FailureMatcher;
-import isofarm.history.run.ReplayMode;
-import isofarm.execution.replay.Replay;
-import isofarm.shrinker.schedule.Cuts;
-import isofarm.history.finding.Cause;
 import static isofarm.shrinker.Scripts.LOST_UPDATE;
 import static isofarm.shrinker.Scripts.createFiller;
 import static isofarm.shrinker.Scripts.formatScript;
@@ -14,7 +9,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import isofarm.checker.Checker;
 import isofarm.checker.verifier.ProofVerifier;
+import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
+import isofarm.history.finding.Cause;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.Label;
@@ -23,13 +20,16 @@ import isofarm.history.finding.ReplayCounts;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Observation;
 import isofarm.history.proof.Proof;
+import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
+import isofarm.shrinker.schedule.Cuts;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Unit;
 import isofarm.shrinker.schedule.UnitTree;
+import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.standin.engine.Bug;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -95,18 +95,23 @@ class ShrinkerTest {
   void wrongCauseOfAReductionIsCorrectedByItsPublication() throws Exception {
     InMemoryBuild build = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
     Finding finding = build.recordFinding(LOST_UPDATE);
-    ReducedFinding reduced = new ReducedFinding(finding.counterexample(), new Cause("wrong", "plain", "", ""));
+    ReducedFinding reduced =
+        new ReducedFinding(finding.counterexample(), new Cause("wrong", "plain", "", ""));
 
-    MinimalCase result = Shrunk.createShrinker(finding, build, ShrinkListener.NONE)
-        .publishCase(finding.counterexample(), reduced, null, 0).orElseThrow();
+    MinimalCase result =
+        Shrunk.createShrinker(finding, build, ShrinkListener.NONE)
+            .publishCase(finding.counterexample(), reduced, null, 0)
+            .orElseThrow();
 
     assertThat(result.cause().key()).isEqualTo("lost-update+read-of-key");
   }
 
   @Test
   void sparseCutsIncludeAnAbortedWriteLongBeforeTheProof() {
-    Finding finding = InMemoryBuild.withBugs(Bug.LOST_UPDATE)
-        .recordFinding("3 PUT account 3; 3 ROLLBACK\n" + createFiller("between", 100) + LOST_UPDATE);
+    Finding finding =
+        InMemoryBuild.withBugs(Bug.LOST_UPDATE)
+            .recordFinding(
+                "3 PUT account 3; 3 ROLLBACK\n" + createFiller("between", 100) + LOST_UPDATE);
 
     assertThat(new Cuts(Recording.fromCounterexample(finding.counterexample())).listSparseCuts())
         .map(cut -> formatScript(cut.get().getSteps()))
@@ -116,17 +121,19 @@ class ShrinkerTest {
   @Test
   void reductionRejectsAReplayInWhichACitedReadNewlyWaits() {
     InMemoryBuild build = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
-    Recording reference = Recording.fromCounterexample(build.recordFinding(LOST_UPDATE).counterexample());
+    Recording reference =
+        Recording.fromCounterexample(build.recordFinding(LOST_UPDATE).counterexample());
     Replay replay = build.replaySchedule(reference.schedule().getSteps(), ReplayMode.FRESH).join();
     List<Step> waiting = new ArrayList<>(replay.steps());
     waiting.set(1, new Step(1, waiting.get(1).action(), waiting.get(1).reply(), 1));
-    FailureMatcher matcher = new FailureMatcher(build.getModel(), reference, FailureMatcher.Criterion.OWN_PROOF);
+    FailureMatcher matcher =
+        new FailureMatcher(build.getModel(), reference, FailureMatcher.Criterion.OWN_PROOF);
 
     assertThat(matcher.matchReplay(reference.schedule(), replay)).isPresent();
     assertThat(matcher.matchReplay(reference.schedule(), replay.withSteps(waiting))).isEmpty();
   }
 
-@ParameterizedTest
+  @ParameterizedTest
   @ValueSource(ints = {1, 8})
   void abortedTransactionOutsideTheCycleIsKept(int parallelism) throws Exception {
     InMemoryBuild build =

@@ -151,8 +151,6 @@ final class Backlog {
     return entries;
   }
 
-  
-
   int countRequiredReductions() {
     return (int)
         entries.stream()

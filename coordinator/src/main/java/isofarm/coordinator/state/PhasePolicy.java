@@ -1,18 +1,18 @@
 package isofarm.coordinator.state;
 
-import java.util.stream.Stream;
-import isofarm.coordinator.queue.CoreUsage;
 import static java.util.Objects.requireNonNullElse;
 
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.work.TaskResult;
 import isofarm.coordinator.command.Command;
+import isofarm.coordinator.queue.CoreUsage;
 import isofarm.coordinator.queue.Priority;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Decides when campaigns stop fuzzing, end and continue. An instance serves one leader's term.
@@ -32,9 +32,9 @@ final class PhasePolicy {
   private static final long MIN_STRAGGLER_MILLIS = 60_000;
 
   /** A drain waits this long for repeated reductions; on a slow target, half the cost of a case. */
-private static final long MIN_RETRY_TIMEOUT_MILLIS = 25_000;
+  private static final long MIN_RETRY_TIMEOUT_MILLIS = 25_000;
 
-/** A drain waits this long for the spool of a silent worker. A later upload reopens it. */
+  /** A drain waits this long for the spool of a silent worker. A later upload reopens it. */
   private static final long SPOOL_TIMEOUT_MILLIS = 10_000;
 
   /**
@@ -76,22 +76,32 @@ private static final long MIN_RETRY_TIMEOUT_MILLIS = 25_000;
   static boolean hasRequiredWork(FarmState state, CampaignRecord campaign) {
     return !campaign.seeds.pending.isEmpty()
         || campaign.seeds.countLeased() > 0
-        || streamRequiredJobs(state, campaign).anyMatch(entry -> !isStraggler(state, campaign, entry));
+        || streamRequiredJobs(state, campaign)
+            .anyMatch(entry -> !isStraggler(state, campaign, entry));
   }
 
   static Stream<Backlog.Entry> streamRequiredJobs(FarmState state, CampaignRecord campaign) {
     boolean awaitsRetries = !hasRetryTimeoutExpired(state, campaign);
-    return state.getBacklog(campaign).listEntries().stream().filter(entry -> entry.priority().isRequired())
+    return state.getBacklog(campaign).listEntries().stream()
+        .filter(entry -> entry.priority().isRequired())
         .filter(entry -> awaitsRetries || entry.priority() != Priority.FIRST_RETRY);
   }
 
-  /** Once a campaign has a case, most findings that do not reproduce are consequences of its bug. */
+  /**
+   * Once a campaign has a case, most findings that do not reproduce are consequences of its bug.
+   */
   private static boolean hasRetryTimeoutExpired(FarmState state, CampaignRecord campaign) {
     if (campaign.resumed || campaign.caseIds.isEmpty()) {
       return false;
     }
-    long caseMillis = campaign.usage.getOrDefault(Priority.FIRST_CASE, CoreUsage.ZERO).computeCoreMillis(state.getNow()) / campaign.caseIds.size();
-    return state.getNow() - campaign.fuzzEndMillis > Math.max(MIN_RETRY_TIMEOUT_MILLIS, caseMillis / 2);
+    long caseMillis =
+        campaign
+                .usage
+                .getOrDefault(Priority.FIRST_CASE, CoreUsage.ZERO)
+                .computeCoreMillis(state.getNow())
+            / campaign.caseIds.size();
+    return state.getNow() - campaign.fuzzEndMillis
+        > Math.max(MIN_RETRY_TIMEOUT_MILLIS, caseMillis / 2);
   }
 
   /** Returns whether a further sample of a key with a cause has run far longer than is usual. */

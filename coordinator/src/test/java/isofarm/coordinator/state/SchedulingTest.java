@@ -307,7 +307,9 @@ class SchedulingTest {
   @Test
   void drainWithACaseWaitsOnlyBrieflyForARepeatedReduction() {
     farm.publishCase(campaignId, "key", "g");
-    farm.runTask(new Task.Reduce(0, campaignId, farm.addFinding(campaignId, "key"), false, 0), new Outcome.Plain(FarmDriver.NOT_REPRODUCED));
+    farm.runTask(
+        new Task.Reduce(0, campaignId, farm.addFinding(campaignId, "key"), false, 0),
+        new Outcome.Plain(FarmDriver.NOT_REPRODUCED));
     farm.advanceSeconds(620, "a");
     assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.DRAINING);
 

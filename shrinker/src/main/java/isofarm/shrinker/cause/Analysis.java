@@ -166,23 +166,28 @@ final class Analysis {
     if (Minimizer.isLong(current)) {
       return;
     }
-    // Ranges are protected by other code than absent keys, so a phantom is a bug of its own.
-    Optional<List<Step>> preloaded = KeyEdits.preloadPhantoms(current, begin);
-    boolean isPhantom = preloaded.isPresent() && !isHit(preloaded.get());
-    Occurrence plain =
-        new Minimizer(
-                current,
-                schedule ->
-                    test.testCandidate(schedule)
-                        .filter(hit -> !isPhantom || collectKinds(hit).contains(Kind.SCAN)),
-                begin)
-            .applyEdits(/* replacesReads= */ true);
+    Occurrence plain = new Minimizer(current, test, begin).applyEdits(/* replacesReads= */ true);
+    Set<Kind> keptKinds = collectKinds(plain);
     Set<Kind> lostKinds = collectKinds(current);
-    lostKinds.removeAll(collectKinds(plain));
+    lostKinds.removeAll(keptKinds);
+    keptKinds.removeAll(Set.of(Kind.OTHER_KEY, Kind.READ_OF_KEY));
+    boolean keepsOtherNeeds = !keptKinds.isEmpty() && lostKinds.equals(Set.of(Kind.SCAN));
     areReadsMinimal = lostKinds.stream().noneMatch(Kind::isTrigger);
-    if (areReadsMinimal) {
+    if (lostKinds.contains(Kind.SCAN) && !keepsOtherNeeds && isPhantom()) {
+      CandidateTest scanTest =
+          schedule ->
+              test.testCandidate(schedule).filter(hit -> collectKinds(hit).contains(Kind.SCAN));
+      current = new Minimizer(current, scanTest, begin).applyEdits(/* replacesReads= */ true);
+      areReadsMinimal = true;
+    } else if (areReadsMinimal) {
       current = plain;
     }
+  }
+
+  /** Ranges are protected by other code than absent keys, so a phantom is a bug of its own. */
+  private boolean isPhantom() throws InterruptedException {
+    Optional<List<Step>> preloaded = KeyEdits.preloadPhantoms(current, begin);
+    return preloaded.isPresent() && !isHit(preloaded.get());
   }
 
   /** A rolled back insert often leaves the same tombstone as a delete. */

@@ -121,7 +121,8 @@ public final class CauseClassifier {
     return first.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            CauseFormatter.addAnomalyName(explainDeviation(first.get(), finder), failure));
+            CauseFormatter.addAnomalyName(
+                explainDeviation(first.get(), finder), first.get().phenomenon(), failure));
   }
 
   private Cause explainDeviation(Deviation first, DeviationFinder finder)

@@ -35,9 +35,11 @@ final class CauseFormatter {
         phenomenon.sentence + ". " + describeNeeds(needs));
   }
 
-  /** An anomaly without a cycle, such as a duplicate row, is a symptom that gets its own case. */
-  static Cause addAnomalyName(Cause cause, Failure failure) {
-    return failure.proof().cycle().isEmpty()
+  /**
+   * A missed conflict that shows without a cycle, as in a duplicate row, gets a case of its own.
+   */
+  static Cause addAnomalyName(Cause cause, Phenomenon phenomenon, Failure failure) {
+    return phenomenon.family == Family.MISSED_CONFLICT && failure.proof().cycle().isEmpty()
         ? new Cause(
             cause.key(),
             cause.variant() + "+" + failure.anomaly(),

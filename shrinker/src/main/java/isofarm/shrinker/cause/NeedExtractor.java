@@ -133,7 +133,12 @@ final class NeedExtractor {
         waitEndIndex = Math.max(waitEndIndex, index + step.delay());
       }
       // A waiter that is aborted when its blocker commits is no deadlock victim.
-hasDeadlock |= index <= waitEndIndex && Reply.isAborted(step.reply()) && trace.getStep(Math.min(index + step.delay(), trace.countSteps() - 1)).isOperation();
+      hasDeadlock |=
+          index <= waitEndIndex
+              && Reply.isAborted(step.reply())
+              && trace
+                  .getStep(Math.min(index + step.delay(), trace.countSteps() - 1))
+                  .isOperation();
     }
 
     if (hasDeadlock) {

@@ -35,7 +35,9 @@ final class OperationEdits {
     String name = trace.findUnusedName();
     String value = trace.createPut(name).second();
     if (!candidates.getOccurrence().isCoreStep(index)) {
-      candidates.addCandidate().replaceRequest(index, createGet(trace.hasPrivateKey(index) ? write.first() : name));
+      candidates
+          .addCandidate()
+          .replaceRequest(index, createGet(trace.hasPrivateKey(index) ? write.first() : name));
       if (!trace.hasPrivateKey(index)) {
         candidates.addCandidate().replaceRequest(index, new Request(Verb.PUT, name, value));
       }
@@ -44,12 +46,12 @@ final class OperationEdits {
       }
     }
     if (write.verb() != Verb.PUT) {
+      Request put = trace.createPut(write.first());
+      candidates.addCandidate().replaceRequest(index, put);
+      candidates.addCandidate().replaceRequest(index, put.withForm(write.form()));
       candidates
           .addCandidate()
-          .replaceRequest(index, new Request(Verb.PUT, write.first(), value, write.form()));
-      candidates
-          .addCandidate()
-          .replaceRequest(index, new Request(Verb.PUT, write.first(), value, write.form()))
+          .replaceRequest(index, put)
           .insertBefore(index, ScheduleEditor.createStep(step.session(), createGet(write.first())));
     }
     if (hasLongValue(write) || trace.hasAmbiguousValue(index)) {
