@@ -1,5 +1,6 @@
 package isofarm.benchmarks;
 
+import isofarm.benchmarks.baseline.BaselineCommand;
 import isofarm.benchmarks.checker.CheckerBenchmark;
 import isofarm.benchmarks.coordinator.CoordinatorBenchmark;
 import isofarm.benchmarks.databases.AnomalyTableBenchmark;
@@ -48,6 +49,7 @@ public final class Benchmarks {
     // Search.
     commandLine.addSubcommand(new SearchBenchmark());
     commandLine.addSubcommand(new ReachBenchmark());
+    commandLine.addSubcommand(new BaselineCommand());
     // Shrinker.
     commandLine.addSubcommand(new GroupingBenchmark());
     commandLine.addSubcommand(new CaseBenchmark());

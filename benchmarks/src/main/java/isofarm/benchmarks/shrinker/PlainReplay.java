@@ -1,5 +1,6 @@
 package isofarm.benchmarks.shrinker;
 
+import isofarm.benchmarks.PlainRespClient;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;

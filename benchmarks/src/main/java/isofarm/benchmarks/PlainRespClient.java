@@ -1,4 +1,4 @@
-package isofarm.benchmarks.shrinker;
+package isofarm.benchmarks;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.io.BufferedInputStream;
+import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,32 +15,32 @@ import java.net.Socket;
 import java.util.List;
 
 /** One RESP connection that shares no code with the product. Replies have the case file's form. */
-final class PlainRespClient implements AutoCloseable {
+public final class PlainRespClient implements Closeable {
   private static final int READ_TIMEOUT_MILLIS = 30_000;
 
   private final Socket socket;
   private final InputStream input;
 
-  PlainRespClient(int port) throws IOException {
+  public PlainRespClient(int port) throws IOException {
     socket = new Socket(InetAddress.getLoopbackAddress(), port);
     socket.setTcpNoDelay(true);
     socket.setSoTimeout(READ_TIMEOUT_MILLIS);
     input = new BufferedInputStream(socket.getInputStream());
   }
 
-  void sendRequest(List<String> words) throws IOException {
+  public void sendRequest(List<String> words) throws IOException {
     StringBuilder text = new StringBuilder("*" + words.size() + "\r\n");
     words.forEach(
         word -> text.append('$').append(word.length()).append("\r\n").append(word).append("\r\n"));
     socket.getOutputStream().write(text.toString().getBytes(ISO_8859_1));
   }
 
-  JsonNode callCommand(String command) throws IOException {
+  public JsonNode callCommand(String command) throws IOException {
     sendRequest(List.of(command));
     return readReply();
   }
 
-  JsonNode readReply() throws IOException {
+  public JsonNode readReply() throws IOException {
     JsonNodeFactory nodes = JsonNodeFactory.instance;
     String line = readLine();
     if (line.startsWith("+") || line.startsWith("-")) {
@@ -62,7 +63,7 @@ final class PlainRespClient implements AutoCloseable {
     return elements;
   }
 
-  boolean hasReply() throws IOException {
+  public boolean hasReply() throws IOException {
     return input.available() > 0;
   }
 
