@@ -1,6 +1,5 @@
 package isofarm.benchmarks.baseline;
 
-import isofarm.base.DaemonThreadFactory;
 import isofarm.benchmarks.baseline.TimedHistory.Detection;
 import isofarm.config.Campaign;
 import isofarm.config.CampaignFile;
@@ -57,7 +56,7 @@ public final class BaselineCommand implements Callable<Integer> {
       throws InterruptedException, ExecutionException {
     long startNanos = System.nanoTime();
     AtomicLong earliestNanos = new AtomicLong(timeout.toNanos());
-    ExecutorService threads = Executors.newCachedThreadPool(new DaemonThreadFactory("baseline"));
+    ExecutorService threads = Executors.newCachedThreadPool();
     try (ProcessLauncher launcher = new ProcessLauncher(campaign.target(), Path.of(System.getProperty("java.io.tmpdir")), false)) {
       Callable<Boolean> slot =
           () -> {

@@ -38,7 +38,7 @@ final class BaselineRun {
     try (PlainRespClient client = new PlainRespClient(ports.get(0))) {
       workload =
           new RandomWorkload(
-              campaign.isolation().getName(),
+              campaign.isolation().toString(),
               Set.copyOf(listNames(client.callCommand("FEATURES"))),
               listNames(client.callCommand("TASKS")));
     }
