@@ -45,10 +45,12 @@ final class BaselineRun {
   }
 
   /** Faults start or end, and each node runs a task, once in {@code interval} on average. */
-  TimedHistory executeLoad(Duration duration, Duration interval) throws InterruptedException, ExecutionException {
+  TimedHistory executeLoad(Duration duration, Duration interval)
+      throws InterruptedException, ExecutionException {
     List<Future<?>> clients = new ArrayList<>();
     for (int index = 0; index < CLIENT_COUNT; index++) {
-      clients.add(startClient(index % ports.size() + 1, workload::generateTransaction, Duration.ZERO));
+      clients.add(
+          startClient(index % ports.size() + 1, workload::generateTransaction, Duration.ZERO));
     }
     for (int node = 1; node <= ports.size(); node++) {
       clients.add(startClient(node, workload::generateMaintenance, interval));
@@ -77,13 +79,17 @@ final class BaselineRun {
     }
     faults.endFaults();
     for (int node = 1; node <= ports.size(); node++) {
-      if (deployment.reconnectNode(node, (process, timeout) -> pingNode(process), deployment.getSpec().startTimeout()) == null) {
-        throw new InconclusiveException("node " + node + " did not recover:\n" + deployment.readLog());
+      if (deployment.reconnectNode(
+              node, (process, timeout) -> pingNode(process), deployment.getSpec().startTimeout())
+          == null) {
+        throw new InconclusiveException(
+            "node " + node + " did not recover:\n" + deployment.readLog());
       }
     }
   }
 
-  private Future<?> startClient(int node, Supplier<List<List<String>>> generator, Duration meanDelay) {
+  private Future<?> startClient(
+      int node, Supplier<List<List<String>>> generator, Duration meanDelay) {
     return threads.submit(
         () -> {
           try (LoadClient client = new LoadClient(history, node, ports.get(node - 1))) {

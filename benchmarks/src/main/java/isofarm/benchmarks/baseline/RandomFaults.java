@@ -36,13 +36,16 @@ final class RandomFaults {
     List<FaultType> types = new ArrayList<>(deployment.getSpec().faults());
     Collections.shuffle(types, random);
     // A quarter of the faults overlap one of another type.
-    for (FaultType type : types.subList(0, Math.min(types.size(), random.nextInt(4) == 0 ? 2 : 1))) {
-      List<Integer> nodes = new ArrayList<>(IntStream.rangeClosed(1, deployment.getNodeCount()).boxed().toList());
+    for (FaultType type :
+        types.subList(0, Math.min(types.size(), random.nextInt(4) == 0 ? 2 : 1))) {
+      List<Integer> nodes =
+          new ArrayList<>(IntStream.rangeClosed(1, deployment.getNodeCount()).boxed().toList());
       Collections.shuffle(nodes, random);
       if (type == FaultType.PARTITION) {
         startPartition(nodes.get(0), nodes.subList(1, 2 + random.nextInt(nodes.size() - 1)));
       } else {
-        stopNodes(type, nodes.subList(0, random.nextBoolean() ? 1 : 1 + random.nextInt(nodes.size())));
+        stopNodes(
+            type, nodes.subList(0, random.nextBoolean() ? 1 : 1 + random.nextInt(nodes.size())));
       }
     }
   }
@@ -60,9 +63,13 @@ final class RandomFaults {
   private void startPartition(int node, List<Integer> peers) throws InterruptedException {
     boolean isReset = random.nextBoolean();
     for (int peer : peers) {
-      for (Action.Stall stall : List.of(new Action.Stall(node, peer, 0), new Action.Stall(peer, node, 0))) {
+      for (Action.Stall stall :
+          List.of(new Action.Stall(node, peer, 0), new Action.Stall(peer, node, 0))) {
         executeAction(stall);
-        recoveries.add(isReset ? new Action.Reset(stall.from(), stall.to()) : new Action.Heal(stall.from(), stall.to()));
+        recoveries.add(
+            isReset
+                ? new Action.Reset(stall.from(), stall.to())
+                : new Action.Heal(stall.from(), stall.to()));
       }
     }
   }

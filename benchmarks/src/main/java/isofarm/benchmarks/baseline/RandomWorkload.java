@@ -39,7 +39,9 @@ final class RandomWorkload {
 
   /** Returns the request of a random task, or none if the target has no tasks. */
   synchronized List<List<String>> generateMaintenance() {
-    return tasks.isEmpty() ? List.of() : List.of(List.of("MAINTAIN", tasks.get(random.nextInt(tasks.size()))));
+    return tasks.isEmpty()
+        ? List.of()
+        : List.of(List.of("MAINTAIN", tasks.get(random.nextInt(tasks.size()))));
   }
 
   private List<String> generateOperation() {
@@ -62,7 +64,8 @@ final class RandomWorkload {
   /** Returns a transaction for each key in use so far, which reads it. */
   synchronized List<List<List<String>>> listFinalReads() {
     return IntStream.range(0, writeCount / WRITES_PER_KEY + ACTIVE_KEY_COUNT)
-        .mapToObj(keyIndex -> List.of(begin, List.of("GET", formatKey(keyIndex)), List.of("COMMIT")))
+        .mapToObj(
+            keyIndex -> List.of(begin, List.of("GET", formatKey(keyIndex)), List.of("COMMIT")))
         .toList();
   }
 

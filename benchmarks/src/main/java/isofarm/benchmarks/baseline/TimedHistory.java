@@ -64,7 +64,8 @@ final class TimedHistory {
     for (int index = 0; index < stepCount; index++) {
       Step step = prefix.get(index);
       if (index + step.delay() >= stepCount) {
-        prefix.set(index, new Step(step.session(), step.action(), Reply.CLOSED, stepCount - 1 - index));
+        prefix.set(
+            index, new Step(step.session(), step.action(), Reply.CLOSED, stepCount - 1 - index));
       }
     }
     return Checker.checkSteps(prefix, model).anomalies();

@@ -52,7 +52,8 @@ record BugAttribution(FaultBuild build, List<Step> steps, Path directory) {
       for (int attempt = 0; attempt < REPLAY_COUNT; attempt++) {
         try (Instance instance = target.startInstance()) {
           Replay replay = ScheduleReplay.replaySchedule(instance, steps, ReplayObserver.NONE);
-          if (replay.failure() != null || !Checker.checkSteps(replay.steps(), campaign.model()).anomalies().isEmpty()) {
+          if (replay.failure() != null
+              || !Checker.checkSteps(replay.steps(), campaign.model()).anomalies().isEmpty()) {
             return true;
           }
         }

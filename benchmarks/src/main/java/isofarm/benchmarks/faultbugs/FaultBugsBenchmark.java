@@ -22,11 +22,15 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** One campaign with all bugs of an engine on. A bug is published if it alone explains a case. */
-@Command(name = "fault-bugs", description = "The bugs that one campaign publishes with all bugs of a persistent engine on.")
+@Command(
+    name = "fault-bugs",
+    description = "The bugs that one campaign publishes with all bugs of a persistent engine on.")
 public final class FaultBugsBenchmark implements Callable<Integer> {
   private record AttributedCase(Case published, List<Bug> bugs) {
     long countFaults() {
-      return published.counterexample().steps().stream().filter(step -> step.action().startsFault()).count();
+      return published.counterexample().steps().stream()
+          .filter(step -> step.action().startsFault())
+          .count();
     }
 
     String formatCase() {
@@ -55,18 +59,28 @@ public final class FaultBugsBenchmark implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     FaultBuild build =
-        new FaultBuild(engine, Stream.of(Bug.values()).filter(bug -> bug.getEngine() == engine && (includesReserved || !bug.isReserved())).toList());
+        new FaultBuild(
+            engine,
+            Stream.of(Bug.values())
+                .filter(bug -> bug.getEngine() == engine && (includesReserved || !bug.isReserved()))
+                .toList());
     Path directory = Files.createTempDirectory("isofarm-fault-bugs");
     JsonNode report = build.runCampaign(directory, duration, unused -> false);
     System.out.printf(
         "%s: %d cases, %d groups, %d pending findings%n",
-        directory, report.get("cases").size(), report.get("groups").size(), report.get("pending").size());
+        directory,
+        report.get("cases").size(),
+        report.get("groups").size(),
+        report.get("pending").size());
     List<Callable<AttributedCase>> jobs =
-        report.get("cases").valueStream()
+        report
+            .get("cases")
+            .valueStream()
             .map(row -> directory.resolve("out").resolve(row.get("file").asText()))
             .<Callable<AttributedCase>>map(file -> () -> attributeCase(build, file, directory))
             .toList();
-    List<AttributedCase> cases = PinnedPool.runJobs(jobs, Runtime.getRuntime().availableProcessors());
+    List<AttributedCase> cases =
+        PinnedPool.runJobs(jobs, Runtime.getRuntime().availableProcessors());
     build.bugs().forEach(bug -> printBug(bug, cases));
     return 0;
   }
@@ -74,7 +88,10 @@ public final class FaultBugsBenchmark implements Callable<Integer> {
   private static AttributedCase attributeCase(FaultBuild build, Path caseFile, Path directory)
       throws IOException, InterruptedException {
     Case published = CaseFormat.readCase(caseFile);
-    List<Bug> bugs = new BugAttribution(build, published.counterexample().steps(), directory.resolve(published.id())).listSufficientBugs();
+    List<Bug> bugs =
+        new BugAttribution(
+                build, published.counterexample().steps(), directory.resolve(published.id()))
+            .listSufficientBugs();
     AttributedCase result = new AttributedCase(published, bugs);
     System.err.println(bugs.stream().map(Bug::getOptionName).toList() + " " + result.formatCase());
     return result;
@@ -84,14 +101,19 @@ public final class FaultBugsBenchmark implements Callable<Integer> {
     List<AttributedCase> ownCases =
         cases.stream()
             .filter(attributed -> attributed.bugs().equals(List.of(bug)))
-            .sorted(Comparator.comparingDouble(attributed -> attributed.published().publishedAfterSeconds()))
+            .sorted(
+                Comparator.comparingDouble(
+                    attributed -> attributed.published().publishedAfterSeconds()))
             .toList();
     System.out.printf(
         "%-30s %d cases, %d not flaky, %d shared with other bugs%s%n",
         bug.getOptionName(),
         ownCases.size(),
-        ownCases.stream().filter(attributed -> attributed.published().label() != Label.FLAKY).count(),
-        cases.stream().filter(attributed -> attributed.bugs().contains(bug)).count() - ownCases.size(),
+        ownCases.stream()
+            .filter(attributed -> attributed.published().label() != Label.FLAKY)
+            .count(),
+        cases.stream().filter(attributed -> attributed.bugs().contains(bug)).count()
+            - ownCases.size(),
         ownCases.isEmpty() ? "" : "; first: " + ownCases.get(0).formatCase());
   }
 }

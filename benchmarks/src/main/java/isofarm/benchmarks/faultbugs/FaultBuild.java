@@ -27,18 +27,26 @@ record FaultBuild(EngineKind engine, List<Bug> bugs) {
   private Path writeCampaign(Path directory) throws IOException {
     boolean isReplicated = engine == EngineKind.REPLICATED;
     List<String> command = new ArrayList<>(List.of(Benchmarks.getLauncher().toString(), "standin"));
-    Collections.addAll(command, "--port={port}", "--data-dir={data_dir}", "--engine=" + engine.getOptionName());
+    Collections.addAll(
+        command, "--port={port}", "--data-dir={data_dir}", "--engine=" + engine.getOptionName());
     if (isReplicated) {
-      Collections.addAll(command, "--node={node}", "--peer-port={port:peer}", "--peers={proxies:peer}");
+      Collections.addAll(
+          command, "--node={node}", "--peer-port={port:peer}", "--peers={proxies:peer}");
     }
     bugs.forEach(bug -> command.add("--bug=" + bug.getOptionName()));
     Map<String, ?> campaign =
         Map.of(
-            "target", Map.of("nodes", isReplicated ? 3 : 1, "command", command),
-            "isolation", "serializable",
-            "model", "strict-serializable",
-            "faults", isReplicated ? List.of("kill", "pause", "partition") : List.of("kill"));
-    return Files.write(Files.createDirectories(directory).resolve("campaign.yaml"), Json.MAPPER.writeValueAsBytes(campaign));
+            "target",
+            Map.of("nodes", isReplicated ? 3 : 1, "command", command),
+            "isolation",
+            "serializable",
+            "model",
+            "strict-serializable",
+            "faults",
+            isReplicated ? List.of("kill", "pause", "partition") : List.of("kill"));
+    return Files.write(
+        Files.createDirectories(directory).resolve("campaign.yaml"),
+        Json.MAPPER.writeValueAsBytes(campaign));
   }
 
   /**
@@ -63,7 +71,9 @@ record FaultBuild(EngineKind engine, List<Bug> bugs) {
         boolean hasExited = run.waitFor(1, TimeUnit.SECONDS);
         if (hasExited || Files.exists(reportFile)) {
           JsonNode report = Json.MAPPER.readTree(reportFile.toFile());
-          if (hasExited || isComplete.test(report) || report.path("elapsed_seconds").asDouble() >= duration.toSeconds()) {
+          if (hasExited
+              || isComplete.test(report)
+              || report.path("elapsed_seconds").asDouble() >= duration.toSeconds()) {
             return report;
           }
         }

@@ -23,7 +23,10 @@ import picocli.CommandLine.Parameters;
  * Runs the fault search and the baseline alternately. Each bug is on alone, because the baseline's
  * histories cannot be replayed to attribute them.
  */
-@Command(name = "fault-comparison", description = "Seconds until isofarm and random-faults each detect a bug of a persistent engine.")
+@Command(
+    name = "fault-comparison",
+    description =
+        "Seconds until isofarm and random-faults each detect a bug of a persistent engine.")
 public final class FaultComparisonBenchmark implements Callable<Integer> {
   @Parameters(paramLabel = "BUG", arity = "1..*")
   private List<String> bugNames = List.of();
@@ -44,13 +47,16 @@ public final class FaultComparisonBenchmark implements Callable<Integer> {
       for (Bug bug : bugs) {
         FaultBuild build = new FaultBuild(bug.getEngine(), List.of(bug));
         Path directory = Files.createTempDirectory("isofarm-fault-comparison");
-        JsonNode report = build.runCampaign(directory, timeout, current -> !current.get("cases").isEmpty());
+        JsonNode report =
+            build.runCampaign(directory, timeout, current -> !current.get("cases").isEmpty());
         System.out.printf(
             "%s: finding %s, case %s, random-faults %s%n",
             bug.getOptionName(),
             formatSeconds(findEarliest(report, "acknowledged_after_seconds")),
             formatSeconds(findEarliest(report, "published_after_seconds")),
-            formatSeconds(BaselineCommand.measureDetection(build.createCampaign(directory), interval, timeout)));
+            formatSeconds(
+                BaselineCommand.measureDetection(
+                    build.createCampaign(directory), interval, timeout)));
         FileUtils.deleteDirectory(directory.toFile());
       }
     }
@@ -61,11 +67,17 @@ public final class FaultComparisonBenchmark implements Callable<Integer> {
     return Stream.of(Bug.values())
         .filter(bug -> bug.getEngine().isPersistent() && bug.getOptionName().equals(name))
         .findFirst()
-        .orElseThrow(() -> new InvalidInputException("'" + name + "' is not a bug of the durable or replicated engine"));
+        .orElseThrow(
+            () ->
+                new InvalidInputException(
+                    "'" + name + "' is not a bug of the durable or replicated engine"));
   }
 
   private static OptionalDouble findEarliest(JsonNode report, String fieldName) {
-    return report.findValues(fieldName).stream().filter(JsonNode::isNumber).mapToDouble(JsonNode::asDouble).min();
+    return report.findValues(fieldName).stream()
+        .filter(JsonNode::isNumber)
+        .mapToDouble(JsonNode::asDouble)
+        .min();
   }
 
   private static String formatSeconds(OptionalDouble seconds) {

@@ -1,11 +1,11 @@
 package isofarm.benchmarks.shrinker;
 
-import isofarm.benchmarks.PlainRespClient;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import isofarm.benchmarks.PlainRespClient;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
