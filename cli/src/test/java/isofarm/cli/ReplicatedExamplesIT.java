@@ -35,6 +35,7 @@ class ReplicatedExamplesIT {
 
   private final List<Step> schedule = new ArrayList<>();
   private Campaign campaign;
+  private List<Step> lastSteps;
   private int lastSession;
 
   @Test
@@ -46,36 +47,46 @@ class ReplicatedExamplesIT {
   @Test
   void isolatedEtcdMemberServesNoStaleLinearizableRead() throws Exception {
     assertThat(findAnomalies("etcd", 1, this::readOnIsolatedNode)).isEmpty();
+    assertSessionFailed(2);
   }
 
   @Test
   void mongodbFailoverLosesUnreplicatedCommit() throws Exception {
     assertThat(findAnomalies("mongodb-w1", MAX_CONTROL_ATTEMPTS, this::writeOnIsolatedNode))
-        .containsExactly("lost-write");
+        .containsExactly("lost-commit");
   }
 
   @Test
   void mongodbFailoverLosesNoMajorityCommit() throws Exception {
     assertThat(findAnomalies("mongodb", 1, this::writeOnIsolatedNode)).isEmpty();
+    assertSessionFailed(1);
+  }
+
+  private void assertSessionFailed(int session) {
+    assertThat(lastSteps)
+        .anyMatch(step -> step.session() == session && step.reply() instanceof Reply.Failure);
   }
 
   private void readOnIsolatedNode(String key, int node) {
     changeLinks(node, (from, to) -> new Action.Stall(from, to, 0));
     addAction(new Action.AwaitRecovery(node % 3 + 1, RECOVERY_TIMEOUT_MILLIS));
-    addTransaction(node % 3 + 1, "PUT", key, "1");
-    addTransaction(node, "GET", key);
+    addTransaction(node % 3 + 1, "PUT " + key + " 1");
+    addTransaction(node, "GET " + key);
     changeLinks(node, Action.Heal::new);
   }
 
   private void writeOnIsolatedNode(String key, int node) {
     addAction(new Action.AwaitRecovery(node, RECOVERY_TIMEOUT_MILLIS));
     changeLinks(node, (from, to) -> new Action.Stall(from, to, 0));
-    addTransaction(node, "PUT", key, "1");
+    addTransaction(node, "PUT " + key + " 1");
     addAction(new Action.Kill(node));
     changeLinks(node, Action.Reset::new);
     addAction(new Action.AwaitRecovery(node % 3 + 1, RECOVERY_TIMEOUT_MILLIS));
-    addTransaction(node % 3 + 1, "GET", key);
     addAction(new Action.Start(node));
+    addAction(new Action.AwaitRecovery(node, RECOVERY_TIMEOUT_MILLIS));
+    // Snapshot isolation allows an old snapshot, so the reader must also see a later write.
+    addTransaction(node, "PUT after-" + key + " 2");
+    addTransaction(node, "GET after-" + key, "GET " + key);
   }
 
   /** Runs {@code scenario} on a new key and on each node in turn, until it shows an anomaly. */
@@ -91,7 +102,7 @@ class ReplicatedExamplesIT {
         scenario.accept("key" + attempt, attempt % 3 + 1);
         Replay replay = ScheduleReplay.replaySchedule(instance, schedule, ReplayObserver.NONE);
         assertThat(replay.failures()).isEmpty();
-        assertThat(replay.steps()).anyMatch(Step::isOperation);
+        lastSteps = replay.steps();
         anomalies = Checker.checkSteps(replay.steps(), campaign.model()).anomalies();
       }
       return anomalies.stream().map(Anomaly::anomaly).toList();
@@ -123,11 +134,13 @@ class ReplicatedExamplesIT {
     schedule.add(new Step(action.hasSession() ? lastSession : 0, action, Reply.OK, 0));
   }
 
-  private void addTransaction(int node, String... operation) {
+  private void addTransaction(int node, String... operations) {
     lastSession++;
     addAction(new Action.Connect(node));
     addAction(Request.parseWords(List.of("BEGIN", campaign.isolation().toString()), 0));
-    addAction(Request.parseWords(List.of(operation), 0));
+    for (String operation : operations) {
+      addAction(Request.parseWords(List.of(operation.split(" ", -1)), 0));
+    }
     addAction(Request.COMMIT);
   }
 }

@@ -8,23 +8,25 @@ import isofarm.history.format.CaseFormat;
 import isofarm.standin.engine.Bug;
 import isofarm.standin.engine.EngineKind;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Unmatched;
 
-/** One campaign with all bugs of an engine on. A bug is published if it alone explains a case. */
+/**
+ * One campaign with several bugs of an engine on. A bug is published if it alone explains a case.
+ */
 @Command(
     name = "fault-bugs",
-    description = "The bugs that one campaign publishes with all bugs of a persistent engine on.")
+    description =
+        "The bugs that one campaign publishes with several bugs of a persistent engine on.")
 public final class FaultBugsBenchmark implements Callable<Integer> {
   private record AttributedCase(Case published, List<Bug> bugs) {
     long countFaults() {
@@ -47,28 +49,34 @@ public final class FaultBugsBenchmark implements Callable<Integer> {
     }
   }
 
-  @Parameters(paramLabel = "durable|replicated")
+  @Option(names = "--engine", required = true, description = "durable or replicated.")
   private EngineKind engine = EngineKind.DURABLE;
 
-  @Option(names = "--reserved", description = "Turn the reserved bugs on too.")
-  private boolean includesReserved;
+  @Option(
+      names = "--bugs",
+      split = ",",
+      description = "The bugs to turn on: names, development or reserved (default: none).")
+  private List<String> bugNames = List.of();
 
   @Option(names = "--duration", description = "The deadline for cases (default: 3m).")
   private Duration duration = Duration.ofMinutes(3);
 
+  @Option(
+      names = "--out",
+      required = true,
+      description = "A new directory for the campaign and its report.")
+  private Path directory = Path.of("");
+
+  /** Further options of {@code isofarm run}. */
+  @Unmatched private List<String> runArguments = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
-    FaultBuild build =
-        new FaultBuild(
-            engine,
-            Stream.of(Bug.values())
-                .filter(bug -> bug.getEngine() == engine && (includesReserved || !bug.isReserved()))
-                .toList());
-    Path directory = Files.createTempDirectory("isofarm-fault-bugs");
-    JsonNode report = build.runCampaign(directory, duration, unused -> false);
+    FaultBuild build = new FaultBuild(engine, FaultBuild.parseBugs(bugNames, engine::equals));
+    JsonNode report = build.runCampaign(directory, duration, runArguments, unused -> false);
     System.out.printf(
-        "%s: %d cases, %d groups, %d pending findings%n",
-        directory,
+        "faults %s, %d cases, %d groups, %d pending findings%n",
+        report.findValue("fault_counts"),
         report.get("cases").size(),
         report.get("groups").size(),
         report.get("pending").size());

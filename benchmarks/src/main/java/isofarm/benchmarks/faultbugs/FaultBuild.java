@@ -1,6 +1,7 @@
 package isofarm.benchmarks.faultbugs;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
 import isofarm.benchmarks.Benchmarks;
 import isofarm.config.Campaign;
@@ -17,9 +18,29 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** A persistent stand-in engine with {@code bugs} on, under every fault that applies to it. */
 record FaultBuild(EngineKind engine, List<Bug> bugs) {
+  /** Returns the bugs of the selected engines that have one of {@code names} as name or part. */
+  static List<Bug> parseBugs(List<String> names, Predicate<EngineKind> isSelected) {
+    List<Bug> bugs = new ArrayList<>();
+    for (String name : names) {
+      List<Bug> matches =
+          Stream.of(Bug.values())
+              .filter(bug -> isSelected.test(bug.getEngine()))
+              .filter(
+                  bug ->
+                      name.equals(bug.getOptionName())
+                          || name.equals(bug.isReserved() ? "reserved" : "development"))
+              .toList();
+      if (!bugs.addAll(matches)) {
+        throw new InvalidInputException("'" + name + "' is not a bug of the engine under test");
+      }
+    }
+    return bugs;
+  }
+
   Campaign createCampaign(Path directory) throws IOException {
     return CampaignFile.readCampaign(writeCampaign(directory));
   }
@@ -53,16 +74,21 @@ record FaultBuild(EngineKind engine, List<Bug> bugs) {
    * Runs {@code isofarm run} in {@code directory} until {@code duration} has passed or its report
    * satisfies {@code isComplete}, and returns that report.
    */
-  JsonNode runCampaign(Path directory, Duration duration, Predicate<JsonNode> isComplete)
+  JsonNode runCampaign(
+      Path directory, Duration duration, List<String> runArguments, Predicate<JsonNode> isComplete)
       throws IOException, InterruptedException {
     Path reportFile = directory.resolve("out/report.json");
-    Process run =
-        new ProcessBuilder(
+    List<String> command =
+        new ArrayList<>(
+            List.of(
                 Benchmarks.getLauncher().toString(),
                 "run",
                 writeCampaign(directory).toString(),
                 "--duration=" + duration.toSeconds() + "s",
-                "--out=" + reportFile.getParent())
+                "--out=" + reportFile.getParent()));
+    command.addAll(runArguments);
+    Process run =
+        new ProcessBuilder(command)
             .redirectErrorStream(true)
             .redirectOutput(directory.resolve("run.log").toFile())
             .start();

@@ -1,9 +1,9 @@
 package isofarm.benchmarks.faultbugs;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import isofarm.base.InvalidInputException;
 import isofarm.benchmarks.baseline.BaselineCommand;
 import isofarm.standin.engine.Bug;
+import isofarm.standin.engine.EngineKind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +13,6 @@ import java.util.Locale;
 import java.util.OptionalDouble;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
-import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -28,7 +27,7 @@ import picocli.CommandLine.Parameters;
     description =
         "Seconds until isofarm and random-faults each detect a bug of a persistent engine.")
 public final class FaultComparisonBenchmark implements Callable<Integer> {
-  @Parameters(paramLabel = "BUG", arity = "1..*")
+  @Parameters(paramLabel = "BUG", arity = "1..*", description = "Names, development or reserved.")
   private List<String> bugNames = List.of();
 
   @Option(names = "--runs", description = "The runs of each tool on each bug (default: 3).")
@@ -42,13 +41,14 @@ public final class FaultComparisonBenchmark implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
-    List<Bug> bugs = bugNames.stream().map(FaultComparisonBenchmark::parseBug).toList();
+    List<Bug> bugs = FaultBuild.parseBugs(bugNames, EngineKind::isPersistent);
     for (int run = 0; run < runCount; run++) {
       for (Bug bug : bugs) {
         FaultBuild build = new FaultBuild(bug.getEngine(), List.of(bug));
         Path directory = Files.createTempDirectory("isofarm-fault-comparison");
         JsonNode report =
-            build.runCampaign(directory, timeout, current -> !current.get("cases").isEmpty());
+            build.runCampaign(
+                directory, timeout, List.of(), current -> !current.get("cases").isEmpty());
         System.out.printf(
             "%s: finding %s, case %s, random-faults %s%n",
             bug.getOptionName(),
@@ -61,16 +61,6 @@ public final class FaultComparisonBenchmark implements Callable<Integer> {
       }
     }
     return 0;
-  }
-
-  private static Bug parseBug(String name) {
-    return Stream.of(Bug.values())
-        .filter(bug -> bug.getEngine().isPersistent() && bug.getOptionName().equals(name))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new InvalidInputException(
-                    "'" + name + "' is not a bug of the durable or replicated engine"));
   }
 
   private static OptionalDouble findEarliest(JsonNode report, String fieldName) {
