@@ -17,7 +17,6 @@ import isofarm.benchmarks.replication.ReplicationBenchmark;
 import isofarm.benchmarks.search.ReachBenchmark;
 import isofarm.benchmarks.search.SearchBenchmark;
 import isofarm.benchmarks.shrinker.CaseBenchmark;
-import isofarm.benchmarks.shrinker.FaultBugBenchmark;
 import isofarm.benchmarks.shrinker.KillBenchmark;
 import isofarm.benchmarks.shrinker.LargeHistoryBenchmark;
 import isofarm.benchmarks.standin.StandinBenchmark;
@@ -58,7 +57,6 @@ public final class Benchmarks {
     commandLine.addSubcommand(new GroupingBenchmark());
     commandLine.addSubcommand(new CaseBenchmark());
     commandLine.addSubcommand(new KillBenchmark());
-    commandLine.addSubcommand(new FaultBugBenchmark());
     commandLine.addSubcommand(new LargeHistoryBenchmark());
     // Real databases.
     commandLine.addSubcommand(new AnomalyTableBenchmark());
