@@ -1,5 +1,7 @@
 package isofarm.cli.sql;
 
+import isofarm.config.ConsistencyModel;
+import isofarm.config.IsolationLevel;
 import static isofarm.cli.IsofarmProcess.runIsofarm;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -90,7 +92,13 @@ class RealAnomaliesIT {
   }
 
   @Test
-  void h2SerializableHasWriteSkew() throws Exception {
+  void postgresqlRepeatableReadHasDuplicateRow() throws Exception {
+    Campaign campaign = Campaign.forTarget("repeatable-read", SqlExample.POSTGRESQL.requireCampaign().target(), IsolationLevel.REPEATABLE_READ, ConsistencyModel.SNAPSHOT_ISOLATION);
+
+    assertThat(SqlCases.fuzzUntil(campaign, directory, found -> found.containsKey("duplicate-row"))).containsKey("duplicate-row");
+  }
+
+  @Test void h2SerializableHasWriteSkew() throws Exception {
     Finding finding =
         SqlCases.fuzzUntil(
                 SqlExample.H2.requireCampaign(),

@@ -1,5 +1,6 @@
 package isofarm.cli.sql;
 
+import isofarm.history.step.TransactionMode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -9,6 +10,7 @@ import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
+import isofarm.target.Feature;
 import isofarm.target.Instance;
 import isofarm.target.StatementForms;
 import isofarm.target.Target;
@@ -194,7 +196,52 @@ class SqlAdapterIT {
   }
 
   @Test
-  void closingBlockedSessionReleasesItsLocks() throws InterruptedException {
+  void commitBeforeDisconnectIsAtomic() throws InterruptedException {
+    callRequest(1, BEGIN);
+    callRequest(1, new Request(Verb.APPEND, "x", "1,"));
+    callRequest(1, new Request(Verb.APPEND, "y", "1,"));
+    instance.getDriver().sendRequest(1, Request.COMMIT);
+    instance.getDriver().closeSession(1);
+    callRequest(2, BEGIN);
+    callRequest(2, new Request(Verb.APPEND, "x", "2,"));
+    callRequest(2, new Request(Verb.APPEND, "y", "2,"));
+
+    assertThat(readKey(2, "x")).isInstanceOf(Reply.Value.class).isEqualTo(readKey(2, "y"));
+    assertThat(instance.getDriver().resetData()).as("the commit's outcome is unknown").isFalse();
+    instance.close();
+    instance = target.startInstance();
+  }
+
+  @Test
+  void readOnlyTransactionRefusesWrites() throws InterruptedException {
+    assertThat(instance.getInfo().features().contains(Feature.READ_ONLY)).isEqualTo(example != SqlExample.H2);
+    if (example != SqlExample.H2) {
+      callRequest(1, TransactionMode.fromRequest(BEGIN).withReadOnly(true).toRequest());
+      assertThat(callRequest(1, new Request(Verb.PUT, "k", "1")).toString()).contains("ERR 25006");
+      callRequest(1, BEGIN);
+      assertThat(callRequest(1, new Request(Verb.PUT, "k", "1"))).isEqualTo(Reply.OK);
+    }
+  }
+
+  @Test
+  void disconnectRollsBackPreparedTransaction() throws InterruptedException {
+    assertThat(instance.getInfo().features().contains(Feature.YIELD)).isEqualTo(example == SqlExample.POSTGRESQL);
+    if (example == SqlExample.POSTGRESQL) {
+      for (int session = 1; session <= 2; session++) {
+        callRequest(session, Request.YIELDS_ON);
+        callRequest(session, BEGIN);
+        callRequest(session, new Request(Verb.APPEND, "k" + session, "1,"));
+        assertThat(callRequest(session, Request.COMMIT)).matches(Reply::isYield);
+      }
+      assertThat(callRequest(1, Request.RESUME)).isEqualTo(Reply.OK);
+      instance.getDriver().closeSession(2);
+      callRequest(3, BEGIN);
+      callRequest(3, new Request(Verb.APPEND, "k2", "2,"));
+      assertThat(callRequest(3, new Request(Verb.SCAN, "a", "z"))).isEqualTo(new Reply.Rows(List.of("k1", "1,", "k2", "2,")));
+    }
+  }
+
+  @Test void closingBlockedSessionReleasesItsLocks() throws InterruptedException {
     callRequest(1, BEGIN);
     callRequest(2, BEGIN);
     callRequest(1, new Request(Verb.PUT, "x", "1"));

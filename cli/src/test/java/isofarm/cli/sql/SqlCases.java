@@ -1,5 +1,7 @@
 package isofarm.cli.sql;
 
+import isofarm.history.finding.Case;
+import isofarm.checker.Checker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -137,5 +139,12 @@ final class SqlCases {
     assertThat(List.of(row.get("label").asText(), row.get("minimal").asText()))
         .containsExactly("confirmed", "true");
     return output.resolve(row.get("file").asText());
+  }
+
+/** Returns {@code steps}, which must have an anomaly, as a case. */
+  static Case createCase(Campaign campaign, List<Step> steps) {
+    RunOrigin origin = RunOrigin.forCampaign(campaign, 1, Json.MAPPER.createObjectNode(), "build");
+    Anomaly anomaly = Checker.checkSteps(steps, campaign.model()).anomalies().get(0);
+    return Case.forPendingFinding("c1-0", "g1", new Finding(origin, new Counterexample(steps, anomaly)), "");
   }
 }

@@ -21,7 +21,10 @@ enum SqlExample {
   MYSQL("mysql", "/opt/isofarm-databases/mysql/bin/mysqld"),
   MARIADB("mariadb", "/usr/sbin/mariadbd"),
   MARIADB_SNAPSHOT_ISOLATION("mariadb-snapshot-isolation", "/usr/sbin/mariadbd"),
-  H2("h2", System.getProperty("java.home") + "/bin/java");
+  DERBY("derby", "/opt/isofarm-databases/jdbc/derby.jar"),
+HSQLDB("hsqldb", "/opt/isofarm-databases/jdbc/hsqldb.jar"),
+DUCKDB("duckdb", "/opt/isofarm-databases/jdbc/duckdb_jdbc.jar"),
+H2("h2", System.getProperty("java.home") + "/bin/java");
 
   /** Failsafe redirects System.err to a file, and prints no reason for a skipped test. */
   private static final PrintStream CONSOLE =
@@ -36,7 +39,7 @@ enum SqlExample {
   }
 
   Path requireFile() {
-    if (!Files.isExecutable(Path.of(serverProgram))) {
+    if (!Files.exists(Path.of(serverProgram))) {
       String message = serverProgram + " is not installed; run .ci/install-databases";
       if ("true".equals(System.getenv("CI"))) {
         throw new AssertionError(message);

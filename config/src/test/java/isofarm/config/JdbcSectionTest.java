@@ -1,0 +1,49 @@
+package isofarm.config;
+
+import org.junit.jupiter.params.provider.CsvSource;
+import java.nio.file.Files;
+import java.io.IOException;
+import isofarm.base.InvalidInputException;
+import isofarm.config.sql.JdbcDialect;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+class JdbcSectionTest {
+  @TempDir Path directory;
+
+  @Test
+  void campaignOverridesStatementsAndAddsAbortErrors() throws IOException {
+    JdbcSpec spec = readTarget("protocol: jdbc, driver: a.jar, url: 'jdbc:x:{data_dir}', abort_errors: BUSY, statements: {Get-For-Update: LOCK $key, scan: ''}").jdbc();
+    JdbcDialect dialect = JdbcDialect.forSpec(spec);
+
+    assertThat(spec.driver()).containsExactly("a.jar");
+    assertThat(dialect.statements()).containsEntry("get_for_update", "LOCK $key").containsEntry("scan", "").containsKey("get");
+    assertThat(List.of("40001", "23505", "BUSY")).allMatch(error -> error.matches(dialect.abortErrors()));
+    assertThat("40003").as("statement completion unknown").doesNotMatch(dialect.abortErrors());
+  }
+
+  @ParameterizedTest
+  @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+      jdbc, url: 'jdbc:x:mem:a' | target.driver: required
+      jdbc, driver: a.jar | missing required key 'target.url'
+      jdbc, driver: a.jar, url: 'x:mem:a' | starts with jdbc:
+      jdbc, driver: a.jar, url: 'jdbc:x:file.db' | all instances would share
+      jdbc, driver: a.jar, url: 'jdbc:x://127.0.0.1:{port}/a' | all instances would share
+      jdbc, driver: a.jar, url: 'jdbc:x:', statements: {put: a} | unknown key 'target.statements.put'
+      jdbc, driver: a.jar, url: 'jdbc:x:', statements: {get: ''} | must not be empty
+      jdbc, driver: a.jar, url: 'jdbc:x:', abort_errors: '(' | invalid regular expression
+      jdbc, driver: a.jar, url: 'jdbc:x:', abort_errors: 'a*' | matches every error
+      h2, url: 'jdbc:x:' | applies only to protocol jdbc
+      """)
+  void invalidTargetNamesTheCause(String keys, String expectedMessage) {
+    assertThatThrownBy(() -> readTarget("protocol: " + keys)).isInstanceOf(InvalidInputException.class).hasMessageContaining(expectedMessage);
+  }
+
+  private TargetSpec readTarget(String keys) throws IOException {
+    return CampaignFile.readCampaign(Files.writeString(directory.resolve("c.yaml"), "target: {" + keys + "}\nisolation: serializable")).target();
+  }
+}
