@@ -53,7 +53,7 @@ final class Notation {
           case "l" -> new Request(Verb.GETFORUPDATE, first, "");
           case "w", "w0" -> new Request(Verb.PUT, first, second);
           case "a" -> new Request(Verb.APPEND, first, second + ",");
-          case "d", "d0" -> new Request(Verb.DELETE, first, "");
+          case "d", "d0", "d1" -> new Request(Verb.DELETE, first, "");
           case "s" -> new Request(Verb.SCAN, first, second);
           case "x" -> Request.ROLLBACK;
           default -> Request.COMMIT;
@@ -63,6 +63,7 @@ final class Notation {
           case "r", "l" -> arguments.size() < 2 ? Reply.NIL : new Reply.Value(second);
           case "s" -> new Reply.Rows(arguments.subList(2, arguments.size()));
           case "w0", "d0" -> Reply.UNCHANGED;
+          case "d1" -> Reply.ROW_DELETED;
           case "u" -> new Reply.Failure("UNKNOWN timeout");
           default -> Reply.OK;
         };

@@ -1,33 +1,46 @@
 package isofarm.config;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.nio.file.Files;
-import java.io.IOException;
-import isofarm.base.InvalidInputException;
-import isofarm.config.sql.JdbcDialect;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import isofarm.base.InvalidInputException;
+import isofarm.config.sql.JdbcDialect;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 class JdbcSectionTest {
   @TempDir Path directory;
 
   @Test
   void campaignOverridesStatementsAndAddsAbortErrors() throws IOException {
-    JdbcSpec spec = readTarget("protocol: jdbc, driver: a.jar, url: 'jdbc:x:{data_dir}', abort_errors: BUSY, statements: {Get-For-Update: LOCK $key, scan: ''}").jdbc();
+    JdbcSpec spec =
+        readTarget(
+                "protocol: jdbc, driver: a.jar, url: 'jdbc:x:{data_dir}', abort_errors: BUSY, statements: {Get-For-Update: LOCK $key, scan: ''}")
+            .jdbc();
     JdbcDialect dialect = JdbcDialect.forSpec(spec);
 
     assertThat(spec.driver()).containsExactly("a.jar");
-    assertThat(dialect.statements()).containsEntry("get_for_update", "LOCK $key").containsEntry("scan", "").containsKey("get");
-    assertThat(List.of("40001", "23505", "BUSY")).allMatch(error -> error.matches(dialect.abortErrors()));
+    assertThat(dialect.statements())
+        .containsEntry("get_for_update", "LOCK $key")
+        .containsEntry("scan", "")
+        .containsKey("get");
+    assertThat(List.of("40001", "23505", "BUSY"))
+        .allMatch(error -> error.matches(dialect.abortErrors()));
     assertThat("40003").as("statement completion unknown").doesNotMatch(dialect.abortErrors());
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
       jdbc, url: 'jdbc:x:mem:a' | target.driver: required
       jdbc, driver: a.jar | missing required key 'target.url'
       jdbc, driver: a.jar, url: 'x:mem:a' | starts with jdbc:
@@ -40,10 +53,15 @@ class JdbcSectionTest {
       h2, url: 'jdbc:x:' | applies only to protocol jdbc
       """)
   void invalidTargetNamesTheCause(String keys, String expectedMessage) {
-    assertThatThrownBy(() -> readTarget("protocol: " + keys)).isInstanceOf(InvalidInputException.class).hasMessageContaining(expectedMessage);
+    assertThatThrownBy(() -> readTarget("protocol: " + keys))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining(expectedMessage);
   }
 
   private TargetSpec readTarget(String keys) throws IOException {
-    return CampaignFile.readCampaign(Files.writeString(directory.resolve("c.yaml"), "target: {" + keys + "}\nisolation: serializable")).target();
+    return CampaignFile.readCampaign(
+            Files.writeString(
+                directory.resolve("c.yaml"), "target: {" + keys + "}\nisolation: serializable"))
+        .target();
   }
 }

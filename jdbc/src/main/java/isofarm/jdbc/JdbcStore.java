@@ -104,6 +104,11 @@ final class JdbcStore implements Store {
   }
 
   @Override
+  public boolean hasRows() {
+    return true;
+  }
+
+  @Override
   public Set<String> listLevels() {
     return levels;
   }

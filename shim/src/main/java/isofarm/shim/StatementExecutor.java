@@ -105,7 +105,10 @@ final class StatementExecutor {
         case GET -> encodeValue(open.getValue(getBytes(request, 1)));
         case GETFORUPDATE -> encodeValue(open.getValueForUpdate(getBytes(request, 1)));
         case SCAN -> scanRange(open, request);
-        case DELETE -> open.deleteKey(getBytes(request, 1)) ? Line.OK : new Line("+OK 0 rows");
+        case DELETE ->
+            open.deleteKey(getBytes(request, 1))
+                ? (store.hasRows() ? new Line("+OK 1 row") : Line.OK)
+                : new Line("+OK 0 rows");
         default -> {
           executeUpdate(open, command, request);
           yield Line.OK;

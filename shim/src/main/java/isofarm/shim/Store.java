@@ -46,4 +46,11 @@ public interface Store {
   default void runTask(String taskName) throws Exception {
     throw new UnsupportedOperationException("runTask");
   }
+
+  /**
+   * Returns whether, as in SQL, a write after a delete inserts a row that is unrelated to the old.
+   */
+  default boolean hasRows() {
+    return false;
+  }
 }

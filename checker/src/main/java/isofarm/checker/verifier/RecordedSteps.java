@@ -1,13 +1,15 @@
 package isofarm.checker.verifier;
 
+import isofarm.checker.verifier.RecordedHistory.Scan;
+import isofarm.checker.verifier.RecordedHistory.Summary;
 import isofarm.history.proof.Observation;
 import isofarm.history.step.FaultLog;
+import isofarm.history.step.OwnModels;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Statement;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
-import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
 import java.util.ArrayList;
@@ -19,15 +21,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers the verifier's questions from requests and replies. */
 final class RecordedSteps implements RecordedHistory {
-  private final List<Step> steps;
+  private final OwnModels ownModels;
   private final Transactions transactions;
 
   /** The transactions that write each key, ascending. */
   private final Map<String, List<Transaction>> writersOfKey = new HashMap<>();
 
   RecordedSteps(List<Step> steps) {
-    this.steps = steps;
     transactions = Transactions.splitSteps(steps);
+    ownModels = new OwnModels(steps, transactions.listTransactions());
     for (Transaction transaction : transactions.listTransactions()) {
       for (Statement operation : transaction.operations()) {
         if (operation.request().verb().isWrite()) {
@@ -64,7 +66,7 @@ final class RecordedSteps implements RecordedHistory {
         found.endIndex(),
         found.outcome(),
         hasFailedWrite,
-        TransactionMode.findOwnModel(steps.get(found.id())));
+        ownModels.findModel(found));
   }
 
   @Override

@@ -44,7 +44,7 @@ final class ExportRunner {
         results.add(List.of(value.text()).toString());
       } else if (step.reply() instanceof Reply.Rows rows) {
         results.add(rows.keysAndValues().toString());
-      } else if (!step.reply().equals(Reply.OK)) {
+      } else if (!(step.reply() instanceof Reply.Status)) {
         results.add(step.reply().equals(Reply.NIL) ? "[]" : ERROR);
       }
     }
@@ -91,8 +91,12 @@ final class ExportRunner {
 
   private static String executeSql(Connection connection, String sql) {
     try (Statement statement = connection.createStatement()) {
-      if (!statement.execute(sql)) {
-        return "";
+      for (boolean hasRows = statement.execute(sql);
+          !hasRows;
+          hasRows = statement.getMoreResults()) {
+        if (statement.getUpdateCount() < 0) {
+          return "";
+        }
       }
       List<String> columns = new ArrayList<>();
       ResultSet rows = statement.getResultSet();

@@ -1,32 +1,38 @@
 package isofarm.cli.sql;
 
-import isofarm.config.Campaign;
-import isofarm.config.CampaignFile;
-import isofarm.report.export.ExportFormat;
-import java.nio.file.Files;
-import java.io.IOException;
-import isofarm.target.Instance;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import isofarm.history.step.Reply;
-import isofarm.history.step.Step;
-import isofarm.target.Target;
-import isofarm.target.Targets;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import isofarm.config.Campaign;
+import isofarm.config.CampaignFile;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
+import isofarm.report.export.ExportFormat;
+import isofarm.target.Instance;
+import isofarm.target.Target;
+import isofarm.target.Targets;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+
 /** Runs embedded engines through {@code protocol: jdbc}. */
 class JdbcTargetIT {
   @TempDir Path directory;
 
   @ParameterizedTest
   @EnumSource(names = {"DERBY", "HSQLDB", "DUCKDB"})
-  void statementsKeepBytewiseOrderAndReportRowCounts(SqlExample example) throws InterruptedException {
-    List<Step> steps = runSchedule(example.requireCampaign(), """
+  void statementsKeepBytewiseOrderAndReportRowCounts(SqlExample example)
+      throws InterruptedException {
+    List<Step> steps =
+        runSchedule(
+            example.requireCampaign(),
+            """
         1 BEGIN %1$s
         1 PUT a\0 1
         1 PUT B 2
@@ -39,17 +45,27 @@ class JdbcTargetIT {
         2 DELETE c
         2 SCAN A z
         2 COMMIT
-        """.formatted(example.requireCampaign().isolation()));
+        """
+                .formatted(example.requireCampaign().isolation()));
 
-    assertThat(steps.subList(8, 12)).extracting(Step::reply).containsExactly(
-        Reply.OK, Reply.UNCHANGED, new Reply.Rows(List.of("B", "2", "a", "3,4,", "a\0", "1")), Reply.OK);
+    assertThat(steps.subList(8, 12))
+        .extracting(Step::reply)
+        .containsExactly(
+            Reply.ROW_DELETED,
+            Reply.UNCHANGED,
+            new Reply.Rows(List.of("B", "2", "a", "3,4,", "a\0", "1")),
+            Reply.OK);
   }
 
   /** Without the default {@code create}, Derby would look for the deadlock only after 20 s. */
   @Test
   void undetectedDeadlockAbortsTheLastWaiter() throws IOException, InterruptedException {
-    List<Step> steps = runSchedule(
-        readWithKeys(SqlExample.DERBY, "statements: {create: 'CREATE TABLE isofarm_kv (k VARCHAR(9) PRIMARY KEY, v VARCHAR(9), write_id INT)'}"), Schedules.DEADLOCK);
+    List<Step> steps =
+        runSchedule(
+            readWithKeys(
+                SqlExample.DERBY,
+                "statements: {create: 'CREATE TABLE isofarm_kv (k VARCHAR(9) PRIMARY KEY, v VARCHAR(9), write_id INT)'}"),
+            Schedules.DEADLOCK);
 
     assertThat(steps.get(8).isBlocked()).isTrue();
     assertThat(steps.get(9).reply()).isEqualTo(new Reply.Failure("ABORTED deadlock victim"));
@@ -60,13 +76,18 @@ class JdbcTargetIT {
   void invalidStatementIsNamed() throws IOException {
     Campaign campaign = readWithKeys(SqlExample.HSQLDB, "statements: {scan: SELEKT}");
 
-    assertThatThrownBy(() -> runSchedule(campaign, "1 ROLLBACK")).hasMessageContaining("target.statements.scan: unexpected token: SELEKT");
+    assertThatThrownBy(() -> runSchedule(campaign, "1 ROLLBACK"))
+        .hasMessageContaining("target.statements.scan: unexpected token: SELEKT");
   }
 
   @Test
   void commandStartsServerOfClientDriver() throws IOException, InterruptedException {
     SqlExample.HSQLDB.requireFile();
-    Campaign campaign = CampaignFile.readCampaign(Files.writeString(directory.resolve("c.yaml"), """
+    Campaign campaign =
+        CampaignFile.readCampaign(
+            Files.writeString(
+                directory.resolve("c.yaml"),
+                """
         target:
           protocol: jdbc
           driver: %1$s
@@ -74,15 +95,22 @@ class JdbcTargetIT {
                     --port, "{port}", --database.0, "mem:kv", --dbname.0, kv]
           url: "jdbc:hsqldb:hsql://127.0.0.1:{port}/kv"
         isolation: serializable
-        """.formatted("/opt/isofarm-databases/jdbc/hsqldb.jar", System.getProperty("java.home"))));
+        """
+                    .formatted(
+                        "/opt/isofarm-databases/jdbc/hsqldb.jar",
+                        System.getProperty("java.home"))));
 
-    assertThat(runSchedule(campaign, "1 BEGIN serializable\n1 PUT k 1\n1 GET k").get(2).reply()).isEqualTo(new Reply.Value("1"));
+    assertThat(runSchedule(campaign, "1 BEGIN serializable\n1 PUT k 1\n1 GET k").get(2).reply())
+        .isEqualTo(new Reply.Value("1"));
   }
 
   @Test
   void exportedProgramReproducesLostUpdateOfDuckDb() throws IOException, InterruptedException {
     Campaign campaign = SqlExample.DUCKDB.requireCampaign();
-    List<Step> steps = runSchedule(campaign, """
+    List<Step> steps =
+        runSchedule(
+            campaign,
+            """
         1 BEGIN snapshot-isolation
         1 PUT \\u" 1
         1 COMMIT
@@ -95,21 +123,35 @@ class JdbcTargetIT {
         1 PUT \\u" 2
         1 COMMIT
         """);
-    Path program = Files.writeString(directory.resolve("case.java"), ExportFormat.JAVA.exportCase(SqlCases.createCase(campaign, steps)));
+    Path program =
+        Files.writeString(
+            directory.resolve("case.java"),
+            ExportFormat.JAVA.exportCase(SqlCases.createCase(campaign, steps)));
 
-    Process process = new ProcessBuilder(System.getProperty("java.home") + "/bin/java", "-cp", campaign.target().jdbc().driver().get(0), program.toString()).redirectErrorStream(true).start();
+    Process process =
+        new ProcessBuilder(
+                System.getProperty("java.home") + "/bin/java",
+                "-cp",
+                campaign.target().jdbc().driver().get(0),
+                program.toString())
+            .redirectErrorStream(true)
+            .start();
 
-    assertThat(new String(process.getInputStream().readAllBytes(), UTF_8)).endsWith("\nREPRODUCED\n");
+    assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
+        .endsWith("\nREPRODUCED\n");
     assertThat(process.waitFor()).isEqualTo(1);
   }
 
   private Campaign readWithKeys(SqlExample example, String targetKeys) throws IOException {
-    String text = Files.readString(example.requireFile()).replace("target:\n", "target:\n  " + targetKeys + "\n");
+    String text =
+        Files.readString(example.requireFile())
+            .replace("target:\n", "target:\n  " + targetKeys + "\n");
     return CampaignFile.readCampaign(Files.writeString(directory.resolve("c.yaml"), text));
   }
 
   private List<Step> runSchedule(Campaign campaign, String lines) throws InterruptedException {
-    try (Target target = Targets.openTarget(campaign.target(), directory); Instance instance = target.startInstance()) {
+    try (Target target = Targets.openTarget(campaign.target(), directory);
+        Instance instance = target.startInstance()) {
       return Schedules.runSchedule(instance, lines);
     }
   }

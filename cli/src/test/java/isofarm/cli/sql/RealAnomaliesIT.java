@@ -1,12 +1,12 @@
 package isofarm.cli.sql;
 
-import isofarm.config.ConsistencyModel;
-import isofarm.config.IsolationLevel;
 import static isofarm.cli.IsofarmProcess.runIsofarm;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.cli.IsofarmProcess;
 import isofarm.config.Campaign;
+import isofarm.config.ConsistencyModel;
+import isofarm.config.IsolationLevel;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Finding;
 import isofarm.history.format.CaseFormat;
@@ -93,12 +93,19 @@ class RealAnomaliesIT {
 
   @Test
   void postgresqlRepeatableReadHasDuplicateRow() throws Exception {
-    Campaign campaign = Campaign.forTarget("repeatable-read", SqlExample.POSTGRESQL.requireCampaign().target(), IsolationLevel.REPEATABLE_READ, ConsistencyModel.SNAPSHOT_ISOLATION);
+    Campaign campaign =
+        Campaign.forTarget(
+            "repeatable-read",
+            SqlExample.POSTGRESQL.requireCampaign().target(),
+            IsolationLevel.REPEATABLE_READ,
+            ConsistencyModel.SNAPSHOT_ISOLATION);
 
-    assertThat(SqlCases.fuzzUntil(campaign, directory, found -> found.containsKey("duplicate-row"))).containsKey("duplicate-row");
+    assertThat(SqlCases.fuzzUntil(campaign, directory, found -> found.containsKey("duplicate-row")))
+        .containsKey("duplicate-row");
   }
 
-  @Test void h2SerializableHasWriteSkew() throws Exception {
+  @Test
+  void h2SerializableHasWriteSkew() throws Exception {
     Finding finding =
         SqlCases.fuzzUntil(
                 SqlExample.H2.requireCampaign(),

@@ -1,6 +1,5 @@
 package isofarm.cli.sql;
 
-import isofarm.history.step.TransactionMode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -9,6 +8,7 @@ import isofarm.execution.replay.Traces;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
+import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
 import isofarm.target.Feature;
 import isofarm.target.Instance;
@@ -130,7 +130,7 @@ class SqlAdapterIT {
             Map.entry("GET a", new Reply.Value("2")),
             Map.entry("GETFORUPDATE a\0", new Reply.Value("1,2,")),
             Map.entry("SCAN a b", new Reply.Rows(List.of("a", "2", "a\0", "1,2,"))),
-            Map.entry("DELETE a", Reply.OK),
+            Map.entry("DELETE a", Reply.ROW_DELETED),
             Map.entry("DELETE a", Reply.UNCHANGED),
             Map.entry("SCAN a c", new Reply.Rows(List.of("a\0", "1,2,", "b", "3"))),
             Map.entry("ROLLBACK", Reply.OK));
@@ -214,7 +214,8 @@ class SqlAdapterIT {
 
   @Test
   void readOnlyTransactionRefusesWrites() throws InterruptedException {
-    assertThat(instance.getInfo().features().contains(Feature.READ_ONLY)).isEqualTo(example != SqlExample.H2);
+    assertThat(instance.getInfo().features().contains(Feature.READ_ONLY))
+        .isEqualTo(example != SqlExample.H2);
     if (example != SqlExample.H2) {
       callRequest(1, TransactionMode.fromRequest(BEGIN).withReadOnly(true).toRequest());
       assertThat(callRequest(1, new Request(Verb.PUT, "k", "1")).toString()).contains("ERR 25006");
@@ -225,7 +226,8 @@ class SqlAdapterIT {
 
   @Test
   void disconnectRollsBackPreparedTransaction() throws InterruptedException {
-    assertThat(instance.getInfo().features().contains(Feature.YIELD)).isEqualTo(example == SqlExample.POSTGRESQL);
+    assertThat(instance.getInfo().features().contains(Feature.YIELD))
+        .isEqualTo(example == SqlExample.POSTGRESQL);
     if (example == SqlExample.POSTGRESQL) {
       for (int session = 1; session <= 2; session++) {
         callRequest(session, Request.YIELDS_ON);
@@ -237,11 +239,13 @@ class SqlAdapterIT {
       instance.getDriver().closeSession(2);
       callRequest(3, BEGIN);
       callRequest(3, new Request(Verb.APPEND, "k2", "2,"));
-      assertThat(callRequest(3, new Request(Verb.SCAN, "a", "z"))).isEqualTo(new Reply.Rows(List.of("k1", "1,", "k2", "2,")));
+      assertThat(callRequest(3, new Request(Verb.SCAN, "a", "z")))
+          .isEqualTo(new Reply.Rows(List.of("k1", "1,", "k2", "2,")));
     }
   }
 
-  @Test void closingBlockedSessionReleasesItsLocks() throws InterruptedException {
+  @Test
+  void closingBlockedSessionReleasesItsLocks() throws InterruptedException {
     callRequest(1, BEGIN);
     callRequest(2, BEGIN);
     callRequest(1, new Request(Verb.PUT, "x", "1"));

@@ -1,13 +1,13 @@
 package isofarm.cli.sql;
 
-import isofarm.history.finding.Case;
-import isofarm.checker.Checker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import isofarm.base.Json;
+import isofarm.checker.Checker;
 import isofarm.cli.IsofarmProcess;
 import isofarm.config.Campaign;
+import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.RunOrigin;
@@ -141,10 +141,11 @@ final class SqlCases {
     return output.resolve(row.get("file").asText());
   }
 
-/** Returns {@code steps}, which must have an anomaly, as a case. */
+  /** Returns {@code steps}, which must have an anomaly, as a case. */
   static Case createCase(Campaign campaign, List<Step> steps) {
     RunOrigin origin = RunOrigin.forCampaign(campaign, 1, Json.MAPPER.createObjectNode(), "build");
     Anomaly anomaly = Checker.checkSteps(steps, campaign.model()).anomalies().get(0);
-    return Case.forPendingFinding("c1-0", "g1", new Finding(origin, new Counterexample(steps, anomaly)), "");
+    return Case.forPendingFinding(
+        "c1-0", "g1", new Finding(origin, new Counterexample(steps, anomaly)), "");
   }
 }

@@ -22,9 +22,9 @@ enum SqlExample {
   MARIADB("mariadb", "/usr/sbin/mariadbd"),
   MARIADB_SNAPSHOT_ISOLATION("mariadb-snapshot-isolation", "/usr/sbin/mariadbd"),
   DERBY("derby", "/opt/isofarm-databases/jdbc/derby.jar"),
-HSQLDB("hsqldb", "/opt/isofarm-databases/jdbc/hsqldb.jar"),
-DUCKDB("duckdb", "/opt/isofarm-databases/jdbc/duckdb_jdbc.jar"),
-H2("h2", System.getProperty("java.home") + "/bin/java");
+  HSQLDB("hsqldb", "/opt/isofarm-databases/jdbc/hsqldb.jar"),
+  DUCKDB("duckdb", "/opt/isofarm-databases/jdbc/duckdb_jdbc.jar"),
+  H2("h2", System.getProperty("java.home") + "/bin/java");
 
   /** Failsafe redirects System.err to a file, and prints no reason for a skipped test. */
   private static final PrintStream CONSOLE =

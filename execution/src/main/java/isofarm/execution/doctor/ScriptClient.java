@@ -98,7 +98,7 @@ final class ScriptClient {
   void expectReply(int session, Request request, Reply expected)
       throws RuleViolation, InterruptedException {
     Reply reply = callStatement(session, request);
-    if (!reply.equals(expected) && !(request.verb().isWrite() && reply.equals(Reply.UNCHANGED))) {
+    if (!reply.equals(expected) && !(request.verb().isWrite() && Reply.isRowCount(reply))) {
       throw createViolation(request, describeReply(expected), reply);
     }
   }

@@ -10,6 +10,9 @@ public sealed interface Reply {
   /** A PUT or DELETE that affected no row, because the key had the requested state already. */
   Reply UNCHANGED = new Status("OK 0 rows");
 
+  /** A DELETE that removed a row. A later write of the key inserts an unrelated row. */
+  Reply ROW_DELETED = new Status("OK 1 row");
+
   /** The connection was lost or closed before the reply. The session number is not used again. */
   Reply CLOSED = new Failure("CLOSED");
 
@@ -27,6 +30,11 @@ public sealed interface Reply {
 
   /** A scan result: key, value, key, value. */
   record Rows(List<String> keysAndValues) implements Reply {}
+
+  /** Returns whether {@code reply} is a success that states the affected rows. */
+  static boolean isRowCount(Reply reply) {
+    return reply.equals(UNCHANGED) || reply.equals(ROW_DELETED);
+  }
 
   /** Returns whether the statement is paused; its result is the reply to a later RESUME. */
   static boolean isYield(Reply reply) {

@@ -5,12 +5,12 @@ import static isofarm.history.table.History.NONE;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Observation;
 import isofarm.history.step.Outcome;
+import isofarm.history.step.OwnModels;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Statement;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
-import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
 import java.util.ArrayList;
@@ -91,8 +91,9 @@ public final class StepTabulator {
     StepTabulator tabulator = new StepTabulator(steps.size());
     tabulator.history.setFaults(split.getFaults());
     transactions.forEach(tabulator::classifyKeys);
+    OwnModels ownModels = new OwnModels(steps, transactions);
     for (Transaction transaction : transactions) {
-      ConsistencyModel ownModel = TransactionMode.findOwnModel(steps.get(transaction.id()));
+      ConsistencyModel ownModel = ownModels.findModel(transaction);
       if (ownModel != null) {
         tabulator.history.setOwnModel(ownModel);
       }

@@ -27,7 +27,7 @@ final class ReplyShapes {
       }
     } else if (verb != Verb.COMMIT
         && !reply.equals(Reply.OK)
-        && !((verb == Verb.PUT || verb == Verb.DELETE) && reply.equals(Reply.UNCHANGED))) {
+        && !((verb == Verb.PUT || verb == Verb.DELETE) && Reply.isRowCount(reply))) {
       // Any reply to COMMIT is allowed: all but +OK and -ABORTED mean an unknown outcome.
       throw createViolation(verb.name(), "+OK", reply);
     }

@@ -179,7 +179,7 @@ final class SqlSession {
       case GET, GETFORUPDATE ->
           cells.isEmpty() ? Reply.NIL : new Reply.Value(String.join(ROW_SEPARATOR, cells));
       case SCAN -> new Reply.Rows(cells);
-      case DELETE -> result.affectedRowCount() == 0 ? Reply.UNCHANGED : Reply.OK;
+      case DELETE -> result.affectedRowCount() == 0 ? Reply.UNCHANGED : Reply.ROW_DELETED;
       case PUT ->
           result.affectedRowCount() == 0 && dialect.skipsEqualValues() ? Reply.UNCHANGED : Reply.OK;
       default -> mayBePrepared() && !state.isPaused() ? PREPARED : Reply.OK;

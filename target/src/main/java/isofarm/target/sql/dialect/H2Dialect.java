@@ -65,13 +65,14 @@ public final class H2Dialect implements Dialect {
             + "; BEGIN");
   }
 
+  /** It has no backward scan: after an own write, that of H2 2.5.252 hangs nearly every run. */
   @Override
   public SqlCatalog createCatalog(int majorVersion) {
     return new SqlCatalog(
         Map.of(
             Verb.GET, List.of(SqlText.GET, SqlText.JOINED_GET),
             Verb.GETFORUPDATE, List.of(SqlText.GET + " FOR UPDATE"),
-            Verb.SCAN, List.of(SqlText.SCAN, SqlText.BACKWARD_SCAN, SqlText.SCAN + " FOR UPDATE"),
+            Verb.SCAN, List.of(SqlText.SCAN, SqlText.SCAN + " FOR UPDATE"),
             Verb.PUT, listWriteVariants("$value"),
             Verb.APPEND, listWriteVariants("t.v || $value"),
             Verb.DELETE, List.of(SqlText.DELETE, SqlText.SUBQUERY_DELETE)),

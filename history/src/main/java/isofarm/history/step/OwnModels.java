@@ -1,0 +1,75 @@
+package isofarm.history.step;
+
+import isofarm.config.ConsistencyModel;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The transactions that have weaker promises than the checked model's: those that declare a weaker
+ * level, and those that write a key whose row was inserted and deleted during their lifetime.
+ *
+ * <p>Snapshot isolation in SQL detects write conflicts between versions of one row. The latter kind
+ * never saw the row and inserts another, so it commits although it has concurrent writers of its
+ * key (journal/sql-row-counts.md).
+ */
+public final class OwnModels {
+  /** Bounds on the steps at which a key's rows were inserted; unknown outcomes raise them. */
+  private static final class Row {
+    boolean isCertainlyPresent;
+    int insertIndex = -1;
+    int deletedRowInsertIndex = -1;
+    int deleterId = -1;
+  }
+
+  private final List<Step> steps;
+  private final IntSet reinserterIds = new IntOpenHashSet();
+
+  public OwnModels(List<Step> steps, List<Transaction> transactions) {
+    this.steps = steps;
+    Map<String, Row> rows = new HashMap<>();
+    for (Step step : steps) {
+      if (step.hasVerb(Verb.DELETE) && step.reply().equals(Reply.ROW_DELETED)) {
+        rows.put(step.request().first(), new Row());
+      }
+    }
+    if (!rows.isEmpty()) {
+      transactions.stream()
+          .filter(transaction -> transaction.outcome() != Outcome.ABORTED)
+          .sorted(Comparator.comparingInt(Transaction::endIndex))
+          .forEachOrdered(transaction -> applyWrites(transaction, rows));
+    }
+  }
+
+  private void applyWrites(Transaction transaction, Map<String, Row> rows) {
+    for (Statement operation : transaction.operations()) {
+      Verb verb = operation.toEffect().request().verb();
+      Row row = verb.isWrite() ? rows.get(operation.request().first()) : null;
+      if (row == null) {
+        continue;
+      }
+      if (verb == Verb.DELETE) {
+        row.isCertainlyPresent = false;
+        row.deletedRowInsertIndex = row.insertIndex;
+        row.deleterId = transaction.id();
+      } else if (!row.isCertainlyPresent) {
+        if (row.deletedRowInsertIndex >= transaction.id() && row.deleterId != transaction.id()) {
+          reinserterIds.add(transaction.id());
+        }
+        row.isCertainlyPresent = transaction.isCommitted();
+        row.insertIndex = transaction.endIndex();
+      }
+    }
+  }
+
+  /** Returns the model of {@code transaction}, or null if the checked model applies. */
+  public @Nullable ConsistencyModel findModel(Transaction transaction) {
+    return reinserterIds.contains(transaction.id())
+        ? ConsistencyModel.READ_COMMITTED
+        : TransactionMode.findOwnModel(steps.get(transaction.id()));
+  }
+}
