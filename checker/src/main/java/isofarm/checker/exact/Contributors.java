@@ -17,11 +17,13 @@ import org.jspecify.annotations.Nullable;
 /** Finds the writes that a part of a history must contain together with an access. */
 final class Contributors {
   /** A key with more accesses costs more to examine than the search of a whole part. */
-  private static final int MAXIMUM_KEY_ACCESSES = 256;
+  private static final int MAXIMUM_KEY_ACCESSES = 64;
 
   private final History history;
   private final KeyAccesses keys;
   private final Int2ObjectOpenHashMap<@Nullable String> texts = new Int2ObjectOpenHashMap<>();
+
+  private final Int2ObjectOpenHashMap<IntList> writesOfKey = new Int2ObjectOpenHashMap<>();
 
   Contributors(History history, KeyAccesses keys) {
     this.history = history;
@@ -52,16 +54,12 @@ final class Contributors {
 
   /**
    * Returns {@code access} and the writes that it needs, or null if one of those has an unknown
-   * outcome or the key is too large. A transaction's writes to a key are needed together. A delete
-   * needs all other deletes, which decide whether it found a row.
+   * outcome. A transaction's writes to a key are needed together. A delete needs all other deletes,
+   * which decide whether it found a row.
    */
   @Nullable IntList listClosure(int access) {
     int key = history.getKey(access);
-    if (keys.getEnd(key) - keys.getStart(key) > MAXIMUM_KEY_ACCESSES
-        || history.getKeyType(key) == KeyType.INCONSISTENT) {
-      return null;
-    }
-    IntList writes = listPossibleWrites(key);
+    IntList writes = new IntArrayList(listPossibleWrites(key));
     boolean isRead = history.getVerb(access).isRead();
     IntSet writers = new IntArraySet(new int[] {history.getTransaction(access)});
     for (int write : writes) {
@@ -88,7 +86,24 @@ final class Contributors {
     return writes;
   }
 
-  private IntList listPossibleWrites(int key) {
+  /** Returns whether {@code key} has few enough accesses to be in a part. */
+  boolean isSmallKey(int key) {
+    return keys.getEnd(key) - keys.getStart(key) <= MAXIMUM_KEY_ACCESSES
+        && history.getKeyType(key) != KeyType.INCONSISTENT;
+  }
+
+  boolean isSharedKey(int key) {
+    return keys.getEnd(key) - keys.getStart(key) > 1;
+  }
+
+  /**
+   * Returns the writes to {@code key} that are not aborted. The caller must not modify the list.
+   */
+  IntList listPossibleWrites(int key) {
+    return writesOfKey.computeIfAbsent(key, this::collectPossibleWrites);
+  }
+
+  private IntList collectPossibleWrites(int key) {
     IntList writes = new IntArrayList();
     for (int rank = keys.getStart(key); rank < keys.getEnd(key); rank++) {
       int access = keys.getAccess(rank);

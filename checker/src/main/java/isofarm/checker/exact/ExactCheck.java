@@ -1,19 +1,20 @@
 package isofarm.checker.exact;
 
 import isofarm.checker.inference.Inference;
-import isofarm.checker.inference.KeyAccesses;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Observation;
 import isofarm.history.proof.Proof;
 import isofarm.history.table.History;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the neighborhood of each read that the edges do not explain. */
 public final class ExactCheck {
@@ -25,15 +26,19 @@ public final class ExactCheck {
 
   private final History history;
   private final Inference inference;
-  private final KeyAccesses keys;
+  private final BitSet undecidedReads;
+  private final Contributors contributors;
+  private final ObservedOrder observedOrder;
 
-  /** The reads that were near the center of a checked part. */
-  private final BitSet coveredReads = new BitSet();
+  /** The transactions that were near the center of a checked neighborhood. */
+  private final BitSet coveredTransactions = new BitSet();
 
-  private ExactCheck(History history, Inference inference) {
+  private ExactCheck(History history, Inference inference, ConsistencyModel model) {
     this.history = history;
     this.inference = inference;
-    keys = inference.getKeyAccesses();
+    undecidedReads = inference.getUndecidedReads();
+    contributors = new Contributors(history, inference.getKeyAccesses());
+    observedOrder = new ObservedOrder(history, contributors, model);
   }
 
   /**
@@ -42,40 +47,78 @@ public final class ExactCheck {
    */
   public static List<Anomaly> findAnomalies(
       History history, Inference inference, ConsistencyModel model, BitSet invalidTransactions) {
-    ExactCheck check = new ExactCheck(history, inference);
+    ExactCheck check = new ExactCheck(history, inference, model);
     List<Anomaly> anomalies = new ArrayList<>();
-    BitSet reads = inference.getUndecidedReads();
+    BitSet reads = check.undecidedReads;
     for (int read = reads.nextSetBit(0);
         read >= 0 && anomalies.size() < ANOMALY_LIMIT;
         read = reads.nextSetBit(read + 1)) {
-      if (check.coveredReads.get(read)) {
-        continue;
-      }
-      IntList neighborhood =
-          Neighborhood.listTransactions(history, check.keys, reads, history.getTransaction(read));
-      Part part = check.createPart(read, neighborhood);
-      if (neighborhood.intStream().noneMatch(invalidTransactions::get) && part.violates(model)) {
+      Part part = check.findUnexplainedPart(read, invalidTransactions);
+      if (part != null && part.violates(model)) {
         ConsistencyModel weakest = findWeakestViolatedModel(part, model);
         Part minimal = check.minimizePart(part, weakest);
         // The verifier tries every order, so it needs a small proof.
         if (minimal.getTransactions().size() <= Neighborhood.MAXIMUM_SIZE) {
           anomalies.add(check.describeAnomaly(minimal, weakest));
-          minimal
-              .getTransactions()
-              .forEach((int transaction) -> invalidTransactions.set(transaction));
         }
+        minimal
+            .getTransactions()
+            .forEach((int transaction) -> invalidTransactions.set(transaction));
       }
     }
     return anomalies;
   }
 
-  /**
-   * Returns {@code read}, and the accesses of {@code neighborhood} that are undecided or conflict.
-   */
-  private Part createPart(int read, IntList neighborhood) {
+  /** Returns the part around {@code read}, or null if it needs no search. */
+  private @Nullable Part findUnexplainedPart(int read, BitSet invalidTransactions) {
+    int center = history.getTransaction(read);
+    if (coveredTransactions.get(center) || !contributors.isSmallKey(history.getKey(read))) {
+      return null;
+    }
+    coveredTransactions.set(center);
+    IntList members =
+        Neighborhood.listTransactions(history, inference.getKeyAccesses(), undecidedReads, center);
+    if (members.intStream().anyMatch(invalidTransactions::get)) {
+      return null;
+    }
+    Int2IntOpenHashMap writersOfKey = mapWriters(members);
+    IntList accesses = IntArrayList.of(read);
+    boolean isExplained = true;
+    for (int index = 0; index < members.size(); index++) {
+      int member = members.getInt(index);
+      int start = accesses.size();
+      for (int access = history.getAccessStart(member);
+          access < history.getAccessEnd(member);
+          access++) {
+        int key = history.getKey(access);
+        if (((writersOfKey.get(key) & ~(1 << index)) != 0
+                || undecidedReads.get(access)
+                || history.getVerb(access).isWrite())
+            && contributors.isSharedKey(key)
+            && contributors.isSmallKey(key)) {
+          accesses.add(access);
+        }
+      }
+      isExplained =
+          isExplained
+              && observedOrder.explainsAccesses(member, accesses.subList(start, accesses.size()));
+      if (members.size() < Neighborhood.MAXIMUM_SIZE || index < Neighborhood.MAXIMUM_SIZE / 2) {
+        coveredTransactions.set(member);
+      }
+    }
+    if (isExplained) {
+      return null;
+    }
+    Part part = new Part(history, contributors, inference.getMixingRule());
+    accesses.forEach(part::addAccess);
+    return part;
+  }
+
+  /** Returns, by key, the mask of the {@code members} that write it. */
+  private Int2IntOpenHashMap mapWriters(IntList members) {
     Int2IntOpenHashMap writersOfKey = new Int2IntOpenHashMap();
-    for (int index = 0; index < neighborhood.size(); index++) {
-      int member = neighborhood.getInt(index);
+    for (int index = 0; index < members.size(); index++) {
+      int member = members.getInt(index);
       for (int access = history.getAccessStart(member);
           access < history.getAccessEnd(member);
           access++) {
@@ -85,26 +128,7 @@ public final class ExactCheck {
         }
       }
     }
-    Part part = new Part(history, new Contributors(history, keys), inference.getMixingRule());
-    part.addAccess(read);
-    for (int index = 0; index < neighborhood.size(); index++) {
-      int member = neighborhood.getInt(index);
-      boolean isCentral =
-          neighborhood.size() < Neighborhood.MAXIMUM_SIZE || index < Neighborhood.MAXIMUM_SIZE / 2;
-      for (int access = history.getAccessStart(member);
-          access < history.getAccessEnd(member);
-          access++) {
-        if ((writersOfKey.get(history.getKey(access)) & ~(1 << index)) != 0
-            || inference.getUndecidedReads().get(access)) {
-          part.addAccess(access);
-          // One part for each transaction bounds the cost of a scan with many undecided rows.
-          if (index == 0 || (isCentral && part.containsAccess(access))) {
-            coveredReads.set(access);
-          }
-        }
-      }
-    }
-    return part;
+    return writersOfKey;
   }
 
   /**
