@@ -243,7 +243,7 @@ public final class Executor {
 
   private void executeRequest(Release release) throws InterruptedException {
     if (faults != null) {
-      faults.acceptRelease(sessions.getSession(release.session()));
+      faults.acceptRelease(release);
     }
     Reply batchedReply = racing != null || release.raced() ? null : batches.takeReply(release);
     if (batches.isUnanswered()) {

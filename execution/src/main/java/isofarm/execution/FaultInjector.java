@@ -36,6 +36,7 @@ final class FaultInjector implements FaultState {
   private final int[] staleConnectionCounts;
 
   private final long startNanos = System.nanoTime();
+  private boolean hasNewConnection;
 
   FaultInjector(RoutingDriver driver, Sessions sessions) {
     this.driver = driver;
@@ -62,6 +63,7 @@ final class FaultInjector implements FaultState {
             });
     if (action instanceof Action.Connect connect) {
       driver.connectSession(session, connect.node());
+      hasNewConnection = true;
     } else if (action instanceof Action.AwaitRecovery await) {
       awaitRecovery(await.node(), Duration.ofMillis(await.timeoutMillis()));
     } else if (action instanceof Action.NodeAction nodeAction) {
@@ -162,8 +164,15 @@ final class FaultInjector implements FaultState {
     return !unrecoveredNodes.isEmpty() || deployment.hasActiveFault();
   }
 
-  /** Called before {@code session} sends a request. */
-  void acceptRelease(Session session) {
+  /** Called before the request of {@code release} is sent. */
+  void acceptRelease(Release release) {
+    if (release.raced() && hasNewConnection) {
+      // A kill that follows must reach the process that the server forked for this session at once.
+      deployment.listProcessIds();
+      hasNewConnection = false;
+    }
+    Session session = sessions.getSession(release.session());
+    hasNewConnection |= !driver.isConnected(session.number);
     session.overlapsFault =
         isDisrupted() || (session.overlapsFault && (session.isActive() || session.needsRollback));
   }

@@ -112,6 +112,10 @@ final class ScheduleSource implements StatementSource {
   }
 
   private @Nullable Release releaseNextStep(SessionScript script) {
+    if (script.needsNewConnection()) {
+      continueScript(script, true);
+      return null;
+    }
     Action repair = script.findPrecedingRepair();
     if (repair != null) {
       return createRelease(script, repair, ADDED_STEP);
@@ -130,10 +134,10 @@ final class ScheduleSource implements StatementSource {
     boolean hasBlockedSession = false;
     for (SessionScript script : scripts.values()) {
       hasBlockedSession |= script.isOutstanding();
-      if (!script.isOutstanding() && script.getState().isPaused()) {
+      if (script.acceptsRepair() && script.getState().isPaused()) {
         return createRelease(script, Request.RESUME, ADDED_STEP);
       } else if (openTransaction == null
-          && !script.isOutstanding()
+          && script.acceptsRepair()
           && script.getState().isInTransaction()) {
         openTransaction = script;
       }

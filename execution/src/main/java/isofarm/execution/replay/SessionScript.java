@@ -102,7 +102,7 @@ final class SessionScript {
 
   /** Returns the request that brings the session to its recorded state right now, or null. */
   @Nullable Request findImmediateRepair() {
-    if (isOutstanding || currentIndex == NO_STEP || isDisconnectNext()) {
+    if (!acceptsRepair() || currentIndex == NO_STEP || isDisconnectNext()) {
       return null;
     }
     Reply recordedReply = schedule.get(currentIndex).reply();
@@ -126,11 +126,8 @@ final class SessionScript {
     Verb nextVerb = findVerb(getNextIndex());
     if (nextVerb != null && !isConnected && node != 1) {
       return new Action.Connect(node);
-    } else if (nextVerb == Verb.BEGIN
-        && isNodeKilled
-        && !schedule.get(getNextIndex()).reply().equals(Reply.CLOSED)) {
-      return new Action.Disconnect();
-    } else if (nextVerb == null || nextVerb == Verb.RESUME) {
+
+    } else if (nextVerb == null || nextVerb == Verb.RESUME || isNodeKilled) {
       return null;
     } else if (state.isPaused()) {
       return Request.RESUME;
@@ -161,6 +158,24 @@ final class SessionScript {
 
   private static boolean isTransactional(@Nullable Verb verb) {
     return verb != null && (verb.isOperation() || verb == Verb.COMMIT || verb == Verb.ROLLBACK);
+  }
+
+  /** A kill has already ended the transaction and the paused statement. */
+  boolean acceptsRepair() {
+    return !isOutstanding && !isNodeKilled;
+  }
+
+  /**
+   * Returns whether the next step starts anew, and the recording had a connection for it that a
+   * kill has closed now.
+   */
+  boolean needsNewConnection() {
+    Verb nextVerb = findVerb(getNextIndex());
+    return isNodeKilled
+        && nextVerb != null
+        && nextVerb != Verb.RESUME
+        && !isTransactional(nextVerb)
+        && !schedule.get(getNextIndex()).reply().equals(Reply.CLOSED);
   }
 
   void acceptConnect(int newNode) {

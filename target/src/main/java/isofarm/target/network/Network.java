@@ -181,46 +181,64 @@ public final class Network implements AutoCloseable {
   private void acceptConnection(ServerSocketChannel listener, Route route) {
     try {
       SocketChannel client = listener.accept();
-      if (client != null && route.from() != UNKNOWN_NODE) {
-        connectClient(client, route.from(), route);
-      } else if (client != null) {
-        resolverThread.execute(() -> resolveClient(client, route));
+      if (client == null) {
+        return;
+      }
+      SocketChannel server = SocketChannel.open(StandardProtocolFamily.INET);
+      if (!startConnect(server, route.destination())) {
+        // Peers retry a node that is down many times a second, which must not cost look-ups.
+        abortChannels(client, server);
+      } else if (route.from() != UNKNOWN_NODE) {
+        joinChannels(route.from(), client, route.to(), server);
+      } else {
+        resolverThread.execute(() -> resolveClient(client, route.to(), server));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private void resolveClient(SocketChannel client, Route route) {
+  /** Returns false if the connection is refused, which loopback reports at once. */
+  private static boolean startConnect(SocketChannel server, InetSocketAddress destination) {
+    try {
+      server.configureBlocking(false);
+      if (!server.connect(destination)) {
+        server.finishConnect();
+      }
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private void resolveClient(SocketChannel client, int to, SocketChannel server) {
     int from = resolver.findSourceNode(client.socket().getPort(), client.socket().getLocalPort());
     try {
-      runTask(() -> connectClient(client, from, route));
+      runTask(() -> joinChannels(from, client, to, server));
     } finally {
       if (termination.isDone()) {
-        ProxiedConnection.closeChannel(client, true);
+        abortChannels(client, server);
       }
     }
   }
 
-  private void connectClient(SocketChannel client, int from, Route route) {
+  private void joinChannels(int from, SocketChannel client, int to, SocketChannel server) {
     // A sender that closed its socket before the look-up could be behind any of the stalls.
     if (from == UNKNOWN_NODE
-        && IntStream.range(1, links.length).anyMatch(node -> isStalled(node, route.to()))) {
-      ProxiedConnection.closeChannel(client, true);
+        && IntStream.range(1, links.length).anyMatch(node -> isStalled(node, to))) {
+      abortChannels(client, server);
       return;
     }
-    SocketChannel server = null;
     try {
-      server = SocketChannel.open(StandardProtocolFamily.INET);
-      server.configureBlocking(false);
-      server.connect(route.destination());
-      new ProxiedConnection(selector, links, from, client, route.to(), server).deliverMessages();
+      new ProxiedConnection(selector, links, from, client, to, server).deliverMessages();
     } catch (IOException e) {
-      ProxiedConnection.closeChannel(client, true);
-      if (server != null) {
-        ProxiedConnection.closeChannel(server, true);
-      }
+      abortChannels(client, server);
     }
+  }
+
+  private static void abortChannels(SocketChannel client, SocketChannel server) {
+    ProxiedConnection.closeChannel(client, true);
+    ProxiedConnection.closeChannel(server, true);
   }
 
   private List<ProxiedConnection> listConnections() {

@@ -16,47 +16,51 @@ import java.util.stream.Stream;
 /** Finds the owner of a TCP socket through /proc. */
 final class SocketTable {
   private static final Pattern SPACES = Pattern.compile(" +");
-  private static final String LISTEN_STATE = "0A";
+
+  /** The remote port and the state of a listener. */
+  private static final String LISTENER_TEXT = ":0000 0A ";
 
   private SocketTable() {}
 
   /** Returns the link targets, such as {@code socket:[123]}, of the listeners on {@code port}. */
   static Set<String> findListeners(int port) {
+    String portText = formatPort(port);
     // The kernel lists listeners first, so the far longer list of connections is not read.
     return findSockets(
         rows ->
-            rows.takeWhile(columns -> columns[3].equals(LISTEN_STATE))
-                .filter(columns -> parsePort(columns[1]) == port));
+            rows.takeWhile(row -> row.contains(LISTENER_TEXT))
+                .filter(row -> row.contains(portText)));
   }
 
   /**
-   * Returns the link target of the open socket that connects {@code localPort} to {@code
-   * remotePort}, if any.
+   * Returns the link target of the socket that connects {@code localPort} to {@code remotePort}, if
+   * any.
    */
   static Set<String> findConnection(int localPort, int remotePort) {
+    String localText = formatPort(localPort);
+    String remoteText = formatPort(remotePort);
     return findSockets(
         rows ->
             rows.filter(
-                    columns ->
-                        parsePort(columns[1]) == localPort
-                            && parsePort(columns[2]) == remotePort
-                            && !columns[9].equals("0"))
+                    row ->
+                        row.contains(localText) && row.indexOf(localText) < row.indexOf(remoteText))
                 .limit(1));
   }
 
-  private static int parsePort(String address) {
-    return Integer.parseInt(address.substring(address.indexOf(':') + 1), 16);
+  private static String formatPort(int port) {
+    return String.format(":%04X ", port);
   }
 
-  private static Set<String> findSockets(UnaryOperator<Stream<String[]>> selection) {
+  private static Set<String> findSockets(UnaryOperator<Stream<String>> selection) {
     Set<String> sockets = readTable(Path.of("/proc/net/tcp"), selection);
     return sockets.isEmpty() ? readTable(Path.of("/proc/net/tcp6"), selection) : sockets;
   }
 
-  private static Set<String> readTable(Path table, UnaryOperator<Stream<String[]>> selection) {
-    try (Stream<String> lines = Files.lines(table, ISO_8859_1)) {
+  private static Set<String> readTable(Path table, UnaryOperator<Stream<String>> selection) {
+    try (Stream<String> rows = Files.lines(table, ISO_8859_1)) {
       return selection
-          .apply(lines.skip(1).map(line -> SPACES.split(line.strip())))
+          .apply(rows.skip(1))
+          .map(row -> SPACES.split(row.strip()))
           .map(columns -> "socket:[" + columns[9] + "]")
           .collect(Collectors.toSet());
     } catch (IOException e) {
