@@ -3,6 +3,7 @@ package isofarm.checker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.checker.SimulatedRun.Workload;
+import isofarm.checker.exact.ExactCheck;
 import isofarm.checker.verifier.ProofVerifier;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Anomaly;
@@ -169,8 +170,10 @@ class ProofMutationTest {
     String name = source.anomaly();
     String adyaClass = source.adyaClass();
     List<Anomaly> mutants = new ArrayList<>();
+    // An exact proof is minimal under its own model. A part of it can still violate a stronger one.
+    ConsistencyModel claimed = name.equals(ExactCheck.NAME) ? source.weakestViolatedModel() : MODEL;
     proofs.forEach(
-        proof -> mutants.add(new Anomaly(name, adyaClass, source.signature(), MODEL, proof)));
+        proof -> mutants.add(new Anomaly(name, adyaClass, source.signature(), claimed, proof)));
     mutants.add(new Anomaly("other", adyaClass, source.signature(), MODEL, source.proof()));
     mutants.add(new Anomaly(name, "other", source.signature(), MODEL, source.proof()));
     mutants.add(new Anomaly(name, adyaClass, "other", MODEL, source.proof()));

@@ -132,15 +132,16 @@ public final class ExactCheck {
   }
 
   /**
-   * Removes keys, then each transaction's accesses to a key, and then its single reads and its
-   * writes.
+   * Removes keys, each transaction's accesses to a key, single reads, and the writes that they
+   * needed.
    */
   private Part minimizePart(Part part, ConsistencyModel model) {
     List<IntToLongFunction> groupings =
         List.of(
             history::getKey,
             this::identifyCell,
-            access -> history.getVerb(access).isRead() ? ~access : identifyCell(access));
+            access -> history.getVerb(access).isRead() ? ~access : identifyCell(access),
+            this::identifyCell);
     Part minimal = part;
     for (IntToLongFunction grouping : groupings) {
       for (long group :
