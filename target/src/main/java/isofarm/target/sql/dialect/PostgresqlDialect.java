@@ -27,14 +27,15 @@ public final class PostgresqlDialect implements Dialect {
 
   /**
    * pg_safe_snapshot_blocking_pids omits a waiter if an earlier transaction of its session is still
-   * tracked, so the wait event stands in for it. The subquery hides the array's length from the
+   * tracked, so the wait event stands in for it. VACUUM waits for the buffer pins of blocked statements. The subquery hides the array's length from the
    * planner, which would otherwise plan each execution.
    */
   private static final String WAITS_QUERY =
       """
       SELECT waiter, unnest(COALESCE(
         NULLIF(pg_blocking_pids(waiter), '{}'),
-        ARRAY(SELECT 0 FROM pg_stat_get_activity(waiter) WHERE wait_event = 'SafeSnapshot')))
+        ARRAY(SELECT 0 FROM pg_stat_get_activity(waiter) 
+          WHERE wait_event IN ('SafeSnapshot', 'BufferPin'))))
       FROM (SELECT unnest((SELECT ?)) AS waiter) AS waiters""";
 
   @Override
