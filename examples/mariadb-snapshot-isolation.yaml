@@ -1,4 +1,5 @@
 # With innodb_snapshot_isolation ON, MariaDB's repeatable read is checked as snapshot isolation.
+# Version 10.11.19 violates that through secondary indexes; with `disabled_features: [access-paths]`, expect nothing.
 name: mariadb
 target:
   protocol: mariadb

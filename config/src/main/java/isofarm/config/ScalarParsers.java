@@ -32,6 +32,7 @@ final class ScalarParsers {
           "read-only",
           "batch",
           "mixed-levels",
+          "access-paths",
           "extra-sessions");
 
   private ScalarParsers() {}

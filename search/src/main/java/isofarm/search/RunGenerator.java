@@ -175,6 +175,11 @@ final class RunGenerator implements PlanListener {
       features.remove(Feature.YIELD);
     }
     return new TargetInfo(
-        info.build(), features, info.tasks().stream().sorted().toList(), info.forms());
+        info.build(),
+        features,
+        info.tasks().stream().sorted().toList(),
+        campaign.search().disabledFeatures().contains("access-paths")
+            ? info.forms().withoutPaths()
+            : info.forms());
   }
 }

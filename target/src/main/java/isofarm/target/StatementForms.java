@@ -16,6 +16,10 @@ public record StatementForms(Map<Verb, Integer> variantCounts, List<String> path
   public static final int VARIANT_LIMIT = 10;
   public static final StatementForms SINGLE = new StatementForms(Map.of(), List.of(""));
 
+  public StatementForms withoutPaths() {
+    return new StatementForms(variantCounts, SINGLE.pathTasks);
+  }
+
   public int countVariants(Verb verb) {
     return variantCounts.getOrDefault(verb, 1);
   }

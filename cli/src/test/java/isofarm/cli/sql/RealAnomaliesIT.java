@@ -116,13 +116,17 @@ class RealAnomaliesIT {
         SqlExample.H2, SqlCases.shrinkFinding(SqlExample.H2, finding, directory.resolve("out")));
   }
 
+  /** MariaDB 10.11.19 provides snapshot isolation only through the primary key. */
   @ParameterizedTest
   @EnumSource(names = {"POSTGRESQL", "MARIADB_SNAPSHOT_ISOLATION"})
   void correctDatabaseHasNoAnomaly(SqlExample example) throws InterruptedException {
+    Campaign campaign = example.requireCampaign();
+    List<String> disabledFeatures =
+        example == SqlExample.POSTGRESQL ? List.of() : List.of("access-paths");
     AtomicInteger runCount = new AtomicInteger();
     assertThat(
             SqlCases.fuzzUntil(
-                    example.requireCampaign(),
+                    campaign.withSearch(campaign.search().withDisabledFeatures(disabledFeatures)),
                     directory,
                     found -> runCount.incrementAndGet() == CLEAN_RUN_COUNT)
                 .keySet())

@@ -10,6 +10,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
 import java.util.Set;
@@ -25,18 +26,22 @@ public final class PostgresqlDialect implements Dialect {
   private static final Set<String> CONFLICT_STATES =
       Set.of("40001", "40P01", "23505", "55P03", "57014", "53200", "72000", "54000");
 
+  /** The subquery hides the array's length from the planner, which would plan each execution. */
+  private static final String WAITERS = " FROM (SELECT unnest((SELECT ?)) AS waiter) AS waiters";
+
+  private static final String LOCK_WAITS_QUERY =
+      "SELECT waiter, unnest(pg_blocking_pids(waiter))" + WAITERS;
+
   /**
-   * pg_safe_snapshot_blocking_pids omits a waiter if an earlier transaction of its session is still
-   * tracked, so the wait event stands in for it. VACUUM waits for the buffer pins of blocked statements. The subquery hides the array's length from the
-   * planner, which would otherwise plan each execution.
+   * The waits that are not for locks. VACUUM waits for the buffer pin of a blocked statement, and
+   * may hold other buffers meanwhile. pg_safe_snapshot_blocking_pids would omit a waiter while an
+   * earlier transaction of its session is still tracked.
    */
-  private static final String WAITS_QUERY =
-      """
-      SELECT waiter, unnest(COALESCE(
-        NULLIF(pg_blocking_pids(waiter), '{}'),
-        ARRAY(SELECT 0 FROM pg_stat_get_activity(waiter) 
-          WHERE wait_event IN ('SafeSnapshot', 'BufferPin'))))
-      FROM (SELECT unnest((SELECT ?)) AS waiter) AS waiters""";
+  private static final String OTHER_WAITS_QUERY =
+      "SELECT waiter, 0"
+          + WAITERS
+          + ", pg_stat_get_activity(waiter)"
+          + " WHERE wait_event IN ('SafeSnapshot', 'BufferPin', 'BufferContent', 'buffer_content')";
 
   @Override
   public Connection openConnection(Endpoint endpoint, Duration timeout) throws SQLException {
@@ -107,7 +112,18 @@ public final class PostgresqlDialect implements Dialect {
   @Override
   public List<LockWait> probeWaits(Connection connection, List<Long> sessionIds)
       throws SQLException {
-    try (PreparedStatement query = connection.prepareStatement(WAITS_QUERY)) {
+    List<LockWait> waits = queryWaits(connection, LOCK_WAITS_QUERY, sessionIds);
+    List<Long> otherIds = new ArrayList<>(sessionIds);
+    otherIds.removeAll(waits.stream().map(LockWait::waiterId).toList());
+    if (!otherIds.isEmpty()) {
+      waits.addAll(queryWaits(connection, OTHER_WAITS_QUERY, otherIds));
+    }
+    return waits;
+  }
+
+  private static List<LockWait> queryWaits(Connection connection, String sql, List<Long> sessionIds)
+      throws SQLException {
+    try (PreparedStatement query = connection.prepareStatement(sql)) {
       query.setObject(1, sessionIds.stream().mapToInt(Long::intValue).toArray());
       return LockWait.queryWaits(query);
     }

@@ -31,6 +31,8 @@ public final class PostgresqlCommands implements ServerCommands {
           "autovacuum=off",
           // Before version 18, a disabled plan type has a cost that triggers compilation.
           "jit=off",
+          "update_process_title=off",
+          "track_counts=off",
           "restart_after_crash=off",
           "log_min_error_statement=fatal");
 
