@@ -36,19 +36,27 @@ public final class RaceTimer {
   private static final int THREAD_MEASUREMENT_PERIOD = 200;
 
   /** A statement that takes this many times its usual latency counts as blocked. */
-  private static final int TIMEOUT_FACTOR = 8;
+  private static final int TIMEOUT_FACTOR = 10;
+
+private static final int LOCK_WAIT_TIMEOUT_FACTOR = 3;
 
   private static final long DEFAULT_LATENCY_NANOS = 500_000;
 
-  /** One race in this many has no suspension, which reaches what needs two running threads. */
-  private static final int PARALLEL_PERIOD = Integer.getInteger("pp", 4);
+/** Without a suspension, offsets are spread over this many powers of two. */
+private static final int OFFSET_SCALE_COUNT = 6;
+
+/** An offset is a multiple of the outer statement's median latency. */
+private static final double MAXIMUM_OFFSET = 1.2;
 
   /** One offset in this many is uniform. The others are near one that was useful. */
-  private static final int UNIFORM_OFFSET_PERIOD = Integer.getInteger("up", 3);
+  private static final int UNIFORM_OFFSET_PERIOD = 3;
 
-  private static final double OFFSET_DEVIATION = 0.1;
+  private static final double OFFSET_DEVIATION = 0.07;
 
-  private final Instance instance;
+  /** So many suspensions in a row miss user code only if the timer fails to preempt the target. */
+private static final int USELESS_STREAK_LIMIT = 60;
+
+private final Instance instance;
   private final Sessions sessions;
   private final boolean hasSeveralCores = CpuAffinity.listThreadCores().size() > 1;
   private final Map<Verb, RecentSamples<Long>> latenciesByVerb = new EnumMap<>(Verb.class);
@@ -58,7 +66,7 @@ public final class RaceTimer {
    * The offsets that found a thread in user code, where a short statement spends a tenth of its
    * latency.
    */
-  private final Map<Verb, RecentSamples<Long>> usefulOffsetsByVerb = new EnumMap<>(Verb.class);
+  private final Map<Verb, RecentSamples<Double>> usefulOffsetsByVerb = new EnumMap<>(Verb.class);
 
   private final ThreadPriorities priorities = new ThreadPriorities();
   private RecentSamples<Long> outerLatencies = new RecentSamples<>();
@@ -66,7 +74,12 @@ public final class RaceTimer {
   private @Nullable Session outer;
   private @Nullable ThreadActivity activity;
   private @Nullable SuspendedThread suspended;
-  private int raceCount;
+  
+/** Whether a statement of the current block has waited for a lock. */
+private boolean hasLockWaits;
+
+private int uselessStreakLength;
+private int raceCount;
   private int refusalCount;
 
   private int overlapCount;
@@ -81,8 +94,7 @@ public final class RaceTimer {
 
   /** Forgets the latency of the outer statement, because later races have another. */
   public void startBlock() {
-    outerLatencies = new RecentSamples<>();
-  }
+    outerLatencies = new RecentSamples<>(); hasLockWaits = false; }
 
   public RaceCounts getCounts() {
     return new RaceCounts(raceCount, refusalCount, overlapCount);
@@ -90,6 +102,7 @@ public final class RaceTimer {
 
   /** Must precede the sending of each request. */
   void prepareRelease(Release release) {
+hasLockWaits |= outer == null && !sessions.getOutstanding().isEmpty();
     if (outer == null
         && release.raced()
         && isMeasurementDue(
@@ -120,9 +133,10 @@ public final class RaceTimer {
       if (activity != null || isMeasurementDue(outerLatencies, LATENCY_MEASUREMENT_PERIOD)) {
         measureStatement(released);
       } else {
-        startRace(released);
-      }
-    }
+        startRace(released); } } else if (!hasLockWaits) {
+// This saves the probes that other blocks' lock waits have made eager.
+sessions.pollReplies(TIMEOUT_FACTOR * getLatencyNanos(released.request.verb()));
+}
   }
 
   private void measureStatement(Session released) throws InterruptedException {
@@ -143,32 +157,35 @@ public final class RaceTimer {
   private void startRace(Session released) {
     raceCount++;
     ThreadLocalRandom random = ThreadLocalRandom.current();
-    long latencyNanos = Math.min(outerLatencies.drawSample(), outerLatencies.drawSample());
-    long offsetNanos = random.nextLong(latencyNanos + 1);
-    if (hasSeveralCores && random.nextInt(PARALLEL_PERIOD) == 0) {
-      // Both statements need about the same time to reach the engine, so small offsets matter most.
-      spinFor((long) (offsetNanos * random.nextDouble() * random.nextDouble()));
-      return;
-    }
+    long latencyNanos = outerLatencies.findMedian().orElseThrow();
     List<Integer> threadIds = listLikelyThreads(released);
-    if (threadIds.isEmpty()) {
-      LockSupport.parkNanos(offsetNanos);
-      return;
+    if (hasSeveralCores && (threadIds.isEmpty() || random.nextBoolean())) {
+      // Both statements need about the same time to reach the engine, so small offsets matter most.
+      spinFor(random.nextLong(latencyNanos + 1) >> random.nextInt(OFFSET_SCALE_COUNT));
+    } else if (threadIds.isEmpty()) {
+      LockSupport.parkNanos(random.nextLong(latencyNanos + 1));
+    } else {
+      suspendStatement(released.request.verb(), threadIds.get(random.nextInt(threadIds.size())), latencyNanos);
     }
-    int threadId = threadIds.get(random.nextInt(threadIds.size()));
+  }
+
+  private void suspendStatement(Verb verb, int threadId, long latencyNanos) {
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    RecentSamples<Double> usefulOffsets =
+        usefulOffsetsByVerb.computeIfAbsent(verb, unused -> new RecentSamples<>());
+    double offset =
+        usefulOffsets.countSamples() == 0 || random.nextInt(UNIFORM_OFFSET_PERIOD) == 0
+            ? random.nextDouble(MAXIMUM_OFFSET)
+            : usefulOffsets.drawSample() + random.nextGaussian(0, OFFSET_DEVIATION);
     priorities.lowerPriority(threadId);
-    RecentSamples<Long> usefulOffsets =
-        usefulOffsetsByVerb.computeIfAbsent(
-            released.request.verb(), unused -> new RecentSamples<>());
-    if (usefulOffsets.countSamples() > 0 && random.nextInt(UNIFORM_OFFSET_PERIOD) > 0) {
-      offsetNanos = (long) (usefulOffsets.drawSample() * random.nextGaussian(1, OFFSET_DEVIATION));
-    }
-    LockSupport.parkNanos(offsetNanos);
+    LockSupport.parkNanos((long) (offset * latencyNanos));
     suspended = SuspendedThread.suspendThread(threadId);
-    refusalCount += suspended == null ? 1 : 0;
-    if (suspended != null && suspended.isInUserCode() && offsetNanos < 2 * latencyNanos) {
-      usefulOffsets.addSample(offsetNanos);
-    }
+    if (suspended == null) {
+      refusalCount++;
+    } else if (suspended.isInUserCode() && 0 < offset && offset < MAXIMUM_OFFSET) {
+      usefulOffsets.addSample(offset);
+uselessStreakLength = 0;
+} else if (++uselessStreakLength % USELESS_STREAK_LIMIT == 0) { priorities.increaseGroupNice(); }
   }
 
   /** A background thread is seldom active in two measurements. A pool may have no such thread. */
@@ -224,7 +241,7 @@ public final class RaceTimer {
   private void awaitReply(Session session) throws InterruptedException {
     long latencyNanos = getLatencyNanos(session.request.verb());
     long resolutionNanos = instance.getDriver().getPollResolution().toNanos();
-    long remainingNanos = TIMEOUT_FACTOR * latencyNanos;
+    long remainingNanos = (hasLockWaits ? LOCK_WAIT_TIMEOUT_FACTOR : TIMEOUT_FACTOR) * latencyNanos;
     long deadlineNanos = System.nanoTime() + remainingNanos;
     while (session.isOutstanding && remainingNanos > 0) {
       if (remainingNanos >= resolutionNanos) {
@@ -239,6 +256,7 @@ public final class RaceTimer {
 
   /** Records that the target is quiescent after a request of {@code released} that did not race. */
   void recordQuiescence(Session released) {
+
     latenciesByVerb
         .computeIfAbsent(released.request.verb(), unused -> new RecentSamples<>())
         .addSample(System.nanoTime() - released.releaseNanos);

@@ -39,9 +39,9 @@ final class RaceRunner {
   private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(200);
 
   /** The repetitions of a round, and the further ones for each sign that it is promising. */
-  private static final int BASE_REPETITION_COUNT = 8;
+  private static final int BASE_REPETITION_COUNT = 12;
 
-  private static final int BONUS_REPETITION_COUNT = 16;
+  private static final int BONUS_REPETITION_COUNT = 24;
 
   /** A round may take as long as this many of the run's fastest repetitions, despite timeouts. */
   private static final int ROUND_TIME_FACTOR = 600;
@@ -115,8 +115,7 @@ final class RaceRunner {
   }
 
   /**
-   * A round is promising if the target has to abort a transaction, and again for each further
-   * result that the timing of its race gives.
+   * A round is promising if the target has to abort a transaction, or if the timing of its race changes its result.
    */
   private void executeRound(RaceBlock block) throws InterruptedException {
     long startNanos = System.nanoTime();
@@ -129,7 +128,7 @@ final class RaceRunner {
     int abortCount =
         serial.steps().stream().anyMatch(step -> Reply.isAborted(step.reply())) ? 1 : 0;
     for (int index = 0;
-        index < BASE_REPETITION_COUNT + BONUS_REPETITION_COUNT * (abortCount + results.size() - 1)
+        index < BASE_REPETITION_COUNT + BONUS_REPETITION_COUNT * Math.max(abortCount, results.size() / 2)
             && (System.nanoTime() - startNanos) / ROUND_TIME_FACTOR < fastestRepetitionNanos;
         index++) {
       Replay replay = runRepetition(block.steps());

@@ -68,7 +68,7 @@ public final class RaceGenerator {
   private RaceBlock drawRace(List<List<Request>> programs, boolean isEmpty) {
     boolean isAimed = !random.drawChance(UNAIMED_PERCENT);
     while (true) {
-      RaceBlock block = new RaceBlock(placeRace(interleavePrograms(programs)), 1, 1);
+      RaceBlock block = new RaceBlock(placeRace(interleavePrograms(programs), isEmpty), 1, 1);
       if (!block.listRacingSteps().isEmpty() && (!isAimed || isAimed(block, isEmpty))) {
         return block;
       }
@@ -94,9 +94,9 @@ public final class RaceGenerator {
   }
 
   /** Chooses an outer statement, and moves the next steps of other sessions inside it. */
-  private List<Step> placeRace(List<Step> steps) {
+  private List<Step> placeRace(List<Step> steps, boolean isEmpty) {
     int outerIndex =
-        random.drawWeightedIndex(steps.stream().mapToInt(RaceGenerator::weighOuterStep).toArray());
+        random.drawWeightedIndex(steps.stream().mapToInt(step -> weighOuterStep(step, isEmpty)).toArray());
     int outerSession = steps.get(outerIndex).session();
     int endLimit = outerIndex + 1 + random.drawInteger(1, steps.size() - outerIndex);
     int endIndex = outerIndex + 1;
@@ -108,9 +108,7 @@ public final class RaceGenerator {
     return RaceBlock.markRace(steps, outerIndex, endIndex);
   }
 
-  /** Commits, rollbacks and tasks change the most shared state. */
-  private static int weighOuterStep(Step step) {
-    return step.hasVerb(Verb.BEGIN) || step.isOperation() ? 1 : 3;
+  /** Commits, rollbacks and tasks change the most shared state, but operations meet an empty store first. */ private static int weighOuterStep(Step step, boolean isEmpty) { return step.hasVerb(Verb.BEGIN) || step.isOperation() != isEmpty ? 1 : 2;
   }
 
   /**
@@ -121,7 +119,7 @@ public final class RaceGenerator {
     List<Step> racing = block.listRacingSteps();
     Predicate<Step> isTask = step -> step.hasVerb(Verb.MAINTAIN);
     if (block.steps().stream().anyMatch(isTask)) {
-      return racing.stream().anyMatch(isTask);
+      return racing.stream().anyMatch(isTask) && racing.stream().anyMatch(isTask.negate().and(step -> !step.hasVerb(Verb.BEGIN)));
     }
     Step outer = racing.get(0);
     Predicate<Step> createsStructures =

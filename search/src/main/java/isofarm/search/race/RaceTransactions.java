@@ -20,14 +20,17 @@ final class RaceTransactions {
   private static final List<String> KEYS = List.of("a", "b", "c");
   private static final String SCAN_END = "d";
 
-  private static final int THREE_TRANSACTIONS_PERCENT = 20;
-  private static final int SHARED_KEY_PERCENT = 35;
-  private static final int FURTHER_OPERATION_PERCENT = 15;
-  private static final int READS_FIRST_PERCENT = 70;
-  private static final int ROLLBACK_PERCENT = 8;
+  /** The other rounds have a bare cycle, in which one wrong decision of the target gives a proof. */
+private static final int VARIED_PERCENT = 35;
+
+private static final int THREE_TRANSACTIONS_PERCENT = 40;
+  private static final int SHARED_KEY_PERCENT = 30;
+  private static final int FURTHER_OPERATION_PERCENT = 30;
+  private static final int SHUFFLED_PERCENT = 50;
+  private static final int ROLLBACK_PERCENT = 20;
   private static final int LIST_PERCENT = 65;
   private static final int SCAN_PERCENT = 25;
-  private static final int LOCKING_READ_PERCENT = 10;
+  private static final int LOCKING_READ_PERCENT = 25;
   private static final int DELETE_PERCENT = 25;
   private static final int OTHER_FORM_PERCENT = 30;
 
@@ -38,7 +41,7 @@ final class RaceTransactions {
     WRITE_WRITE
   }
 
-  private static final int[] SERIALIZABLE_EDGE_WEIGHTS = {60, 22, 18};
+  private static final int[] SERIALIZABLE_EDGE_WEIGHTS = {68, 20, 12};
 
   /** Weaker models permit cycles of several anti-dependencies. */
   private static final int[] WEAKER_EDGE_WEIGHTS = {40, 30, 30};
@@ -47,6 +50,7 @@ final class RaceTransactions {
   private final Request begin;
   private final SeededRandom random;
   private final boolean usesLists;
+private final boolean isVaried;
 
   private final Set<String> usedKeys = new TreeSet<>();
   private int valueCount;
@@ -55,12 +59,13 @@ final class RaceTransactions {
     this.target = target;
     this.begin = begin;
     this.random = random;
-    usesLists = drawFeature(Feature.APPEND, LIST_PERCENT);
+    isVaried = random.drawChance(VARIED_PERCENT);
+usesLists = drawFeature(Feature.APPEND, LIST_PERCENT);
   }
 
   /** Returns transactions of which each conflicts with the next, and the last with the first. */
   List<List<Request>> drawCycle(ConsistencyModel model) {
-    int count = random.drawChance(THREE_TRANSACTIONS_PERCENT) ? 3 : 2;
+    int count = drawVariation(THREE_TRANSACTIONS_PERCENT) ? 3 : 2;
     List<List<Request>> bodies =
         Stream.<List<Request>>generate(ArrayList::new).limit(count).toList();
     int[] weights =
@@ -77,15 +82,15 @@ final class RaceTransactions {
   }
 
   private List<Request> completeTransaction(List<Request> body) {
-    while (random.drawChance(FURTHER_OPERATION_PERCENT)) {
+    while (drawVariation(FURTHER_OPERATION_PERCENT)) {
       body.add(drawOperation(random.drawElement(KEYS), random.drawIndex(2) == 0));
     }
     body.replaceAll(this::drawForm);
     random.shuffleElements(body);
-    if (random.drawChance(READS_FIRST_PERCENT)) {
+    if (!drawVariation(SHUFFLED_PERCENT)) {
       body.sort(Comparator.comparing(request -> request.verb().isWrite()));
     }
-    return wrapBody(body, random.drawChance(ROLLBACK_PERCENT) ? Request.ROLLBACK : Request.COMMIT);
+    return wrapBody(body, drawVariation(ROLLBACK_PERCENT) ? Request.ROLLBACK : Request.COMMIT);
   }
 
   /** Returns a transaction that writes each key of the cycle. */
@@ -118,11 +123,13 @@ final class RaceTransactions {
     } else if (drawFeature(Feature.SCAN, SCAN_PERCENT)) {
       return new Request(Verb.SCAN, random.drawElement(List.of(KEYS.get(0), key)), SCAN_END);
     }
-    boolean isLocking = drawFeature(Feature.LOCK, LOCKING_READ_PERCENT);
+    boolean isLocking = isVaried && drawFeature(Feature.LOCK, LOCKING_READ_PERCENT);
     return new Request(isLocking ? Verb.GETFORUPDATE : Verb.GET, key, "");
   }
 
-  private boolean drawFeature(Feature feature, int percent) {
+  private boolean drawVariation(int percent) { return isVaried && random.drawChance(percent); }
+
+private boolean drawFeature(Feature feature, int percent) {
     return target.features().contains(feature) && random.drawChance(percent);
   }
 

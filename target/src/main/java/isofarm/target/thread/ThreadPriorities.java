@@ -25,6 +25,12 @@ public final class ThreadPriorities {
 
   private final Set<Integer> loweredThreadIds = new HashSet<>();
 
+/**
+ * With autogroups, see sched(7), each session has one weight. A target has a session of its own,
+ * whereas isofarm's weight is divided among its cores. This value makes them equal on each core.
+ */
+private long groupNice = Math.round(Math.log(CpuAffinity.listAllowedCores().size() + 1) / Math.log(WEIGHT_RATIO_PER_NICE));
+
   public void lowerPriority(int threadId) {
     if (loweredThreadIds.contains(threadId)) {
       return;
@@ -34,7 +40,7 @@ public final class ThreadPriorities {
     Path autogroup = Path.of("/proc/" + threadId + "/autogroup");
     try {
       if (Files.isWritable(autogroup)) {
-        Files.writeString(autogroup, Long.toString(computeGroupNice()));
+        Files.writeString(autogroup, Long.toString(Math.min(groupNice, MAXIMUM_GROUP_NICE)));
       }
       loweredThreadIds.add(threadId);
     } catch (IOException e) {
@@ -42,17 +48,9 @@ public final class ThreadPriorities {
     }
   }
 
-  /**
-   * With autogroups, see sched(7), each session has one weight. A target has a session of its own,
-   * whereas isofarm's weight is divided among all cores that its session keeps busy.
-   */
-  private static long computeGroupNice() {
-    double busyCoreCount =
-        Math.max(
-            CpuAffinity.listAllowedCores().size(),
-            ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage());
-    return Math.min(
-        MAXIMUM_GROUP_NICE,
-        Math.round(Math.log(busyCoreCount + 1) / Math.log(WEIGHT_RATIO_PER_NICE)));
-  }
-}
+/** Lowers the threads further, for a session that also keeps cores of other processes busy. */
+public void increaseGroupNice() {
+if (groupNice < MAXIMUM_GROUP_NICE) {
+groupNice += NICE_INCREMENT;
+loweredThreadIds.clear();
+}}}
