@@ -33,11 +33,8 @@ record SqlStatement(int session, String name, @Nullable String sql, String annot
     Set<Integer> openSessions = new LinkedHashSet<>();
     for (Timeline.Event event : timeline.listEvents()) {
       Step step = counterexample.steps().get(event.stepNumber() - 1);
-      // A sleep has no session, so it is annotated in the previous statement's.
-      int session =
-          event.session() == 0 && !statements.isEmpty()
-              ? statements.get(statements.size() - 1).session()
-              : event.session();
+      // A step without a session is listed in the previous statement's.
+int session = event.session() == 0 && !statements.isEmpty() ? statements.get(statements.size() - 1).session() : Math.max(1, event.session());
       String name = "s" + session + "_" + event.stepNumber();
       String sql = event.kind() == Timeline.Kind.WOKEN ? null : step.sql();
       if (sql != null && step.reply().equals(DEADLOCK_VICTIM)) {

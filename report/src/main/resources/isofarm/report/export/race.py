@@ -22,7 +22,7 @@ class RaceTimer:
     """Stops the server's thread at a random moment of a statement, as a preemption could."""
 
     def __init__(self, session_ids: list[int]) -> None:
-        """session_ids are those of the server's processes; without any, no thread is stopped."""
+        """session_ids are the sessions, in the sense of setsid(2), of the server's processes."""
         self.libc = ctypes.CDLL(None)
         self.libc.prctl(PR_SET_TIMERSLACK, 1, 0, 0, 0)
         self.thread_ids: list[int] = []
@@ -34,7 +34,6 @@ class RaceTimer:
         self.candidates: list[int] = []
         self.latencies: list[float] = []
         self.race_count = 0
-        self.suspension_count = 0
         self.suspended: tuple[int, int] | None = None  # a thread and its pending signal
 
     def confine_threads(self) -> None:
@@ -68,7 +67,6 @@ class RaceTimer:
             self.libc.ptrace(PTRACE_INTERRUPT, thread_id, None, None)
             status = os.waitpid(thread_id, WAIT_ALL)[1]
             self.suspended = (thread_id, 0 if status >> 16 else status >> 8)
-            self.suspension_count += 1
 
     def measure_statement(self, send: Callable[[], None], poll: Callable[[], bool]) -> None:
         """Finds the threads that run the statement, or on every second call its latency alone."""

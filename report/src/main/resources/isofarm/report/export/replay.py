@@ -4,7 +4,8 @@
   python3 SCRIPT --port 6380                 uses a running server, which must be empty
   python3 SCRIPT -- ./server --port {port} --data-dir {data_dir}     starts a fresh server
 
-A case with faults or several nodes needs the second form, which takes the placeholders of a campaign.
+A case with faults, a race or several nodes needs the second form, which takes the placeholders of a
+campaign.
 
 Exit status: 1 if the recorded anomaly recurs, or the server crashes, hangs, answers a valid
 statement with an error or returns a value that no live transaction wrote; 0 if none of that
@@ -21,10 +22,11 @@ import select
 import socket
 import sys
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import List, Union
 
 from deployment import Deployment
+from race import RaceTimer
 
 # A reply is None (nil), bytes (bulk string), int, a list, or a str that starts with + or -.
 Reply = Union[None, bytes, int, str, List["Reply"]]
@@ -33,6 +35,8 @@ READ_VERBS = ("GET", "GETFORUPDATE", "SCAN")
 WRITE_VERBS = ("PUT", "APPEND", "DELETE")
 # A server that aborts half of all transactions by chance fails every attempt once in 1,000.
 SERIAL_ATTEMPT_COUNT = 10
+# In a race, a statement counts as blocked after this many seconds.
+RACE_BLOCK_TIMEOUT = 0.01
 
 
 @dataclass
@@ -55,6 +59,8 @@ ANOMALY = ""
 TIMEOUT = 0.0
 START_TIMEOUT = 0.0
 NODE_COUNT = 1
+REPEAT_COUNT = 0
+EMPTIES_STORE = False
 STEPS: list[Step] = []
 # END CASE
 HAS_FAULTS = any(step.action for step in STEPS)
@@ -318,6 +324,65 @@ class Replay:
         ]
 
 
+class RaceReplay(Replay):
+    """Repeats the steps on new keys. Which of them block differs between repetitions."""
+
+    def run_steps(self) -> None:
+        timer = RaceTimer([process.pid for process in self.deployment.processes.values()])
+        base_prefix = self.prefix
+        for repetition in range(REPEAT_COUNT):
+            self.prefix = f"{base_prefix}_{repetition}_"
+            self.lines, self.results = [f"repetition {repetition + 1}"], {}
+            if EMPTIES_STORE:
+                self.control.call_command("RESET")
+            try:
+                self.run_repetition(timer)
+            finally:
+                timer.resume_thread()
+            self.check_reads()
+            if any(step.decisive for step in STEPS) and not self.list_differences():
+                return
+            for session in self.sessions.values():
+                session.connection.call_command("ROLLBACK")
+
+    def run_repetition(self, timer: RaceTimer) -> None:
+        remaining = [(index, step) for index, step in enumerate(STEPS) if step.request]
+        while remaining or any(map(is_busy, self.sessions.values())):
+            ready = [each for each in remaining if not is_busy(self.sessions[each[1].session])]
+            if ready:
+                remaining.remove(ready[0])
+                self.release_racing_step(timer, *ready[0])
+            if not ready or not ready[0][1].raced:
+                timer.resume_thread()
+                if not self.collect_replies(RACE_BLOCK_TIMEOUT if ready else self.timeout):
+                    if not ready:
+                        raise TimeoutError(f"no statement got a reply in {self.timeout} s")
+
+    def release_racing_step(self, timer: RaceTimer, index: int, step: Step) -> None:
+        session = self.sessions[step.session]
+
+        def poll_reply() -> bool:
+            return is_busy(session) and session.connection.poll_reply(RACE_BLOCK_TIMEOUT)
+
+        if step.raced and not any(earlier.raced for earlier in STEPS[:index]):
+            timer.start_race(lambda: self.release_step(index, step), poll_reply)
+        else:
+            self.release_step(index, replace(step, delay=0))
+            if poll_reply():
+                self.receive_reply(session)
+
+    def collect_replies(self, timeout: float) -> bool:
+        busy = {each.connection.socket: each for each in self.sessions.values() if is_busy(each)}
+        readable = select.select(list(busy), [], [], timeout)[0] if busy else []
+        for each in readable:
+            self.receive_reply(busy[each])
+        return bool(readable)
+
+
+def is_busy(session: Session) -> bool:
+    return session.outstanding_index is not None
+
+
 def is_cancelled(index: int) -> bool:
     """Returns whether the client gave up on a step. Without decisive steps, the server did."""
     return STEPS[index].closes and any(step.decisive for step in STEPS)
@@ -474,8 +539,8 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     if (arguments.port is None) == (not arguments.command):
         parser.error("expected either --port or a server command after --")
-    if arguments.port and (HAS_FAULTS or NODE_COUNT > 1):
-        parser.error("a case with faults or several nodes needs a server command after --")
+    if arguments.port and (HAS_FAULTS or REPEAT_COUNT or NODE_COUNT > 1):
+        parser.error("a case with faults, a race or several nodes needs a server command after --")
     if arguments.runs < 1:
         parser.error(f"--runs must be at least 1, got {arguments.runs}")
     return arguments
@@ -513,7 +578,7 @@ def replay_case(arguments: argparse.Namespace) -> int:
             resources.callback(deployment.close)
             start_all_nodes(deployment, arguments.start_timeout)
             prefix = f"!{run_index}:" if arguments.port and run_index else ""
-            replay = Replay(deployment, arguments, prefix)
+            replay = (RaceReplay if REPEAT_COUNT else Replay)(deployment, arguments, prefix)
             resources.callback(replay.close)
             replay.trust_waits = was_blocked
             try:
