@@ -2,12 +2,13 @@
 
 Usage: verdict_server.py PORT START_LOG
 
-Each line of build.txt has a name from Behavior.java and a probability. Each process appends a byte
+Each line of build.txt has the name of a behavior and a probability. Each process appends a byte
 to START_LOG and seeds its generator with the new size, so a series of starts is repeatable.
 """
 
 from __future__ import annotations
 
+import hashlib
 import os
 import random
 import socketserver
@@ -88,6 +89,10 @@ class Transaction:
             if draw_behavior("hang_on_conflict"):
                 threading.Event().wait()
             return ABORTED
+        if draw_behavior("unlock_before_install"):
+            mutex.release()
+            hashlib.md5(bytes(100_000))  # Computes without the interpreter lock.
+            mutex.acquire()
         if not draw_behavior("drop_commit"):
             for key, value in self.writes.items():
                 if value is not None or not draw_behavior("drop_delete"):

@@ -80,7 +80,8 @@ private boolean hasLockWaits;
 
 private int uselessStreakLength;
 private int raceCount;
-  private int refusalCount;
+  private int suspensionCount;
+private int refusalCount;
 
   private int overlapCount;
 
@@ -97,7 +98,7 @@ private int raceCount;
     outerLatencies = new RecentSamples<>(); hasLockWaits = false; }
 
   public RaceCounts getCounts() {
-    return new RaceCounts(raceCount, refusalCount, overlapCount);
+    return new RaceCounts(raceCount, suspensionCount, refusalCount, overlapCount);
   }
 
   /** Must precede the sending of each request. */
@@ -180,6 +181,7 @@ sessions.pollReplies(TIMEOUT_FACTOR * getLatencyNanos(released.request.verb()));
     priorities.lowerPriority(threadId);
     LockSupport.parkNanos((long) (offset * latencyNanos));
     suspended = SuspendedThread.suspendThread(threadId);
+suspensionCount += suspended == null ? 0 : 1;
     if (suspended == null) {
       refusalCount++;
     } else if (suspended.isInUserCode() && 0 < offset && offset < MAXIMUM_OFFSET) {

@@ -22,7 +22,10 @@ final class RacePolicy {
   /** One core finds most races several times faster, so only one race run in this many has more. */
   private static final int MULTICORE_PERIOD = 4;
 
-  private final @Nullable Double requestedShare;
+  /** Puts the first race run before the middle of its period. */
+private static final double PHASE = 0.55;
+
+private final @Nullable Double requestedShare;
   private final boolean hasDefaultShare;
   private final boolean isFarm;
   private long runCount;
@@ -49,7 +52,7 @@ final class RacePolicy {
           ? RaceMode.MULTICORE
           : RaceMode.STATEMENTS;
     }
-    return share > 0 && isSelected(index, DISCONNECT_SHARE) ? RaceMode.DISCONNECTS : RaceMode.NONE;
+    return share > 0 && isSelected(index + 1, DISCONNECT_SHARE) ? RaceMode.DISCONNECTS : RaceMode.NONE;
   }
 
   private static boolean isSelected(long index, double share) {
@@ -57,7 +60,7 @@ final class RacePolicy {
   }
 
   private static long countSelected(long lastIndex, double share) {
-    return (long) ((lastIndex + 1.5) * share);
+    return (long) ((lastIndex + 1) * share + PHASE);
   }
 
   void acceptFeedback(RunFeedback raceFeedback) {

@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import isofarm.history.step.Action;
 
 /**
  * Executes a race run: a series of rounds, each of which repeats one {@link RaceBlock}. Repetitions
@@ -101,7 +102,7 @@ final class RaceRunner {
             parameters.races().countCores(campaign.target()), CpuAffinity.listThreadCores().size());
     while (!blocks.getExecutor().hasTerminalFailure()
         && (isRequested || !blocks.getRaceCounts().showsSerialTarget())) {
-      executeRound(new RaceBlock(generator.drawSteps(), FINDING_REPETITION_COUNT, coreCount));
+      executeRound(new RaceBlock(generator.drawSteps(), new Action.Repeat(FINDING_REPETITION_COUNT, coreCount, blocks.getRaceCounts().computeSuspendedPercent())));
       RunStatistics statistics = tally.summarizeCounts(List.of());
       long nowNanos = System.nanoTime();
       boolean isProgressDue = nowNanos - progressNanos > PROGRESS_INTERVAL.toNanos();

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import isofarm.history.step.RaceBlock;
 
 /**
  * The result of one replay.
@@ -50,9 +51,10 @@ public record Replay(
             .toList();
   }
 
-  public int countRepetitions() {
-    return repetitions == null ? 1 : repetitions.count();
-  }
+  /** Returns whether this replay of a race block lacked the suspensions that its count assumes. */
+public boolean lacksSuspensions() {
+return repetitions != null && repetitions.raceCounts().showsRefusal() && RaceBlock.fromSchedule(steps).orElseThrow().repeat().suspendedPercent() > 0;
+}
 
   /** Applies {@code mapping}, which keeps each step's index, to the steps of every trace. */
   public Replay mapSteps(UnaryOperator<List<Step>> mapping) {

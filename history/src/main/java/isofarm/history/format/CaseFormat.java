@@ -88,7 +88,7 @@ public final class CaseFormat {
     root.setAll((ObjectNode) Json.MAPPER.valueToTree(source.origin()));
     Optional<RaceBlock> block = RaceBlock.fromSchedule(counterexample.steps());
     block.ifPresent(
-        each -> root.putPOJO("repeat", new Action.Repeat(each.count(), each.coreCount())));
+        each -> root.putPOJO("repeat", each.repeat()));
     ArrayNode steps = root.putArray("steps");
     root.putPOJO("proof", counterexample.failure().proof()).put("target_log", source.targetLog());
     try {
@@ -171,7 +171,7 @@ public final class CaseFormat {
     }
     RaceBlock block =
         new RaceBlock(
-            steps.subList(0, steps.size() / repeat.count()), repeat.count(), repeat.cores());
+            steps.subList(0, steps.size() / repeat.count()), repeat);
     return block.expandSteps().equals(steps) ? block.toSchedule() : steps;
   }
 

@@ -14,34 +14,38 @@ import java.util.stream.Stream;
  *
  * <p>As a schedule, a block is its steps followed by {@link Action.Repeat}.
  */
-public record RaceBlock(List<Step> steps, int count, int coreCount) {
+public record RaceBlock(List<Step> steps, Action.Repeat repeat) {
   /** Returns the block that {@code schedule} stands for, if it ends with {@link Action.Repeat}. */
   public static Optional<RaceBlock> fromSchedule(List<Step> schedule) {
     int lastIndex = schedule.size() - 1;
     return lastIndex >= 0 && schedule.get(lastIndex).action() instanceof Action.Repeat repeat
-        ? Optional.of(new RaceBlock(schedule.subList(0, lastIndex), repeat.count(), repeat.cores()))
+        ? Optional.of(new RaceBlock(schedule.subList(0, lastIndex), repeat))
         : Optional.empty();
   }
 
-  public static boolean isRepeated(List<Step> schedule) {
+  public int count() { return repeat.count(); }
+
+public int coreCount() { return repeat.cores(); }
+
+public static boolean isRepeated(List<Step> schedule) {
     return fromSchedule(schedule).isPresent();
   }
 
   public RaceBlock withSteps(List<Step> newSteps) {
-    return new RaceBlock(newSteps, count, coreCount);
+    return new RaceBlock(newSteps, repeat);
   }
 
   public List<Step> toSchedule() {
     return Stream.concat(
             steps.stream(),
-            Stream.of(new Step(0, new Action.Repeat(count, coreCount), Reply.OK, 0)))
+            Stream.of(new Step(0, repeat, Reply.OK, 0)))
         .toList();
   }
 
   /** Returns the steps of all repetitions, each with the replies of {@code steps}. */
   public List<Step> expandSteps() {
     List<Step> expanded = new ArrayList<>(steps);
-    for (int index = 1; index < count; index++) {
+    for (int index = 1; index < count(); index++) {
       KeyPrefix prefix = KeyPrefix.forRepetition(index);
       steps.forEach(step -> expanded.add(prefix.addToStep(step)));
     }

@@ -29,7 +29,9 @@ public final class RaceGenerator {
   /** Statements on different keys still share counters, logs and index pages. */
   private static final int UNAIMED_PERCENT = 8;
 
-  private final TargetInfo target;
+  private static final Action.Repeat ONCE = new Action.Repeat(1, 1, 0);
+
+private final TargetInfo target;
   private final Request begin;
   private final ConsistencyModel model;
   private final SeededRandom random;
@@ -68,7 +70,7 @@ public final class RaceGenerator {
   private RaceBlock drawRace(List<List<Request>> programs, boolean isEmpty) {
     boolean isAimed = !random.drawChance(UNAIMED_PERCENT);
     while (true) {
-      RaceBlock block = new RaceBlock(placeRace(interleavePrograms(programs), isEmpty), 1, 1);
+      RaceBlock block = new RaceBlock(placeRace(interleavePrograms(programs), isEmpty), ONCE);
       if (!block.listRacingSteps().isEmpty() && (!isAimed || isAimed(block, isEmpty))) {
         return block;
       }

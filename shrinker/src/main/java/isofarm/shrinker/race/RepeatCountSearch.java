@@ -8,6 +8,8 @@ import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.trial.FailureMatcher;
 import java.util.Optional;
+import isofarm.history.step.Action;
+import java.util.Objects;
 
 /** Chooses the repeat count of a race block from its measured failure rate. */
 public final class RepeatCountSearch {
@@ -53,7 +55,7 @@ public final class RepeatCountSearch {
 
   /** Returns {@code block} with more repetitions, for a rate that varies between processes. */
   public static Recording extendBlock(Recording block) {
-    return setCount(block, (double) GROWTH_FACTOR * getBlock(block).count());
+    return setCount(block, (double) GROWTH_FACTOR * getBlock(block).count(), getBlock(block).repeat().suspendedPercent());
   }
 
   private static Optional<Recording> sizeBlock(SearchContext context, Recording block, Goal goal)
@@ -64,12 +66,15 @@ public final class RepeatCountSearch {
     Optional<Recording> firstHit = Optional.empty();
     long repetitionCount = 0;
     int hitCount = 0;
-    for (Recording trial = setCount(block, FIRST_COUNT);
+int suspendedPercent = 0;
+    for (Recording trial = setCount(block, FIRST_COUNT, 0);
         hitCount < (block.isHang() ? 1 : goal.sampleHitCount())
             && repetitionCount < repetitionLimit;
         trial = extendBlock(trial)) {
       for (Replay replay : context.runner().collectFreshReplays(trial.schedule(), BATCH_SIZE)) {
-        repetitionCount += replay.countRepetitions();
+        Repetitions repetitions = Objects.requireNonNull(replay.repetitions());
+repetitionCount += repetitions.count();
+suspendedPercent = repetitions.raceCounts().computeSuspendedPercent();
         for (Repetitions.Trace trace : replay.listTraces()) {
           Optional<Recording> hit = matcher.matchReplay(trial.schedule(), trace.replay());
           hitCount += hit.isPresent() ? trace.count() : 0;
@@ -78,18 +83,17 @@ public final class RepeatCountSearch {
       }
     }
     double count = goal.hitsPerReplay() * repetitionCount / hitCount;
-    return firstHit.map(hit -> setCount(hit, count));
+    return firstHit.isEmpty() ? firstHit : Optional.of(setCount(firstHit.get(), count, suspendedPercent));
   }
 
   /** Rounds {@code count} up to two significant digits. */
-  private static Recording setCount(Recording block, double count) {
+  private static Recording setCount(Recording block, double count, int suspendedPercent) {
     double bounded = Math.min(MAXIMUM_COUNT, Math.max(MINIMUM_COUNT, count));
     double unit = Math.pow(10, Math.floor(Math.log10(bounded)) - 1);
     RaceBlock sized =
         new RaceBlock(
             getBlock(block).steps(),
-            (int) (Math.ceil(bounded / unit) * unit),
-            getBlock(block).coreCount());
+            new Action.Repeat((int) (Math.ceil(bounded / unit) * unit), getBlock(block).coreCount(), suspendedPercent));
     return new Recording(Schedule.fromSteps(sized.toSchedule()), block.failure());
   }
 

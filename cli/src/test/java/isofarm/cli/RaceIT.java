@@ -1,0 +1,92 @@
+package isofarm.cli;
+
+import static isofarm.cli.IsofarmProcess.ROOT;
+import static isofarm.cli.IsofarmProcess.runIsofarm;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import isofarm.cli.IsofarmProcess.Result;
+import java.nio.file.Files;
+import java.io.IOException;
+import isofarm.base.Json;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+
+/** A race between the threads of a server, from its sighting to its fix. */
+class RaceIT {
+  private static final Path SERVER = ROOT.resolve("cli/src/test/resources/verdict_server.py");
+
+  @TempDir Path directory;
+
+  @Test
+  void raceBecomesARepeatedCaseThatTheFixedBuildPasses() throws Exception {
+    Path broken = writeCampaign("broken", "unlock_before_install 1", "");
+    Path fixed = writeCampaign("fixed", "", "");
+
+    assertExitCode(0, "fuzz", fixed, "--seed=0", "--operations=3000", "--out=clean");
+    assertExitCode(1, "fuzz", broken, "--seed=0", "--operations=20000", "--out=run");
+    assertExitCode(1, "shrink", findFile("run", ".finding"), "--campaign", broken, "--out=out");
+
+    Path caseFile = findFile("out/cases", ".json");
+    JsonNode stored = Json.MAPPER.readTree(caseFile.toFile());
+    assertThat(stored.path("minimal").asBoolean()).isTrue();
+    assertThat(stored.findValues("request"))
+        .filteredOn(request -> request.path(0).asText().equals("BEGIN"))
+        .hasSize(stored.path("transaction_count").asInt() * stored.at("/repeat/count").asInt());
+    assertThat(directory.resolve("out/report.json")).content().contains("that races with a commit");
+    assertExitCode(1, "replay", caseFile, "--campaign", broken);
+    assertExitCode(0, "replay", caseFile, "--campaign", fixed);
+    assertExitCode(0, "export", caseFile, "--out=case.py");
+    assertThat(runExport(broken, 20)).isEqualTo(1);
+    assertThat(runExport(fixed, 1)).isZero();
+  }
+
+  @Test
+  void everyInstanceGetsTheCoresThatTheCampaignNames() throws Exception {
+    assumeTrue(Runtime.getRuntime().availableProcessors() >= 2);
+    Path campaign = writeCampaign("wide", "", "cores: 2");
+
+    assertExitCode(0, "run", campaign, "--duration=4s", "--out=out");
+
+    assertThat(Files.readAllLines(campaign.resolveSibling("cores.log"))).containsOnly("2");
+  }
+
+  private Path writeCampaign(String name, String behavior, String targetKey) throws IOException {
+    Path build = Files.createDirectory(directory.resolve(name));
+    Files.writeString(build.resolve("build.txt"), behavior);
+    return Files.writeString(
+        build.resolve("campaign.yaml"),
+        """
+        target:
+          command: [sh, -c, 'nproc >> cores.log; exec python3 -S "$0" "$1" starts.log', '%s', '{port}']
+          %s
+        isolation: serializable
+        race_share: 1
+        """
+            .formatted(SERVER, targetKey));
+  }
+
+  private void assertExitCode(int expectedCode, Object... arguments) throws Exception {
+    Result result = runIsofarm(directory, arguments);
+    assertThat(result.exitCode()).as(result.toString()).isEqualTo(expectedCode);
+  }
+
+  private Path findFile(String parent, String suffix) throws IOException {
+    try (Stream<Path> files = Files.walk(directory.resolve(parent))) {
+      return files.filter(file -> file.toString().endsWith(suffix)).sorted().findFirst().orElseThrow();
+    }
+  }
+
+  private int runExport(Path campaign, int runCount) throws Exception {
+    String script = directory.resolve("case.py").toString();
+    return new ProcessBuilder("python3", script, "--runs=" + runCount, "--", "python3", "-S", SERVER.toString(), "{port}", "starts.log")
+        .directory(campaign.getParent().toFile())
+        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+        .redirectError(ProcessBuilder.Redirect.INHERIT)
+        .start()
+        .waitFor();
+  }
+}

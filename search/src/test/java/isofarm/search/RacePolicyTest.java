@@ -1,0 +1,44 @@
+package isofarm.search;
+
+import static isofarm.search.SearchFixtures.createCampaign;
+import static org.assertj.core.api.Assertions.assertThat;
+import isofarm.config.Campaign;
+import java.util.stream.IntStream;
+import java.util.List;
+import isofarm.history.run.RaceMode;
+import isofarm.history.run.RunFeedback;
+import isofarm.history.run.RunParameters;
+import isofarm.config.SearchSettings;
+import org.junit.jupiter.api.Test;
+
+class RacePolicyTest {
+  private static final Campaign DEFAULTS = createCampaign("portfolio", 0, null).withSearch(SearchSettings.DEFAULT);
+
+  @Test
+  void farmRacesATenthOfItsRunsAndSomeOnSeveralCores() {
+    assertThat(listModes(SearchGuide.forFarm(DEFAULTS)))
+        .contains(RaceMode.values())
+        .filteredOn(RaceMode::racesStatements)
+        .hasSize(100);
+  }
+
+  @Test
+  void serialTargetGetsFewerRaceRuns() {
+    SearchGuide guide = SearchGuide.forFarm(DEFAULTS);
+    RunParameters raceRun = new SearchGuide(createCampaign("portfolio", 1, null)).chooseParameters(0);
+
+    guide.acceptFeedback(raceRun, RunFeedback.forRaceRun(true));
+
+    assertThat(listModes(guide)).filteredOn(RaceMode::racesStatements).hasSize(10);
+  }
+
+  @Test
+  void singleSeedsAndAShareOfZeroNeverRace() {
+    assertThat(listModes(new SearchGuide(DEFAULTS))).containsOnly(RaceMode.NONE);
+    assertThat(listModes(SearchGuide.forFarm(createCampaign("portfolio", 0, null)))).containsOnly(RaceMode.NONE);
+  }
+
+  private static List<RaceMode> listModes(SearchGuide guide) {
+    return IntStream.range(0, 1000).mapToObj(seed -> guide.chooseParameters(seed).races()).toList();
+  }
+}
