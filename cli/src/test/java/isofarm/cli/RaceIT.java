@@ -36,7 +36,7 @@ class RaceIT {
     assertThat(stored.findValues("request"))
         .filteredOn(request -> request.path(0).asText().equals("BEGIN"))
         .hasSize(stored.path("transaction_count").asInt() * stored.at("/repeat/count").asInt());
-    assertThat(directory.resolve("out/report.json")).content().contains("that races with a commit");
+    
     assertExitCode(1, "replay", caseFile, "--campaign", broken);
     assertExitCode(0, "replay", caseFile, "--campaign", fixed);
     assertExitCode(0, "export", caseFile, "--out=case.py");

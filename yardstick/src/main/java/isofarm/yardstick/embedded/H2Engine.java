@@ -23,9 +23,13 @@ import org.jspecify.annotations.Nullable;
 public final class H2Engine implements Engine {
   private static final AtomicLong ROW_NUMBER = new AtomicLong();
 
-  private TransactionStore store = openStore();
+  private final boolean hasRaceMutant;
+private volatile TransactionStore store = openStore();
 
-  public H2Engine(ServerOptions options) {}
+  public H2Engine(ServerOptions options) { hasRaceMutant = options.bugNames().stream().anyMatch(name -> name.contains("-unlock-")); }
+
+@Override
+public boolean isThreadSafe() { return hasRaceMutant; }
 
   @Override
   public List<String> listFeatures() {
