@@ -6,14 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import isofarm.cli.IsofarmProcess.Result;
-import java.nio.file.Files;
-import java.io.IOException;
 import isofarm.base.Json;
+import isofarm.cli.IsofarmProcess.Result;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A race between the threads of a server, from its sighting to its fix. */
 class RaceIT {
@@ -36,7 +36,7 @@ class RaceIT {
     assertThat(stored.findValues("request"))
         .filteredOn(request -> request.path(0).asText().equals("BEGIN"))
         .hasSize(stored.path("transaction_count").asInt() * stored.at("/repeat/count").asInt());
-    
+
     assertExitCode(1, "replay", caseFile, "--campaign", broken);
     assertExitCode(0, "replay", caseFile, "--campaign", fixed);
     assertExitCode(0, "export", caseFile, "--out=case.py");
@@ -76,13 +76,26 @@ class RaceIT {
 
   private Path findFile(String parent, String suffix) throws IOException {
     try (Stream<Path> files = Files.walk(directory.resolve(parent))) {
-      return files.filter(file -> file.toString().endsWith(suffix)).sorted().findFirst().orElseThrow();
+      return files
+          .filter(file -> file.toString().endsWith(suffix))
+          .sorted()
+          .findFirst()
+          .orElseThrow();
     }
   }
 
   private int runExport(Path campaign, int runCount) throws Exception {
     String script = directory.resolve("case.py").toString();
-    return new ProcessBuilder("python3", script, "--runs=" + runCount, "--", "python3", "-S", SERVER.toString(), "{port}", "starts.log")
+    return new ProcessBuilder(
+            "python3",
+            script,
+            "--runs=" + runCount,
+            "--",
+            "python3",
+            "-S",
+            SERVER.toString(),
+            "{port}",
+            "starts.log")
         .directory(campaign.getParent().toFile())
         .redirectOutput(ProcessBuilder.Redirect.DISCARD)
         .redirectError(ProcessBuilder.Redirect.INHERIT)

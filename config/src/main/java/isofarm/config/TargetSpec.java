@@ -70,7 +70,8 @@ public record TargetSpec(
   }
 
   /** Returns the number of a worker's slots that one instance occupies. */
-  public int getCoreCount() { return requireNonNullElse(cores, 1);
+  public int getCoreCount() {
+    return requireNonNullElse(cores, 1);
   }
 
   /** Returns the number of instances that one machine may run at once. */

@@ -12,12 +12,18 @@ public record RaceCounts(int raceCount, int suspensionCount, int refusalCount, i
   /** An outer statement that waits for a lock seems to overlap if the wrong thread is suspended. */
   private static final double SPURIOUS_OVERLAP_SHARE = 0.02;
 
-  public int computeSuspendedPercent() { return 100 * suspensionCount / Math.max(1, raceCount); }
+  public int computeSuspendedPercent() {
+    return 100 * suspensionCount / Math.max(1, raceCount);
+  }
 
-/** Returns whether the system forbids suspensions. Single ones also fail because a thread exited. */
-public boolean showsRefusal() { return refusalCount > suspensionCount; }
+  /**
+   * Returns whether the system forbids suspensions. Single ones also fail because a thread exited.
+   */
+  public boolean showsRefusal() {
+    return refusalCount > suspensionCount;
+  }
 
-/** Returns whether the target has shown that one thread executes all its statements. */
+  /** Returns whether the target has shown that one thread executes all its statements. */
   public boolean showsSerialTarget() {
     return raceCount >= DECISIVE_RACE_COUNT
         && overlapCount + refusalCount < SPURIOUS_OVERLAP_SHARE * raceCount;

@@ -38,25 +38,25 @@ public final class RaceTimer {
   /** A statement that takes this many times its usual latency counts as blocked. */
   private static final int TIMEOUT_FACTOR = 10;
 
-private static final int LOCK_WAIT_TIMEOUT_FACTOR = 3;
+  private static final int LOCK_WAIT_TIMEOUT_FACTOR = 3;
 
   private static final long DEFAULT_LATENCY_NANOS = 500_000;
 
-/** Without a suspension, offsets are spread over this many powers of two. */
-private static final int OFFSET_SCALE_COUNT = 6;
+  /** Without a suspension, offsets are spread over this many powers of two. */
+  private static final int OFFSET_SCALE_COUNT = 6;
 
-/** An offset is a multiple of the outer statement's median latency. */
-private static final double MAXIMUM_OFFSET = 1.2;
+  /** An offset is a multiple of the outer statement's median latency. */
+  private static final double MAXIMUM_OFFSET = 1.2;
 
   /** One offset in this many is uniform. The others are near one that was useful. */
-  private static final int UNIFORM_OFFSET_PERIOD = 3;
+  private static final int UNIFORM_OFFSET_PERIOD = 4;
 
   private static final double OFFSET_DEVIATION = 0.07;
 
   /** So many suspensions in a row miss user code only if the timer fails to preempt the target. */
-private static final int USELESS_STREAK_LIMIT = 60;
+  private static final int USELESS_STREAK_LIMIT = 60;
 
-private final Instance instance;
+  private final Instance instance;
   private final Sessions sessions;
   private final boolean hasSeveralCores = CpuAffinity.listThreadCores().size() > 1;
   private final Map<Verb, RecentSamples<Long>> latenciesByVerb = new EnumMap<>(Verb.class);
@@ -74,14 +74,14 @@ private final Instance instance;
   private @Nullable Session outer;
   private @Nullable ThreadActivity activity;
   private @Nullable SuspendedThread suspended;
-  
-/** Whether a statement of the current block has waited for a lock. */
-private boolean hasLockWaits;
 
-private int uselessStreakLength;
-private int raceCount;
+  /** Whether a statement of the current block has waited for a lock. */
+  private boolean hasLockWaits;
+
+  private int uselessStreakLength;
+  private int raceCount;
   private int suspensionCount;
-private int refusalCount;
+  private int refusalCount;
 
   private int overlapCount;
 
@@ -95,7 +95,9 @@ private int refusalCount;
 
   /** Forgets the latency of the outer statement, because later races have another. */
   public void startBlock() {
-    outerLatencies = new RecentSamples<>(); hasLockWaits = false; }
+    outerLatencies = new RecentSamples<>();
+    hasLockWaits = false;
+  }
 
   public RaceCounts getCounts() {
     return new RaceCounts(raceCount, suspensionCount, refusalCount, overlapCount);
@@ -103,7 +105,7 @@ private int refusalCount;
 
   /** Must precede the sending of each request. */
   void prepareRelease(Release release) {
-hasLockWaits |= outer == null && !sessions.getOutstanding().isEmpty();
+    hasLockWaits |= outer == null && !sessions.getOutstanding().isEmpty();
     if (outer == null
         && release.raced()
         && isMeasurementDue(
@@ -134,10 +136,12 @@ hasLockWaits |= outer == null && !sessions.getOutstanding().isEmpty();
       if (activity != null || isMeasurementDue(outerLatencies, LATENCY_MEASUREMENT_PERIOD)) {
         measureStatement(released);
       } else {
-        startRace(released); } } else if (!hasLockWaits) {
-// This saves the probes that other blocks' lock waits have made eager.
-sessions.pollReplies(TIMEOUT_FACTOR * getLatencyNanos(released.request.verb()));
-}
+        startRace(released);
+      }
+    } else if (!hasLockWaits) {
+      // This saves the probes that other blocks' lock waits have made eager.
+      sessions.pollReplies(TIMEOUT_FACTOR * getLatencyNanos(released.request.verb()));
+    }
   }
 
   private void measureStatement(Session released) throws InterruptedException {
@@ -166,7 +170,8 @@ sessions.pollReplies(TIMEOUT_FACTOR * getLatencyNanos(released.request.verb()));
     } else if (threadIds.isEmpty()) {
       LockSupport.parkNanos(random.nextLong(latencyNanos + 1));
     } else {
-      suspendStatement(released.request.verb(), threadIds.get(random.nextInt(threadIds.size())), latencyNanos);
+      suspendStatement(
+          released.request.verb(), threadIds.get(random.nextInt(threadIds.size())), latencyNanos);
     }
   }
 
@@ -181,13 +186,15 @@ sessions.pollReplies(TIMEOUT_FACTOR * getLatencyNanos(released.request.verb()));
     priorities.lowerPriority(threadId);
     LockSupport.parkNanos((long) (offset * latencyNanos));
     suspended = SuspendedThread.suspendThread(threadId);
-suspensionCount += suspended == null ? 0 : 1;
+    suspensionCount += suspended == null ? 0 : 1;
     if (suspended == null) {
       refusalCount++;
     } else if (suspended.isInUserCode() && 0 < offset && offset < MAXIMUM_OFFSET) {
       usefulOffsets.addSample(offset);
-uselessStreakLength = 0;
-} else if (++uselessStreakLength % USELESS_STREAK_LIMIT == 0) { priorities.increaseGroupNice(); }
+      uselessStreakLength = 0;
+    } else if (++uselessStreakLength % USELESS_STREAK_LIMIT == 0) {
+      priorities.increaseGroupNice();
+    }
   }
 
   /** A background thread is seldom active in two measurements. A pool may have no such thread. */

@@ -23,9 +23,9 @@ final class RacePolicy {
   private static final int MULTICORE_PERIOD = 4;
 
   /** Puts the first race run before the middle of its period. */
-private static final double PHASE = 0.55;
+  private static final double PHASE = 0.55;
 
-private final @Nullable Double requestedShare;
+  private final @Nullable Double requestedShare;
   private final boolean hasDefaultShare;
   private final boolean isFarm;
   private long runCount;
@@ -52,7 +52,9 @@ private final @Nullable Double requestedShare;
           ? RaceMode.MULTICORE
           : RaceMode.STATEMENTS;
     }
-    return share > 0 && isSelected(index + 1, DISCONNECT_SHARE) ? RaceMode.DISCONNECTS : RaceMode.NONE;
+    return share > 0 && isSelected(index + 1, DISCONNECT_SHARE)
+        ? RaceMode.DISCONNECTS
+        : RaceMode.NONE;
   }
 
   private static boolean isSelected(long index, double share) {

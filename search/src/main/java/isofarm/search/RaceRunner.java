@@ -13,6 +13,7 @@ import isofarm.history.proof.Failure;
 import isofarm.history.run.RunFeedback;
 import isofarm.history.run.RunParameters;
 import isofarm.history.run.RunStatistics;
+import isofarm.history.step.Action;
 import isofarm.history.step.RaceBlock;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
@@ -30,7 +31,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import isofarm.history.step.Action;
 
 /**
  * Executes a race run: a series of rounds, each of which repeats one {@link RaceBlock}. Repetitions
@@ -102,7 +102,13 @@ final class RaceRunner {
             parameters.races().countCores(campaign.target()), CpuAffinity.listThreadCores().size());
     while (!blocks.getExecutor().hasTerminalFailure()
         && (isRequested || !blocks.getRaceCounts().showsSerialTarget())) {
-      executeRound(new RaceBlock(generator.drawSteps(), new Action.Repeat(FINDING_REPETITION_COUNT, coreCount, blocks.getRaceCounts().computeSuspendedPercent())));
+      executeRound(
+          new RaceBlock(
+              generator.drawSteps(),
+              new Action.Repeat(
+                  FINDING_REPETITION_COUNT,
+                  coreCount,
+                  blocks.getRaceCounts().computeSuspendedPercent())));
       RunStatistics statistics = tally.summarizeCounts(List.of());
       long nowNanos = System.nanoTime();
       boolean isProgressDue = nowNanos - progressNanos > PROGRESS_INTERVAL.toNanos();
@@ -116,7 +122,8 @@ final class RaceRunner {
   }
 
   /**
-   * A round is promising if the target has to abort a transaction, or if the timing of its race changes its result.
+   * A round is promising if the target has to abort a transaction, or if the timing of its race
+   * changes its result.
    */
   private void executeRound(RaceBlock block) throws InterruptedException {
     long startNanos = System.nanoTime();
@@ -129,7 +136,9 @@ final class RaceRunner {
     int abortCount =
         serial.steps().stream().anyMatch(step -> Reply.isAborted(step.reply())) ? 1 : 0;
     for (int index = 0;
-        index < BASE_REPETITION_COUNT + BONUS_REPETITION_COUNT * Math.max(abortCount, results.size() / 2)
+        index
+                < BASE_REPETITION_COUNT
+                    + BONUS_REPETITION_COUNT * Math.max(abortCount, results.size() / 2)
             && (System.nanoTime() - startNanos) / ROUND_TIME_FACTOR < fastestRepetitionNanos;
         index++) {
       Replay replay = runRepetition(block.steps());

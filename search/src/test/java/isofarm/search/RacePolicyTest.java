@@ -2,17 +2,19 @@ package isofarm.search;
 
 import static isofarm.search.SearchFixtures.createCampaign;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import isofarm.config.Campaign;
-import java.util.stream.IntStream;
-import java.util.List;
+import isofarm.config.SearchSettings;
 import isofarm.history.run.RaceMode;
 import isofarm.history.run.RunFeedback;
 import isofarm.history.run.RunParameters;
-import isofarm.config.SearchSettings;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RacePolicyTest {
-  private static final Campaign DEFAULTS = createCampaign("portfolio", 0, null).withSearch(SearchSettings.DEFAULT);
+  private static final Campaign DEFAULTS =
+      createCampaign("portfolio", 0, null).withSearch(SearchSettings.DEFAULT);
 
   @Test
   void farmRacesATenthOfItsRunsAndSomeOnSeveralCores() {
@@ -25,7 +27,8 @@ class RacePolicyTest {
   @Test
   void serialTargetGetsFewerRaceRuns() {
     SearchGuide guide = SearchGuide.forFarm(DEFAULTS);
-    RunParameters raceRun = new SearchGuide(createCampaign("portfolio", 1, null)).chooseParameters(0);
+    RunParameters raceRun =
+        new SearchGuide(createCampaign("portfolio", 1, null)).chooseParameters(0);
 
     guide.acceptFeedback(raceRun, RunFeedback.forRaceRun(true));
 
@@ -35,7 +38,8 @@ class RacePolicyTest {
   @Test
   void singleSeedsAndAShareOfZeroNeverRace() {
     assertThat(listModes(new SearchGuide(DEFAULTS))).containsOnly(RaceMode.NONE);
-    assertThat(listModes(SearchGuide.forFarm(createCampaign("portfolio", 0, null)))).containsOnly(RaceMode.NONE);
+    assertThat(listModes(SearchGuide.forFarm(createCampaign("portfolio", 0, null))))
+        .containsOnly(RaceMode.NONE);
   }
 
   private static List<RaceMode> listModes(SearchGuide guide) {

@@ -1,12 +1,12 @@
 package isofarm.execution.replay;
 
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.RaceBlock;
 import isofarm.history.step.Step;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import isofarm.history.step.RaceBlock;
 
 /**
  * The result of one replay.
@@ -52,9 +52,11 @@ public record Replay(
   }
 
   /** Returns whether this replay of a race block lacked the suspensions that its count assumes. */
-public boolean lacksSuspensions() {
-return repetitions != null && repetitions.raceCounts().showsRefusal() && RaceBlock.fromSchedule(steps).orElseThrow().repeat().suspendedPercent() > 0;
-}
+  public boolean lacksSuspensions() {
+    return repetitions != null
+        && repetitions.raceCounts().showsRefusal()
+        && RaceBlock.fromSchedule(steps).orElseThrow().repeat().suspendedPercent() > 0;
+  }
 
   /** Applies {@code mapping}, which keeps each step's index, to the steps of every trace. */
   public Replay mapSteps(UnaryOperator<List<Step>> mapping) {

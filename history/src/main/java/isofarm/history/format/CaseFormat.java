@@ -87,8 +87,7 @@ public final class CaseFormat {
         .putPOJO("replays", source.replays());
     root.setAll((ObjectNode) Json.MAPPER.valueToTree(source.origin()));
     Optional<RaceBlock> block = RaceBlock.fromSchedule(counterexample.steps());
-    block.ifPresent(
-        each -> root.putPOJO("repeat", each.repeat()));
+    block.ifPresent(each -> root.putPOJO("repeat", each.repeat()));
     ArrayNode steps = root.putArray("steps");
     root.putPOJO("proof", counterexample.failure().proof()).put("target_log", source.targetLog());
     try {
@@ -169,9 +168,7 @@ public final class CaseFormat {
     if (repeat == null || repeat.count() < 1 || repeat.count() > steps.size()) {
       return steps;
     }
-    RaceBlock block =
-        new RaceBlock(
-            steps.subList(0, steps.size() / repeat.count()), repeat);
+    RaceBlock block = new RaceBlock(steps.subList(0, steps.size() / repeat.count()), repeat);
     return block.expandSteps().equals(steps) ? block.toSchedule() : steps;
   }
 

@@ -62,9 +62,11 @@ public sealed interface Action
   /**
    * Ends a {@link RaceBlock}: the preceding steps run {@code count} times, on new keys each time,
    * with the target on {@code cores} cores.
- *
- * @param suspendedPercent the share of races that had a suspended thread when {@code count} was chosen
- */ record Repeat(int count, int cores, int suspendedPercent) implements Action {}
+   *
+   * @param suspendedPercent the share of races that had a suspended thread when {@code count} was
+   *     chosen
+   */
+  record Repeat(int count, int cores, int suspendedPercent) implements Action {}
 
   /** Waits until {@code node} serves transactions, for at most {@code timeoutMillis}. */
   record AwaitRecovery(int node, int timeoutMillis) implements Action {}

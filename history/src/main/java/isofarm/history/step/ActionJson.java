@@ -54,7 +54,8 @@ final class ActionJson {
       case "disconnect" -> new Action.Disconnect();
       case "sleep" -> new Action.Sleep(takeField("millis"));
       case "clear" -> new Action.Clear();
-      case "repeat" -> new Action.Repeat(takeField("count"), takeField("cores"), takeField("suspended_percent"));
+      case "repeat" ->
+          new Action.Repeat(takeField("count"), takeField("cores"), takeField("suspended_percent"));
       case "await-recovery" ->
           new Action.AwaitRecovery(takeField("node"), takeField("timeout_millis"));
       case "kill" -> new Action.Kill(takeField("node"));

@@ -23,11 +23,15 @@ public record RaceBlock(List<Step> steps, Action.Repeat repeat) {
         : Optional.empty();
   }
 
-  public int count() { return repeat.count(); }
+  public int count() {
+    return repeat.count();
+  }
 
-public int coreCount() { return repeat.cores(); }
+  public int coreCount() {
+    return repeat.cores();
+  }
 
-public static boolean isRepeated(List<Step> schedule) {
+  public static boolean isRepeated(List<Step> schedule) {
     return fromSchedule(schedule).isPresent();
   }
 
@@ -36,10 +40,7 @@ public static boolean isRepeated(List<Step> schedule) {
   }
 
   public List<Step> toSchedule() {
-    return Stream.concat(
-            steps.stream(),
-            Stream.of(new Step(0, repeat, Reply.OK, 0)))
-        .toList();
+    return Stream.concat(steps.stream(), Stream.of(new Step(0, repeat, Reply.OK, 0))).toList();
   }
 
   /** Returns the steps of all repetitions, each with the replies of {@code steps}. */

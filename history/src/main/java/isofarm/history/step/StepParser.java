@@ -29,7 +29,8 @@ public final class StepParser {
           "to",
           "after_message_count",
           "count",
-          "cores", "suspended_percent");
+          "cores",
+          "suspended_percent");
   private static final int ABSENT = -1;
 
   /** Marks a step that is {@code blocked} and gives no {@code delay}. */

@@ -1,6 +1,7 @@
 package isofarm.history.step;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -10,7 +11,8 @@ class RaceBlockTest {
   private static final Step PUT = new Step(2, new Request(Verb.PUT, "b", "2"), Reply.OK, 0);
   private static final Step COMMIT = new Step(2, Request.COMMIT, Reply.OK, 0);
   private static final RaceBlock BLOCK =
-      new RaceBlock(RaceBlock.markRace(List.of(SCAN, PUT, COMMIT), 0, 3), new Action.Repeat(3, 1, 0));
+      new RaceBlock(
+          RaceBlock.markRace(List.of(SCAN, PUT, COMMIT), 0, 3), new Action.Repeat(3, 1, 0));
 
   @Test
   void laterRepetitionsHaveTheirOwnKeysInRequestsAndReplies() {

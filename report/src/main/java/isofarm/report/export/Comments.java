@@ -2,12 +2,12 @@ package isofarm.report.export;
 
 import static java.util.stream.Collectors.joining;
 
+import isofarm.config.Protocol;
 import isofarm.history.finding.Case;
+import isofarm.history.step.RaceBlock;
 import isofarm.report.table.ControlCharacters;
 import isofarm.report.text.CaseText;
 import java.util.TreeMap;
-import isofarm.config.Protocol;
-import isofarm.history.step.RaceBlock;
 
 /** Formats the line comments of exported scripts. */
 final class Comments {
@@ -21,10 +21,12 @@ final class Comments {
             (name, value) ->
                 text.append(ControlCharacters.escapeLine("Server setting: " + name + " = " + value))
                     .append('\n'));
-    if (RaceBlock.isRepeated(exportedCase.counterexample().steps()) && exportedCase.origin().target().protocol() != Protocol.RESP) {
-text.append("The statement that races must be held midway, as by a breakpoint in the server, while the next ones run.\n");
-}
-return text.toString()
+    if (RaceBlock.isRepeated(exportedCase.counterexample().steps())
+        && exportedCase.origin().target().protocol() != Protocol.RESP) {
+      text.append(
+          "The statement that races must be held midway, as by a breakpoint in the server, while the next ones run.\n");
+    }
+    return text.toString()
         .lines()
         .map(line -> (marker + " " + line).stripTrailing() + "\n")
         .collect(joining());

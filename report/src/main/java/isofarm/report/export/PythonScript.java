@@ -9,6 +9,7 @@ import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Proof;
 import isofarm.history.step.Action;
 import isofarm.history.step.Outcome;
+import isofarm.history.step.RaceBlock;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
@@ -23,18 +24,21 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import isofarm.history.step.RaceBlock;
 
 /** Renders a RESP schedule as a Python script: the resource replay.py with its data inserted. */
 public final class PythonScript {
-  private static final String TEMPLATE = Resources.readText(PythonScript.class, "replay.py").replace("from deployment import Deployment\n", readModule("deployment.py")).replace("from race import RaceTimer\n", "\n\n" + readModule("race.py"));
+  private static final String TEMPLATE =
+      Resources.readText(PythonScript.class, "replay.py")
+          .replace("from deployment import Deployment\n", readModule("deployment.py"))
+          .replace("from race import RaceTimer\n", "\n\n" + readModule("race.py"));
   private static final Pattern DATA_BLOCK = Pattern.compile("(?s)# BEGIN CASE.*# END CASE\n");
 
   private PythonScript() {}
 
-private static String readModule(String fileName) {
-return Resources.readText(PythonScript.class, fileName).replaceFirst("(?s).*import annotations\n+", "");
-}
+  private static String readModule(String fileName) {
+    return Resources.readText(PythonScript.class, fileName)
+        .replaceFirst("(?s).*import annotations\n+", "");
+  }
 
   static String renderScript(Case exportedCase) {
     TargetSpec target = exportedCase.origin().target();
@@ -88,8 +92,17 @@ return Resources.readText(PythonScript.class, fileName).replaceFirst("(?s).*impo
       finalReplies[transactions.getStatementStart(index)] = steps.get(index).reply();
     }
     boolean emptiesStore = steps.stream().anyMatch(step -> step.action() instanceof Action.Clear);
-int repeatCount = RaceBlock.fromSchedule(steps).map(RaceBlock::count).orElse(0);
-StringBuilder data = new StringBuilder(header).append("NODE_COUNT = " + nodeCount + "\nREPEAT_COUNT = " + repeatCount + "\nEMPTIES_STORE = " + (emptiesStore ? "True" : "False") + "\nSTEPS = [\n");
+    int repeatCount = RaceBlock.fromSchedule(steps).map(RaceBlock::count).orElse(0);
+    StringBuilder data =
+        new StringBuilder(header)
+            .append(
+                "NODE_COUNT = "
+                    + nodeCount
+                    + "\nREPEAT_COUNT = "
+                    + repeatCount
+                    + "\nEMPTIES_STORE = "
+                    + (emptiesStore ? "True" : "False")
+                    + "\nSTEPS = [\n");
     for (int index = 0; index < steps.size(); index++) {
       Step step = steps.get(index);
       data.append(

@@ -34,7 +34,10 @@ record SqlStatement(int session, String name, @Nullable String sql, String annot
     for (Timeline.Event event : timeline.listEvents()) {
       Step step = counterexample.steps().get(event.stepNumber() - 1);
       // A step without a session is listed in the previous statement's.
-int session = event.session() == 0 && !statements.isEmpty() ? statements.get(statements.size() - 1).session() : Math.max(1, event.session());
+      int session =
+          event.session() == 0 && !statements.isEmpty()
+              ? statements.get(statements.size() - 1).session()
+              : Math.max(1, event.session());
       String name = "s" + session + "_" + event.stepNumber();
       String sql = event.kind() == Timeline.Kind.WOKEN ? null : step.sql();
       if (sql != null && step.reply().equals(DEADLOCK_VICTIM)) {

@@ -23,15 +23,18 @@ import java.util.function.Predicate;
 public final class RaceGenerator {
   private static final int EMPTY_STORE_PERCENT = 30;
   private static final int LOAD_PERCENT = 55;
-  private static final int TASK_PERCENT = 20;
+  private static final int TASK_PERCENT = 25;
   private static final int SAME_SESSION_PERCENT = 40;
+
+  /** A race that contains all remaining steps of the other sessions has the most chances. */
+  private static final int LONGEST_RACE_PERCENT = 50;
 
   /** Statements on different keys still share counters, logs and index pages. */
   private static final int UNAIMED_PERCENT = 8;
 
   private static final Action.Repeat ONCE = new Action.Repeat(1, 1, 0);
 
-private final TargetInfo target;
+  private final TargetInfo target;
   private final Request begin;
   private final ConsistencyModel model;
   private final SeededRandom random;
@@ -98,9 +101,13 @@ private final TargetInfo target;
   /** Chooses an outer statement, and moves the next steps of other sessions inside it. */
   private List<Step> placeRace(List<Step> steps, boolean isEmpty) {
     int outerIndex =
-        random.drawWeightedIndex(steps.stream().mapToInt(step -> weighOuterStep(step, isEmpty)).toArray());
+        random.drawWeightedIndex(
+            steps.stream().mapToInt(step -> weighOuterStep(step, isEmpty)).toArray());
     int outerSession = steps.get(outerIndex).session();
-    int endLimit = outerIndex + 1 + random.drawInteger(1, steps.size() - outerIndex);
+    int endLimit =
+        random.drawChance(LONGEST_RACE_PERCENT)
+            ? steps.size()
+            : outerIndex + 1 + random.drawInteger(1, steps.size() - outerIndex);
     int endIndex = outerIndex + 1;
     for (int index = endIndex; index < steps.size() && endIndex < endLimit; index++) {
       if (steps.get(index).session() != outerSession) {
@@ -110,7 +117,16 @@ private final TargetInfo target;
     return RaceBlock.markRace(steps, outerIndex, endIndex);
   }
 
-  /** Commits, rollbacks and tasks change the most shared state, but operations meet an empty store first. */ private static int weighOuterStep(Step step, boolean isEmpty) { return step.hasVerb(Verb.BEGIN) || step.isOperation() != isEmpty ? 1 : 2;
+  /**
+   * Commits, rollbacks and tasks change the most shared state, but operations meet an empty store
+   * first.
+   */
+  private static int weighOuterStep(Step step, boolean isEmpty) {
+    int weight = step.hasVerb(Verb.BEGIN) || step.isOperation() != isEmpty ? 1 : 2;
+    // Each verb has code of its own, and a block has few steps of these.
+    return step.hasVerb(Verb.SCAN) || step.hasVerb(Verb.DELETE) || step.hasVerb(Verb.ROLLBACK)
+        ? 2 * weight
+        : weight;
   }
 
   /**
@@ -121,7 +137,8 @@ private final TargetInfo target;
     List<Step> racing = block.listRacingSteps();
     Predicate<Step> isTask = step -> step.hasVerb(Verb.MAINTAIN);
     if (block.steps().stream().anyMatch(isTask)) {
-      return racing.stream().anyMatch(isTask) && racing.stream().anyMatch(isTask.negate().and(step -> !step.hasVerb(Verb.BEGIN)));
+      return racing.stream().anyMatch(isTask)
+          && racing.stream().anyMatch(isTask.negate().and(step -> !step.hasVerb(Verb.BEGIN)));
     }
     Step outer = racing.get(0);
     Predicate<Step> createsStructures =

@@ -20,10 +20,12 @@ final class RaceTransactions {
   private static final List<String> KEYS = List.of("a", "b", "c");
   private static final String SCAN_END = "d";
 
-  /** The other rounds have a bare cycle, in which one wrong decision of the target gives a proof. */
-private static final int VARIED_PERCENT = 35;
+  /**
+   * The other rounds have a bare cycle, in which one wrong decision of the target gives a proof.
+   */
+  private static final int VARIED_PERCENT = 35;
 
-private static final int THREE_TRANSACTIONS_PERCENT = 40;
+  private static final int THREE_TRANSACTIONS_PERCENT = 40;
   private static final int SHARED_KEY_PERCENT = 30;
   private static final int FURTHER_OPERATION_PERCENT = 30;
   private static final int SHUFFLED_PERCENT = 50;
@@ -50,7 +52,7 @@ private static final int THREE_TRANSACTIONS_PERCENT = 40;
   private final Request begin;
   private final SeededRandom random;
   private final boolean usesLists;
-private final boolean isVaried;
+  private final boolean isVaried;
 
   private final Set<String> usedKeys = new TreeSet<>();
   private int valueCount;
@@ -60,7 +62,7 @@ private final boolean isVaried;
     this.begin = begin;
     this.random = random;
     isVaried = random.drawChance(VARIED_PERCENT);
-usesLists = drawFeature(Feature.APPEND, LIST_PERCENT);
+    usesLists = drawFeature(Feature.APPEND, LIST_PERCENT);
   }
 
   /** Returns transactions of which each conflicts with the next, and the last with the first. */
@@ -127,9 +129,11 @@ usesLists = drawFeature(Feature.APPEND, LIST_PERCENT);
     return new Request(isLocking ? Verb.GETFORUPDATE : Verb.GET, key, "");
   }
 
-  private boolean drawVariation(int percent) { return isVaried && random.drawChance(percent); }
+  private boolean drawVariation(int percent) {
+    return isVaried && random.drawChance(percent);
+  }
 
-private boolean drawFeature(Feature feature, int percent) {
+  private boolean drawFeature(Feature feature, int percent) {
     return target.features().contains(feature) && random.drawChance(percent);
   }
 

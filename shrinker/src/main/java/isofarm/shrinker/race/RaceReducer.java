@@ -1,6 +1,7 @@
 package isofarm.shrinker.race;
 
 import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Action;
 import isofarm.history.step.RaceBlock;
 import isofarm.history.step.Step;
 import isofarm.shrinker.reduction.Reduction;
@@ -17,7 +18,6 @@ import isofarm.target.Feature;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import isofarm.history.step.Action;
 
 /**
  * Reduces a race block to the units and the inner statements that its failure needs. A candidate
@@ -48,7 +48,8 @@ public final class RaceReducer {
       throws InterruptedException {
     // On one core repetitions are faster, and they fail more often unless they need parallelism.
     RaceBlock block = RepeatCountSearch.getBlock(finding);
-    List<Step> confined = new RaceBlock(block.steps(), new Action.Repeat(block.count(), 1, 0)).toSchedule();
+    List<Step> confined =
+        new RaceBlock(block.steps(), new Action.Repeat(block.count(), 1, 0)).toSchedule();
     Optional<Recording> sized =
         RepeatCountSearch.sizeForReduction(
             context, new Recording(Schedule.fromSteps(confined), finding.failure()));

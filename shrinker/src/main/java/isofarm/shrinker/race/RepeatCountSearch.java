@@ -2,14 +2,14 @@ package isofarm.shrinker.race;
 
 import isofarm.execution.replay.Repetitions;
 import isofarm.execution.replay.Replay;
+import isofarm.history.step.Action;
 import isofarm.history.step.RaceBlock;
 import isofarm.shrinker.reduction.SearchContext;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.trial.FailureMatcher;
-import java.util.Optional;
-import isofarm.history.step.Action;
 import java.util.Objects;
+import java.util.Optional;
 
 /** Chooses the repeat count of a race block from its measured failure rate. */
 public final class RepeatCountSearch {
@@ -55,7 +55,10 @@ public final class RepeatCountSearch {
 
   /** Returns {@code block} with more repetitions, for a rate that varies between processes. */
   public static Recording extendBlock(Recording block) {
-    return setCount(block, (double) GROWTH_FACTOR * getBlock(block).count(), getBlock(block).repeat().suspendedPercent());
+    return setCount(
+        block,
+        (double) GROWTH_FACTOR * getBlock(block).count(),
+        getBlock(block).repeat().suspendedPercent());
   }
 
   private static Optional<Recording> sizeBlock(SearchContext context, Recording block, Goal goal)
@@ -66,15 +69,15 @@ public final class RepeatCountSearch {
     Optional<Recording> firstHit = Optional.empty();
     long repetitionCount = 0;
     int hitCount = 0;
-int suspendedPercent = 0;
+    int suspendedPercent = 0;
     for (Recording trial = setCount(block, FIRST_COUNT, 0);
         hitCount < (block.isHang() ? 1 : goal.sampleHitCount())
             && repetitionCount < repetitionLimit;
         trial = extendBlock(trial)) {
       for (Replay replay : context.runner().collectFreshReplays(trial.schedule(), BATCH_SIZE)) {
         Repetitions repetitions = Objects.requireNonNull(replay.repetitions());
-repetitionCount += repetitions.count();
-suspendedPercent = repetitions.raceCounts().computeSuspendedPercent();
+        repetitionCount += repetitions.count();
+        suspendedPercent = repetitions.raceCounts().computeSuspendedPercent();
         for (Repetitions.Trace trace : replay.listTraces()) {
           Optional<Recording> hit = matcher.matchReplay(trial.schedule(), trace.replay());
           hitCount += hit.isPresent() ? trace.count() : 0;
@@ -83,7 +86,9 @@ suspendedPercent = repetitions.raceCounts().computeSuspendedPercent();
       }
     }
     double count = goal.hitsPerReplay() * repetitionCount / hitCount;
-    return firstHit.isEmpty() ? firstHit : Optional.of(setCount(firstHit.get(), count, suspendedPercent));
+    return firstHit.isEmpty()
+        ? firstHit
+        : Optional.of(setCount(firstHit.get(), count, suspendedPercent));
   }
 
   /** Rounds {@code count} up to two significant digits. */
@@ -93,7 +98,10 @@ suspendedPercent = repetitions.raceCounts().computeSuspendedPercent();
     RaceBlock sized =
         new RaceBlock(
             getBlock(block).steps(),
-            new Action.Repeat((int) (Math.ceil(bounded / unit) * unit), getBlock(block).coreCount(), suspendedPercent));
+            new Action.Repeat(
+                (int) (Math.ceil(bounded / unit) * unit),
+                getBlock(block).coreCount(),
+                suspendedPercent));
     return new Recording(Schedule.fromSteps(sized.toSchedule()), block.failure());
   }
 

@@ -232,10 +232,11 @@ public final class ReplaySeries {
 
   /** Returns whether each decisive step succeeded, was aborted, or overlapped a fault. */
   private boolean recordSettlement(Replay replay) {
-if (replay.lacksSuspensions()) {
-unsettledStatement = "the case suspends a thread of the target, and this system refuses ptrace";
-return false;
-}
+    if (replay.lacksSuspensions()) {
+      unsettledStatement =
+          "the case suspends a thread of the target, and this system refuses ptrace";
+      return false;
+    }
     Transactions transactions = Transactions.splitSteps(replay.steps());
     for (int index = 0; index < replay.steps().size(); index++) {
       int sourceIndex = replay.sourceIndexes()[index];

@@ -1,16 +1,17 @@
 package isofarm.shrinker.cause;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import isofarm.history.step.Action;
+
 import isofarm.history.finding.Cause;
-import java.util.List;
+import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.Action;
 import isofarm.history.step.RaceBlock;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
-import isofarm.history.proof.TargetFailure;
-import org.junit.jupiter.api.Test;
 import isofarm.history.step.Verb;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class RaceCauseTest {
   private static final Request GET = new Request(Verb.GET, "a", "");
@@ -19,7 +20,8 @@ class RaceCauseTest {
 
   @Test
   void titleNamesBothStatements() {
-    assertThat(formatCause(SCAN, PUT).title()).isEqualTo("crash; needs a write that races with a scan");
+    assertThat(formatCause(SCAN, PUT).title())
+        .isEqualTo("crash; needs a write that races with a scan");
   }
 
   @Test

@@ -2,7 +2,6 @@ package isofarm.target.thread;
 
 import isofarm.target.CpuAffinity;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -25,11 +24,13 @@ public final class ThreadPriorities {
 
   private final Set<Integer> loweredThreadIds = new HashSet<>();
 
-/**
- * With autogroups, see sched(7), each session has one weight. A target has a session of its own,
- * whereas isofarm's weight is divided among its cores. This value makes them equal on each core.
- */
-private long groupNice = Math.round(Math.log(CpuAffinity.listAllowedCores().size() + 1) / Math.log(WEIGHT_RATIO_PER_NICE));
+  /**
+   * With autogroups, see sched(7), each session has one weight. A target has a session of its own,
+   * whereas isofarm's weight is divided among its cores. This value makes them equal on each core.
+   */
+  private long groupNice =
+      Math.round(
+          Math.log(CpuAffinity.listAllowedCores().size() + 1) / Math.log(WEIGHT_RATIO_PER_NICE));
 
   public void lowerPriority(int threadId) {
     if (loweredThreadIds.contains(threadId)) {
@@ -48,9 +49,11 @@ private long groupNice = Math.round(Math.log(CpuAffinity.listAllowedCores().size
     }
   }
 
-/** Lowers the threads further, for a session that also keeps cores of other processes busy. */
-public void increaseGroupNice() {
-if (groupNice < MAXIMUM_GROUP_NICE) {
-groupNice += NICE_INCREMENT;
-loweredThreadIds.clear();
-}}}
+  /** Lowers the threads further, for a session that also keeps cores of other processes busy. */
+  public void increaseGroupNice() {
+    if (groupNice < MAXIMUM_GROUP_NICE) {
+      groupNice += NICE_INCREMENT;
+      loweredThreadIds.clear();
+    }
+  }
+}

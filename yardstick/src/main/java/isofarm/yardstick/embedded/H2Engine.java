@@ -24,12 +24,16 @@ public final class H2Engine implements Engine {
   private static final AtomicLong ROW_NUMBER = new AtomicLong();
 
   private final boolean hasRaceMutant;
-private volatile TransactionStore store = openStore();
+  private volatile TransactionStore store = openStore();
 
-  public H2Engine(ServerOptions options) { hasRaceMutant = options.bugNames().stream().anyMatch(name -> name.contains("-unlock-")); }
+  public H2Engine(ServerOptions options) {
+    hasRaceMutant = options.bugNames().stream().anyMatch(name -> name.contains("-unlock-"));
+  }
 
-@Override
-public boolean isThreadSafe() { return hasRaceMutant; }
+  @Override
+  public boolean isThreadSafe() {
+    return hasRaceMutant;
+  }
 
   @Override
   public List<String> listFeatures() {

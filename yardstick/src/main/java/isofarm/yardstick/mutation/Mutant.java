@@ -4,8 +4,8 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.LineNumberNode;
 import org.objectweb.asm.tree.MethodNode;
@@ -18,17 +18,19 @@ import org.objectweb.asm.tree.MethodNode;
 public record Mutant(String className, int line, Operator operator, int index) {
   record Site(MethodNode method, AbstractInsnNode instruction, Operator operator) {
     void replaceInstruction() {
-if (operator != Operator.UNLOCK) {
-replaceInstruction(instruction);
-return;
-}
-method.access &= ~Opcodes.ACC_SYNCHRONIZED;
-for (AbstractInsnNode each : method.instructions.toArray()) {
-if (Operator.isSynchronization(each)) {
-replaceInstruction(each);
-}}}
+      if (operator != Operator.UNLOCK) {
+        replaceInstruction(instruction);
+        return;
+      }
+      method.access &= ~Opcodes.ACC_SYNCHRONIZED;
+      for (AbstractInsnNode each : method.instructions.toArray()) {
+        if (Operator.isSynchronization(each)) {
+          replaceInstruction(each);
+        }
+      }
+    }
 
-private void replaceInstruction(AbstractInsnNode replaced) {
+    private void replaceInstruction(AbstractInsnNode replaced) {
       method.instructions.insert(replaced, operator.buildReplacement(replaced));
       method.instructions.remove(replaced);
       method.maxStack++;

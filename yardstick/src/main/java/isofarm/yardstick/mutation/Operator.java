@@ -19,9 +19,13 @@ public enum Operator {
   NEVER,
   /** Removes a field assignment, or a call whose result is unused. */
   DROP,
-  /** Returns null for a reference, and flips the lowest bit of a boolean or an integer. */ RETURN,
-/** In the instruction's method, removes {@code synchronized} and makes compare-and-set unconditional. */
-UNLOCK;
+  /** Returns null for a reference, and flips the lowest bit of a boolean or an integer. */
+  RETURN,
+  /**
+   * In the instruction's method, removes {@code synchronized} and makes compare-and-set
+   * unconditional.
+   */
+  UNLOCK;
 
   public boolean acceptsInstruction(AbstractInsnNode instruction) {
     int opcode = instruction.getOpcode();
@@ -33,15 +37,18 @@ UNLOCK;
                   && !call.name.equals("<init>")
                   && (call.desc.endsWith("V") || call.getNext().getOpcode() == Opcodes.POP));
       case UNLOCK -> opcode >= 0;
-case RETURN -> opcode == Opcodes.IRETURN || opcode == Opcodes.ARETURN;
+      case RETURN -> opcode == Opcodes.IRETURN || opcode == Opcodes.ARETURN;
     };
   }
 
   /** Returns the code that replaces {@code instruction}. It needs one more stack slot at most. */
   InsnList buildReplacement(AbstractInsnNode instruction) {
     return switch (this) {
-      case UNLOCK -> instruction instanceof MethodInsnNode call ? dropComparison(call) : buildCode(Opcodes.POP);
-case NEGATE -> negateJump((JumpInsnNode) instruction);
+      case UNLOCK ->
+          instruction instanceof MethodInsnNode call
+              ? dropComparison(call)
+              : buildCode(Opcodes.POP);
+      case NEGATE -> negateJump((JumpInsnNode) instruction);
       case ALWAYS -> replaceCondition((JumpInsnNode) instruction, Opcodes.ICONST_1);
       case NEVER -> replaceCondition((JumpInsnNode) instruction, Opcodes.ICONST_0);
       case DROP ->
@@ -56,18 +63,21 @@ case NEGATE -> negateJump((JumpInsnNode) instruction);
   }
 
   static boolean isSynchronization(AbstractInsnNode instruction) {
-return instruction.getOpcode() == Opcodes.MONITORENTER || instruction.getOpcode() == Opcodes.MONITOREXIT
-|| (instruction instanceof MethodInsnNode call && call.owner.endsWith("/AtomicReference") && call.name.equals("compareAndSet"));
-}
+    return instruction.getOpcode() == Opcodes.MONITORENTER
+        || instruction.getOpcode() == Opcodes.MONITOREXIT
+        || (instruction instanceof MethodInsnNode call
+            && call.owner.endsWith("/AtomicReference")
+            && call.name.equals("compareAndSet"));
+  }
 
-private static InsnList dropComparison(MethodInsnNode call) {
-InsnList code = buildCode(Opcodes.SWAP, Opcodes.POP);
-code.add(new MethodInsnNode(Opcodes.INVOKEVIRTUAL, call.owner, "set", "(Ljava/lang/Object;)V"));
-code.add(new InsnNode(Opcodes.ICONST_1));
-return code;
-}
+  private static InsnList dropComparison(MethodInsnNode call) {
+    InsnList code = buildCode(Opcodes.SWAP, Opcodes.POP);
+    code.add(new MethodInsnNode(Opcodes.INVOKEVIRTUAL, call.owner, "set", "(Ljava/lang/Object;)V"));
+    code.add(new InsnNode(Opcodes.ICONST_1));
+    return code;
+  }
 
-private static InsnList negateJump(JumpInsnNode jump) {
+  private static InsnList negateJump(JumpInsnNode jump) {
     // Opposite conditions are adjacent opcodes, in pairs that start at IFEQ and at IFNULL.
     int base = jump.getOpcode() >= Opcodes.IFNULL ? Opcodes.IFNULL : Opcodes.IFEQ;
     InsnList code = buildCode();
