@@ -30,7 +30,7 @@ public final class CampaignQueue {
    * With faults each replay needs a new instance, and a case costs more than its sighting. Required
    * classes then have this multiple of their budgets, which decays after the horizon.
    */
-  private static final int FAULT_BUDGET_FACTOR = 4;
+  private static final int FAULT_BUDGET_FACTOR = 6;
 
   private static final double FAULT_HORIZON_MILLIS = 600_000;
 
@@ -110,14 +110,14 @@ public final class CampaignQueue {
       return 0;
     } else if (priority == Priority.FIRST_CASE) {
       // Each preempted run costs another start.
-      return progress.caseCount() == 0 ? slotCount : Math.max(1, slotCount / 2);
+      return progress.caseCount() == 0 ? slotCount : countFindingSlots();
     }
     return (int) Math.ceil(BURST_FACTOR * computeBudget(priority) * slotCount);
   }
 
   private double computeBudget(Priority priority) {
     double factor =
-        progress.hasFaults() && priority.isRequired()
+        progress.hasFaults() && priority.isRequired() && priority != Priority.SAMPLE
             ? FAULT_BUDGET_FACTOR * Math.min(1, FAULT_HORIZON_MILLIS / slotMillis)
             : 1;
     return priority.getBudget() * Math.max(1, factor);
@@ -191,10 +191,11 @@ public final class CampaignQueue {
       return false;
     }
     return priority == Priority.FIRST_CASE
-        ? countFindingCores(priority::equals) < Math.max(1, slotCount / 4)
+        ? countFindingCores(priority::equals) < Math.max(1, countFindingSlots() / 2)
         : countFindingCores(each -> each.isRequired() || !priority.isRequired())
-            < Math.max(1, slotCount / 2);
-  }
+            < countFindingSlots(); }
+
+private int countFindingSlots() { return Math.max(1, progress.hasFaults() ? slotCount * 3 / 4 : slotCount / 2); }
 
   /** On a few cores, one job on fresh instances can cost several budgets, so it is saved first. */
   private long computeReserveMillis(Priority priority) {

@@ -22,7 +22,9 @@ public final class FaultContext {
    */
   private static final int REDUCED_FAULT_COUNT = 2;
 
-  private static final int PAUSE_SEARCH_STEP_COUNT = 256;
+  public static final String MISSING_WRITE = "missing write";
+
+private static final int PAUSE_SEARCH_STEP_COUNT = 256;
 
   /** In descending order of significance. */
   public enum Position {
@@ -103,11 +105,11 @@ public final class FaultContext {
     return switch (failure.anomaly()) {
       case "aborted-read", "dirty-update", "intermediate-read" -> "uncommitted write";
       case "partial-commit", "read-skew" -> "partial commit";
-      case "lost-commit", "lost-append", "vanished-write", "incompatible-order" -> "missing write";
+      case "lost-commit", "lost-append", "vanished-write", "incompatible-order", "no-valid-order" -> MISSING_WRITE;
       default ->
           failure.proof().cycle().isEmpty()
               ? failure.anomaly().replace('-', ' ')
-              : failure.isConfirmable() ? "missed conflict" : "missing write";
+              : failure.isConfirmable() ? "missed conflict" : MISSING_WRITE;
     };
   }
 
@@ -117,7 +119,7 @@ public final class FaultContext {
         cited.stream()
             .map(transaction -> findPosition(transaction, index, endIndex))
             .min(Comparator.naturalOrder())
-            .orElse(Position.AFTER_COMMIT);
+            .orElse(Position.BEFORE_TRANSACTIONS);
     boolean isRelated =
         position != Position.BEFORE_TRANSACTIONS
             || transactions.getFaults().getFaultCount() <= REDUCED_FAULT_COUNT;

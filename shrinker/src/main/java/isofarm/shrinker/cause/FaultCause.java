@@ -1,81 +1,70 @@
 package isofarm.shrinker.cause;
 
-import isofarm.history.finding.Cause;
-import isofarm.history.finding.Counterexample;
-import isofarm.history.finding.FaultContext;
-import isofarm.history.finding.FaultContext.Fault;
-import isofarm.history.proof.Failure;
+import java.util.HashSet;
 import isofarm.history.step.Action;
-import isofarm.history.step.Step;
-import isofarm.history.step.Transactions;
-import isofarm.history.step.Verb;
 import java.util.ArrayList;
+import isofarm.history.proof.TargetFailure;
+import isofarm.history.finding.FaultContext;
+import java.util.Set;
+import isofarm.history.step.Transactions;
 import java.util.Comparator;
+import isofarm.history.proof.Failure;
 import java.util.List;
+import isofarm.history.step.Verb;
+import isofarm.history.finding.Cause;
+import isofarm.history.step.Step;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.FaultContext.Fault;
 
-/**
- * Reads the cause of a failure that needs a fault from its reduced schedule, whose reduction was
- * the experiment.
- */
+/** Reads the cause of a failure that needs a fault from its reduced schedule, whose reduction was the experiment. */
 final class FaultCause {
   private static final int MANY_OPERATIONS = 14;
 
   private FaultCause() {}
 
   static Cause describeCause(Counterexample reduced) {
+    Failure failure = reduced.failure();
+    String symptom = FaultContext.nameSymptom(failure);
+    List<String> needs = listNeeds(reduced);
+    String text = String.join(", ", needs);
+    // A failure that cites no write has no position relative to the faults, so its name identifies it.
+    String key = failure.proof().listEvidence().stream().anyMatch(cited -> cited.verb().isWrite()) || symptom.equals(FaultContext.MISSING_WRITE)
+        ? symptom + "+" + String.join("+", needs)
+        : symptom + ":" + Integer.toHexString(failure.signature().hashCode()) + "+fault";
+    String sentence = failure instanceof TargetFailure targetFailure ? "In this case " + targetFailure.cause() + ". " : "";
+    return new Cause(key.replace(' ', '-'), text, symptom + "; needs " + text, sentence + "It needs " + text + ".");
+  }
+
+  private static List<String> listNeeds(Counterexample reduced) {
     List<Step> steps = reduced.steps();
     Failure failure = reduced.failure();
     List<Fault> faults = FaultContext.listFaults(steps, Transactions.splitSteps(steps), failure);
     List<String> needs = new ArrayList<>();
-    faults.stream()
-        .min(Comparator.comparing(Fault::position))
-        .ifPresent(fault -> needs.add(nameFault(fault) + " " + fault.describePosition()));
-    faults.stream()
-        .map(FaultCause::nameFault)
-        .distinct()
-        .filter(name -> !needs.get(0).startsWith(name))
-        .toList()
-        .forEach(needs::add);
-    if (faults.stream().filter(fault -> fault.action() instanceof Action.Kill).count() > 1) {
+    Set<String> names = new HashSet<>();
+    for (Fault fault : faults.stream().sorted(Comparator.comparing(Fault::position)).toList()) {
+      String name = fault.action() instanceof Action.Stall ? "a stalled link" : "a " + fault.action().getName();
+      if (names.add(name)) {
+        boolean hasPosition = needs.isEmpty() && fault.position() != FaultContext.Position.BEFORE_TRANSACTIONS;
+        needs.add(hasPosition ? name + " " + fault.describePosition() : name);
+      }
+    }
+    long killCount = faults.stream().filter(fault -> fault.action() instanceof Action.Kill).count();
+    if (killCount > 1) {
       needs.add("a second kill");
     }
-    steps.stream()
-        .filter(step -> step.hasVerb(Verb.MAINTAIN))
-        .map(step -> "the task " + step.request().first())
-        .distinct()
-        .sorted()
-        .forEach(needs::add);
-    if (faults.stream().anyMatch(Fault::overlapsRead)) {
-      needs.add("a read during the fault");
-    }
-    if (steps.stream().anyMatch(step -> step.hasVerb(Verb.SCAN))) {
-      needs.add("a scan");
+    // Without a restart, a task mostly supplies time or messages.
+    steps.stream().filter(step -> killCount > 0 && step.hasVerb(Verb.MAINTAIN)).map(step -> "the task " + step.request().first()).distinct().sorted().forEach(needs::add);
+    if (FaultContext.nameSymptom(failure).equals(FaultContext.MISSING_WRITE) && faults.stream().anyMatch(Fault::overlapsRead)) {
+      needs.add(steps.stream().anyMatch(step -> step.hasVerb(Verb.SCAN)) ? "a scan during the fault" : "a read during the fault");
     }
     if (steps.stream().anyMatch(step -> step.hasVerb(Verb.DELETE))) {
       needs.add("a delete");
     }
-    if (steps.stream()
-        .anyMatch(
-            step ->
-                step.isOperation()
-                    && step.request().verb().isWrite()
-                    && step.request().second().length() > FaultContext.LONG_VALUE_SIZE)) {
+    if (steps.stream().anyMatch(step -> step.isOperation() && step.request().verb().isWrite() && step.request().second().length() > FaultContext.LONG_VALUE_SIZE)) {
       needs.add("a long value");
     } else if (reduced.countOperations() > MANY_OPERATIONS) {
       needs.add("many operations");
     }
-    String symptom = FaultContext.nameSymptom(failure);
-    String text = String.join(", ", needs);
-    return new Cause(
-        (symptom + "+" + String.join("+", needs)).replace(' ', '-'),
-        "plain",
-        symptom + "; needs " + text,
-        "It needs " + text + ".");
-  }
-
-  private static String nameFault(Fault fault) {
-    return fault.action() instanceof Action.Stall
-        ? "a stalled link"
-        : "a " + fault.action().getName();
+    return needs;
   }
 }

@@ -35,6 +35,7 @@ public final class LabelSeries {
 
   private static final double PROMISED_RATE = 0.9;
   private static final int FINDING_RUN_COUNT = 10;
+private static final int FAULT_BATCH_SIZE = 10;
 
   private final SequentialTest test;
   private final Trial trial;
@@ -65,7 +66,9 @@ public final class LabelSeries {
       throws InterruptedException {
     LabelSeries series = new LabelSeries(model, recording);
     for (int count = series.countNextRuns(); count > 0; count = series.countNextRuns()) {
-      runner.collectFreshReplays(recording.schedule(), count).forEach(series::addReplay);
+      // Where each replay takes seconds, small batches end the series of a flaky schedule early.
+int limit = recording.schedule().hasFault() ? Math.max(FAULT_BATCH_SIZE, runner.getParallelism()) : count;
+runner.collectFreshReplays(recording.schedule(), Math.min(count, limit)).forEach(series::addReplay);
     }
     return series;
   }

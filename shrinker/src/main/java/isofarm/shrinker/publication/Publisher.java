@@ -52,8 +52,12 @@ public final class Publisher {
    */
   public Optional<MinimalCase> publishCase(Recording candidate, Recording own)
       throws InterruptedException {
-    Recording current = candidate;
-    while (true) {
+    Recording current = candidate; while (true) {
+// With faults a removal often still fails, which would waste a whole series.
+Optional<Trial> early = current.schedule().hasFault() ? new RemovalCheck(context, current, 1).findUnrejectedRemoval() : Optional.empty();
+Optional<Recording> smaller = early.flatMap(Trial::findAcceptedHit);
+if (smaller.isPresent()) { current = smaller.get(); continue; }
+boolean isChecked = current.schedule().hasFault() && early.isEmpty();
       LabelSeries series = labelAndStabilize(current);
       if (!series.hasHit()) {
         return Optional.empty();
@@ -61,7 +65,8 @@ public final class Publisher {
       progress.enterStage(ShrinkProgress.Stage.CHECKING_MINIMALITY);
       RemovalCheck check =
           new RemovalCheck(context, series.getTypicalRecording(), series.getUndisturbedRate());
-      Optional<Trial> unrejected = check.findUnrejectedRemoval();
+      isChecked &= series.getUndisturbedRate() == 1 && series.getTypicalRecording().schedule().hashActions() == current.schedule().hashActions();
+Optional<Trial> unrejected = isChecked ? Optional.empty() : check.findUnrejectedRemoval();
       if (unrejected.isEmpty()) {
         return Optional.of(createCase(series, check.getMinimality(), own));
       }

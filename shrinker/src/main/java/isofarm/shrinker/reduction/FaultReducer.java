@@ -1,5 +1,8 @@
 package isofarm.shrinker.reduction;
 
+import isofarm.shrinker.statistics.SequentialTest;
+import isofarm.history.run.ReplayMode;
+import isofarm.shrinker.trial.Trial;
 import isofarm.checker.Checker;
 import isofarm.execution.replay.Replay;
 import isofarm.history.finding.FaultContext;
@@ -150,8 +153,12 @@ public final class FaultReducer {
   }
 
   private boolean adoptFirstCut() throws InterruptedException {
-    List<Supplier<Schedule>> cuts =
-        new FaultCuts(current).listCuts((int) Math.pow(context.getEffortFactor(), 2));
+    FaultCuts faultCuts = new FaultCuts(current);
+// A frequent bug that needs no fault is recognized on a reused instance, without a start.
+Optional<Recording> faultless = !(current.failure() instanceof Anomaly) ? Optional.empty() : context.runner().runTrial(new Trial(faultCuts.cutWithoutFaults(),
+  new FailureMatcher(context.model(), current, FailureMatcher.Criterion.OWN_PROOF), SequentialTest.forAbsence(0.8, Reduction.MISS_PROBABILITY), 1), ReplayMode.ACCELERATED);
+if (faultless.isPresent()) { current = faultless.get(); return true; }
+List<Supplier<Schedule>> cuts = faultCuts.listCuts((int) Math.pow(context.getEffortFactor(), 2));
     for (int attempt = 0; attempt <= context.effort(); attempt++) {
       triedHashes.clear();
       for (Supplier<Schedule> cut : cuts) {

@@ -1,5 +1,6 @@
 package isofarm.shrinker.reduction;
 
+import isofarm.shrinker.schedule.FaultEdits;
 import isofarm.shrinker.schedule.Insertions;
 import isofarm.shrinker.schedule.Rewrites;
 import isofarm.shrinker.schedule.Schedule;
@@ -37,7 +38,11 @@ public final class Stabilizer {
       return false;
     }
     List<Schedule> candidates = new ArrayList<>();
-    candidates.add(Rewrites.makeAbortsExplicit(schedule));
+    if (schedule.hasFault()) {
+ // Each candidate costs two starts, and the check of 1-minimality removes the needless sleeps.
+ return reduction.adoptReliableCandidate(List.of(FaultEdits.lengthenWaits(schedule, 2), FaultEdits.sleepAfterFaults(schedule, SLEEP_MILLIS.get(1))));
+}
+candidates.add(Rewrites.makeAbortsExplicit(schedule));
     ancestors.stream().filter(Schedule::isShort).forEach(candidates::add);
     if (target.features().contains(Feature.YIELD)) {
       candidates.addAll(listPausedVariants(schedule));

@@ -1,5 +1,9 @@
 package isofarm.shrinker.schedule;
 
+import isofarm.history.step.Step;
+import java.util.stream.IntStream;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Action;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -16,7 +20,10 @@ import java.util.stream.Stream;
  * overlapping faults; a cut has all of an outage or none of it.
  */
 public final class FaultCuts {
-  private final Schedule history;
+  /** Longer waits replace the time that the omitted statements took. */
+private static final double OMITTED_TRAFFIC_FACTOR = 1.25;
+
+private final Schedule history;
   private final List<Unit> roots;
   private final List<Unit> outages;
   private final Set<String> citedKeys = new HashSet<>();
@@ -94,7 +101,12 @@ public final class FaultCuts {
     return cuts;
   }
 
-  /** Keeps the writers of the cited keys, and the background steps around the kept outages. */
+  /** Returns the transactions that access a cited key, without any fault. */
+public Schedule cutWithoutFaults() {
+ return selectUnits(List.of(), root -> root.children().stream().anyMatch(child -> citedKeys.stream().anyMatch(history.getStep(child.getFirstIndex()).request()::coversKey)));
+}
+
+/** Keeps the writers of the cited keys, and the background steps around the kept outages. */
   private Schedule cutSparsely(Predicate<Unit> isKeptOutage, int firstOutage) {
     List<Unit> keptOutages = outages.stream().filter(isKeptOutage).toList();
     int startIndex = findSegmentStart(Math.min(firstOutage, outages.indexOf(keptOutages.get(0))));
@@ -106,12 +118,9 @@ public final class FaultCuts {
                     outage ->
                         outage.getFirstIndex() < root.getFirstIndex()
                             && root.getFirstIndex() < outage.getLastIndex());
-    return selectUnits(
-        keptOutages,
-        root ->
-            root.kind() == Unit.Kind.BACKGROUND
+    return FaultEdits.lengthenWaits(selectUnits(keptOutages, root -> root.kind() == Unit.Kind.BACKGROUND
                 && root.getFirstIndex() >= startIndex
-                && !isInDroppedOutage.test(root));
+                && !isInDroppedOutage.test(root)), OMITTED_TRAFFIC_FACTOR);
   }
 
   /** Keeps all traffic after the outage that precedes outage {@code firstOutage}. */
@@ -130,8 +139,18 @@ public final class FaultCuts {
             keptOutages.stream(),
             roots.stream().filter(isKept.or(Unit::isCited).or(this::writesCitedKey)))
         .forEach(unit -> unit.stepIndexes().intStream().forEach(indexes::set));
-    return history.selectWithSetUp(indexes);
-  }
+    Schedule.Builder builder = history.createBuilder();
+for (int index : history.addSetUpIndexes(indexes)) {
+ if (history.getStep(index).action() instanceof Action.Stall stall && !indexes.get(findNextRequest(index))) {
+   // The statement that sent the counted messages is gone.
+   builder.replaceStep(index, new Step(0, new Action.Stall(stall.from(), stall.to(), 0), Reply.OK, 0));
+ } else { builder.copyStep(index); }
+}
+return builder.build(); }
+
+private int findNextRequest(int startIndex) {
+ return IntStream.range(startIndex, history.countSteps()).filter(index -> history.getStep(index).isRequest()).findFirst().orElse(startIndex);
+}
 
   private boolean writesCitedKey(Unit root) {
     return root.children().stream()

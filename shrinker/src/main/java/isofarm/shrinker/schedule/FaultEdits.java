@@ -67,21 +67,34 @@ public final class FaultEdits {
     return builder.build();
   }
 
-  /** Triples each sleep and each timeout of a wait for recovery. */
-  public static Schedule lengthenWaits(Schedule schedule) {
+  /** Multiplies each sleep, and each timeout of a wait for recovery, by {@code factor}. */
+  public static Schedule lengthenWaits(Schedule schedule, double factor) {
     return mapActions(
         schedule,
         action -> {
           if (action instanceof Action.AwaitRecovery await) {
-            return new Action.AwaitRecovery(await.node(), 3 * await.timeoutMillis());
+            return new Action.AwaitRecovery(await.node(), (int) (factor * await.timeoutMillis()));
           }
           return action instanceof Action.Sleep sleep
-              ? new Action.Sleep(3 * sleep.millis())
+              ? new Action.Sleep((int) (factor * sleep.millis()))
               : action;
         });
   }
 
-  /** Replaces each delete with a write of a new value. */
+  /** Sleeps before the first transaction that begins after a fault or its end. */
+public static Schedule sleepAfterFaults(Schedule schedule, int millis) {
+ Schedule.Builder builder = schedule.createBuilder();
+ boolean followsFault = false;
+ for (int index = 0; index < schedule.countSteps(); index++) {
+  Step step = schedule.getStep(index);
+  if (followsFault && step.hasVerb(Verb.BEGIN)) { builder.addStep(new Step(0, new Action.Sleep(millis), Reply.OK, 0)); }
+  followsFault = !step.action().listNodes().isEmpty() || (followsFault && !step.hasVerb(Verb.BEGIN));
+  builder.copyStep(index);
+ }
+ return mergeSleeps(builder.build());
+}
+
+/** Replaces each delete with a write of a new value. */
   public static Schedule replaceDeletes(Schedule schedule) {
     PrimitiveIterator.OfInt numbers = IntStream.range(0, schedule.countSteps()).iterator();
     return schedule.mapRequests(

@@ -1,0 +1,139 @@
+package isofarm.search;
+
+import isofarm.history.step.Action;
+import java.util.Set;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.List;
+import java.util.HashMap;
+import isofarm.target.SessionState;
+import isofarm.config.Campaign;
+import isofarm.history.step.Request;
+import java.util.ArrayList;
+import isofarm.execution.StatementSource;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import isofarm.config.FaultType;
+import isofarm.execution.FaultState;
+import java.util.Map;
+import isofarm.history.step.Verb;
+import java.util.TreeMap;
+import isofarm.history.step.Reply;
+import java.util.TreeSet;
+import isofarm.target.NodeState;
+import java.util.HashSet;
+import isofarm.execution.Release;
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.util.Objects.requireNonNull;
+/** Runs fault rounds against a target that blocks, pauses and aborts statements at random. */
+class FaultRoundTest {
+  /** Asserts that each release is valid in the state of its session, node or link. */
+  private static final class ProtocolMonitor implements FaultState {
+    final List<Release> releases = new ArrayList<>();
+    final Set<List<Integer>> activeFaults = new HashSet<>();
+    int killAtPausePointCount;
+    private final StatementSource source;
+    private final int nodeCount;
+    private final SplittableRandom random = new SplittableRandom(7);
+    private final Map<Integer, Integer> nodesBySession = new HashMap<>();
+    private final Map<Integer, SessionState> openSessions = new TreeMap<>();
+    private final Set<Integer> blockedSessions = new TreeSet<>();
+
+    ProtocolMonitor(int nodeCount, List<FaultType> faults, long seed) {
+      this.nodeCount = nodeCount;
+      Campaign campaign = SearchFixtures.createCampaign("portfolio", 0, 8_000, "batch");
+      source = SearchFixtures.createGenerator(campaign.withTarget(campaign.target().withNodesAndFaults(nodeCount, faults)), SearchFixtures.FULL_TARGET, seed).getSource();
+      source.acceptFaultState(this);
+      for (Release release = source.chooseRelease(); release != null || !blockedSessions.isEmpty(); release = source.chooseRelease()) {
+        if (release == null) {
+          assertThat(activeFaults).as("faults during a wait without a timeout").isEmpty();
+          sendReply(blockedSessions.iterator().next(), Reply.OK);
+        } else {
+          releases.add(release);
+          executeRelease(release.session(), release.action());
+        }
+      }
+    }
+
+    private void executeRelease(int session, Action action) {
+      if (action instanceof Request request) {
+        executeRequest(session, request);
+      } else if (action instanceof Action.Connect connect) {
+        assertThat(nodesBySession.put(session, connect.node())).isNull();
+        openSessions.put(session, new SessionState());
+      } else if (action instanceof Action.Disconnect) {
+        closeSession(session);
+      } else if (action.startsFault()) {
+        assertThat(activeFaults.add(action.listNodes())).isTrue();
+      } else if (action instanceof Action.NodeAction || action instanceof Action.LinkAction) {
+        assertThat(activeFaults.remove(action.listNodes())).isTrue();
+      }
+      if (action instanceof Action.Kill kill) {
+        killAtPausePointCount += openSessions.values().stream().anyMatch(SessionState::isPaused) ? 1 : 0;
+        List.copyOf(openSessions.keySet()).stream().filter(each -> nodesBySession.getOrDefault(each, 0) == kill.node()).forEach(this::closeSession);
+      }
+    }
+
+    private void executeRequest(int session, Request request) {
+      SessionState state = requireNonNull(openSessions.get(session), "the session is closed");
+      assertThat(blockedSessions.add(session)).as("the session is idle").isTrue();
+      assertThat(request.verb() == Verb.RESUME).isEqualTo(state.isPaused());
+      if (!Set.of(Verb.RESUME, Verb.ROLLBACK).contains(request.verb())) {
+        assertThat(state.isInTransaction()).as("%s", request).isEqualTo(request.verb().isOperation() || request.verb() == Verb.COMMIT);
+      }
+      state.acceptRequest(request);
+      if (state.hasYieldsOn() && request.verb() == Verb.COMMIT) {
+        sendReply(session, new Reply.Status("YIELD commit"));
+      } else if (random.nextInt(30) > 0) {
+        sendReply(session, request.verb().isOperation() && random.nextInt(50) == 0 ? new Reply.Failure(random.nextBoolean() ? "ABORTED" : "ERR") : Reply.OK);
+      }
+    }
+
+    private void closeSession(int session) {
+      if (blockedSessions.contains(session)) {
+        sendReply(session, Reply.CLOSED);
+      }
+      openSessions.remove(session);
+    }
+
+    private void sendReply(int session, Reply reply) {
+      blockedSessions.remove(session);
+      requireNonNull(openSessions.get(session)).acceptReply(reply);
+      source.acceptReply(session, reply);
+    }
+
+    List<Action> listActions() { return releases.stream().map(Release::action).filter(action -> !(action instanceof Request)).toList(); }
+
+    @Override public int getNodeCount() { return nodeCount; }
+    @Override public NodeState getNodeState(int node) { throw new UnsupportedOperationException(); }
+    @Override public boolean isStalled(int from, int to) { throw new UnsupportedOperationException(); }
+
+    /** Each step sends three messages from node 1 to node 2, and none on another link. */
+    @Override public long getMessageCount(int from, int to) { return from == 1 && to == 2 ? 3L * releases.size() : 0; }
+    @Override public boolean isRecovered(int node) { throw new UnsupportedOperationException(); }
+    @Override public long getElapsedMillis() { throw new UnsupportedOperationException(); }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, KILL, kill", "1, PAUSE, pause", "2, KILL, kill", "3, PARTITION, stall", "5, PAUSE, pause"})
+  void injectsOnlyTheListedFaultAndEndsIt(int nodeCount, FaultType type, String expectedName) {
+    ProtocolMonitor run = new ProtocolMonitor(nodeCount, List.of(type), nodeCount);
+
+    assertThat(run.listActions()).filteredOn(Action::startsFault).extracting(Action::getName).containsOnly(expectedName);
+    assertThat(run.activeFaults).isEmpty();
+  }
+
+  @Test
+  void placesFaultsAtPausePointsAndBetweenTheMessagesOfUsedLinks() {
+    ProtocolMonitor run = new ProtocolMonitor(3, List.of(FaultType.values()), 1);
+
+    assertThat(run.killAtPausePointCount).isPositive();
+    assertThat(run.listActions()).filteredOn(action -> action instanceof Action.Stall stall && stall.afterMessageCount() > 0).extracting(Action::listNodes).containsOnly(List.of(1, 2));
+    assertThat(new ProtocolMonitor(3, List.of(FaultType.values()), 1).releases).isEqualTo(run.releases);
+  }
+
+  @Test
+  void withoutFaultsSessionsStillUseEveryNode() {
+    assertThat(new ProtocolMonitor(3, List.of(), 1).listActions()).noneMatch(Action::startsFault).contains(new Action.Connect(1), new Action.Connect(2), new Action.Connect(3));
+  }
+}
