@@ -1,21 +1,22 @@
 package isofarm.cli;
 
-import isofarm.history.finding.Case;
-import java.util.ArrayList;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import java.util.List;
-import isofarm.history.format.CaseFormat;
-import isofarm.history.finding.Label;
-import java.io.IOException;
-import org.junit.jupiter.api.Test;
-import java.nio.file.Files;
-import static org.assertj.core.api.Assertions.assertThat;
 import static isofarm.cli.IsofarmProcess.runIsofarm;
 import static isofarm.cli.IsofarmProcess.writeStandinCampaign;
-import java.nio.file.DirectoryStream;
-import isofarm.standin.StandinCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import isofarm.cli.IsofarmProcess.Result;
+import isofarm.history.finding.Case;
+import isofarm.history.finding.Label;
+import isofarm.history.format.CaseFormat;
+import isofarm.standin.StandinCommand;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A bug that needs a restart, from the search to its exported script. */
 class FaultCaseIT {
@@ -25,18 +26,34 @@ class FaultCaseIT {
 
   @Test
   void recoveryBugBecomesAMinimalCaseWithOneKill() throws Exception {
-    Path campaign = writeStandinCampaign(directory, BUGGY_ENGINE, "serializable", "model: read-committed", "faults: [kill]");
-    Result fuzz = runIsofarm(directory, "fuzz", campaign, "--seed", 1, "--operations", 2_000, "--out", "fuzz");
+    Path campaign =
+        writeStandinCampaign(
+            directory, BUGGY_ENGINE, "serializable", "model: read-committed", "faults: [kill]");
+    Result fuzz =
+        runIsofarm(
+            directory, "fuzz", campaign, "--seed", 1, "--operations", 2_000, "--out", "fuzz");
     assertThat(fuzz.exitCode()).as(fuzz.stderr()).isEqualTo(1);
 
-    Result shrink = runIsofarm(directory, "shrink", findFile("fuzz", "1-*.finding"), "--campaign", campaign, "--out", "shrunk");
-    assertThat(shrink.stdout()).as(shrink.stderr()).contains("kill node 1", "start node 1", "await node 1");
+    Result shrink =
+        runIsofarm(
+            directory,
+            "shrink",
+            findFile("fuzz", "1-*.finding"),
+            "--campaign",
+            campaign,
+            "--out",
+            "shrunk");
+    assertThat(shrink.stdout())
+        .as(shrink.stderr())
+        .contains("kill node 1", "start node 1", "await node 1");
     Path caseFile = findFile("shrunk/cases", "*.json");
     Case published = CaseFormat.readCase(caseFile);
     assertThat(published.label()).isEqualTo(Label.WITNESSED);
     assertThat(published.minimality()).isNotNull();
     assertThat(published.counterexample().countOperations()).isLessThanOrEqualTo(10);
-    assertThat(published.counterexample().steps()).filteredOn(step -> step.action().startsFault()).hasSize(1);
+    assertThat(published.counterexample().steps())
+        .filteredOn(step -> step.action().startsFault())
+        .hasSize(1);
 
     assertThat(runIsofarm(directory, "export", caseFile, "--out", "case.py").exitCode()).isZero();
     assertThat(runScript(BUGGY_ENGINE)).isEqualTo(1);
@@ -44,7 +61,8 @@ class FaultCaseIT {
   }
 
   private Path findFile(String subdirectory, String glob) throws IOException {
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory.resolve(subdirectory), glob)) {
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(directory.resolve(subdirectory), glob)) {
       return files.iterator().next();
     }
   }
@@ -52,6 +70,11 @@ class FaultCaseIT {
   private int runScript(String standinArguments) throws Exception {
     List<String> command = new ArrayList<>(List.of("python3", "case.py", "--runs", "2", "--"));
     command.addAll(StandinCommand.build(standinArguments.split(" ")));
-    return new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true).redirectOutput(directory.resolve("script.log").toFile()).start().waitFor();
+    return new ProcessBuilder(command)
+        .directory(directory.toFile())
+        .redirectErrorStream(true)
+        .redirectOutput(directory.resolve("script.log").toFile())
+        .start()
+        .waitFor();
   }
 }

@@ -1,30 +1,32 @@
 package isofarm.search;
 
-import isofarm.history.step.Action;
-import java.util.Set;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.List;
-import java.util.HashMap;
-import isofarm.target.SessionState;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import isofarm.config.Campaign;
-import isofarm.history.step.Request;
-import java.util.ArrayList;
-import isofarm.execution.StatementSource;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
 import isofarm.config.FaultType;
 import isofarm.execution.FaultState;
-import java.util.Map;
-import isofarm.history.step.Verb;
-import java.util.TreeMap;
-import isofarm.history.step.Reply;
-import java.util.TreeSet;
-import isofarm.target.NodeState;
-import java.util.HashSet;
 import isofarm.execution.Release;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.util.Objects.requireNonNull;
+import isofarm.execution.StatementSource;
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Verb;
+import isofarm.target.NodeState;
+import isofarm.target.SessionState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 /** Runs fault rounds against a target that blocks, pauses and aborts statements at random. */
 class FaultRoundTest {
   /** Asserts that each release is valid in the state of its session, node or link. */
@@ -42,9 +44,16 @@ class FaultRoundTest {
     ProtocolMonitor(int nodeCount, List<FaultType> faults, long seed) {
       this.nodeCount = nodeCount;
       Campaign campaign = SearchFixtures.createCampaign("portfolio", 0, 8_000, "batch");
-      source = SearchFixtures.createGenerator(campaign.withTarget(campaign.target().withNodesAndFaults(nodeCount, faults)), SearchFixtures.FULL_TARGET, seed).getSource();
+      source =
+          SearchFixtures.createGenerator(
+                  campaign.withTarget(campaign.target().withNodesAndFaults(nodeCount, faults)),
+                  SearchFixtures.FULL_TARGET,
+                  seed)
+              .getSource();
       source.acceptFaultState(this);
-      for (Release release = source.chooseRelease(); release != null || !blockedSessions.isEmpty(); release = source.chooseRelease()) {
+      for (Release release = source.chooseRelease();
+          release != null || !blockedSessions.isEmpty();
+          release = source.chooseRelease()) {
         if (release == null) {
           assertThat(activeFaults).as("faults during a wait without a timeout").isEmpty();
           sendReply(blockedSessions.iterator().next(), Reply.OK);
@@ -69,8 +78,11 @@ class FaultRoundTest {
         assertThat(activeFaults.remove(action.listNodes())).isTrue();
       }
       if (action instanceof Action.Kill kill) {
-        killAtPausePointCount += openSessions.values().stream().anyMatch(SessionState::isPaused) ? 1 : 0;
-        List.copyOf(openSessions.keySet()).stream().filter(each -> nodesBySession.getOrDefault(each, 0) == kill.node()).forEach(this::closeSession);
+        killAtPausePointCount +=
+            openSessions.values().stream().anyMatch(SessionState::isPaused) ? 1 : 0;
+        List.copyOf(openSessions.keySet()).stream()
+            .filter(each -> nodesBySession.getOrDefault(each, 0) == kill.node())
+            .forEach(this::closeSession);
       }
     }
 
@@ -79,13 +91,19 @@ class FaultRoundTest {
       assertThat(blockedSessions.add(session)).as("the session is idle").isTrue();
       assertThat(request.verb() == Verb.RESUME).isEqualTo(state.isPaused());
       if (!Set.of(Verb.RESUME, Verb.ROLLBACK).contains(request.verb())) {
-        assertThat(state.isInTransaction()).as("%s", request).isEqualTo(request.verb().isOperation() || request.verb() == Verb.COMMIT);
+        assertThat(state.isInTransaction())
+            .as("%s", request)
+            .isEqualTo(request.verb().isOperation() || request.verb() == Verb.COMMIT);
       }
       state.acceptRequest(request);
       if (state.hasYieldsOn() && request.verb() == Verb.COMMIT) {
         sendReply(session, new Reply.Status("YIELD commit"));
       } else if (random.nextInt(30) > 0) {
-        sendReply(session, request.verb().isOperation() && random.nextInt(50) == 0 ? new Reply.Failure(random.nextBoolean() ? "ABORTED" : "ERR") : Reply.OK);
+        sendReply(
+            session,
+            request.verb().isOperation() && random.nextInt(50) == 0
+                ? new Reply.Failure(random.nextBoolean() ? "ABORTED" : "ERR")
+                : Reply.OK);
       }
     }
 
@@ -102,24 +120,60 @@ class FaultRoundTest {
       source.acceptReply(session, reply);
     }
 
-    List<Action> listActions() { return releases.stream().map(Release::action).filter(action -> !(action instanceof Request)).toList(); }
+    List<Action> listActions() {
+      return releases.stream()
+          .map(Release::action)
+          .filter(action -> !(action instanceof Request))
+          .toList();
+    }
 
-    @Override public int getNodeCount() { return nodeCount; }
-    @Override public NodeState getNodeState(int node) { throw new UnsupportedOperationException(); }
-    @Override public boolean isStalled(int from, int to) { throw new UnsupportedOperationException(); }
+    @Override
+    public int getNodeCount() {
+      return nodeCount;
+    }
+
+    @Override
+    public NodeState getNodeState(int node) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean isStalled(int from, int to) {
+      throw new UnsupportedOperationException();
+    }
 
     /** Each step sends three messages from node 1 to node 2, and none on another link. */
-    @Override public long getMessageCount(int from, int to) { return from == 1 && to == 2 ? 3L * releases.size() : 0; }
-    @Override public boolean isRecovered(int node) { throw new UnsupportedOperationException(); }
-    @Override public long getElapsedMillis() { throw new UnsupportedOperationException(); }
+    @Override
+    public long getMessageCount(int from, int to) {
+      return from == 1 && to == 2 ? 3L * releases.size() : 0;
+    }
+
+    @Override
+    public boolean isRecovered(int node) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long getElapsedMillis() {
+      throw new UnsupportedOperationException();
+    }
   }
 
   @ParameterizedTest
-  @CsvSource({"1, KILL, kill", "1, PAUSE, pause", "2, KILL, kill", "3, PARTITION, stall", "5, PAUSE, pause"})
+  @CsvSource({
+    "1, KILL, kill",
+    "1, PAUSE, pause",
+    "2, KILL, kill",
+    "3, PARTITION, stall",
+    "5, PAUSE, pause"
+  })
   void injectsOnlyTheListedFaultAndEndsIt(int nodeCount, FaultType type, String expectedName) {
     ProtocolMonitor run = new ProtocolMonitor(nodeCount, List.of(type), nodeCount);
 
-    assertThat(run.listActions()).filteredOn(Action::startsFault).extracting(Action::getName).containsOnly(expectedName);
+    assertThat(run.listActions())
+        .filteredOn(Action::startsFault)
+        .extracting(Action::getName)
+        .containsOnly(expectedName);
     assertThat(run.activeFaults).isEmpty();
   }
 
@@ -128,12 +182,18 @@ class FaultRoundTest {
     ProtocolMonitor run = new ProtocolMonitor(3, List.of(FaultType.values()), 1);
 
     assertThat(run.killAtPausePointCount).isPositive();
-    assertThat(run.listActions()).filteredOn(action -> action instanceof Action.Stall stall && stall.afterMessageCount() > 0).extracting(Action::listNodes).containsOnly(List.of(1, 2));
-    assertThat(new ProtocolMonitor(3, List.of(FaultType.values()), 1).releases).isEqualTo(run.releases);
+    assertThat(run.listActions())
+        .filteredOn(action -> action instanceof Action.Stall stall && stall.afterMessageCount() > 0)
+        .extracting(Action::listNodes)
+        .containsOnly(List.of(1, 2));
+    assertThat(new ProtocolMonitor(3, List.of(FaultType.values()), 1).releases)
+        .isEqualTo(run.releases);
   }
 
   @Test
   void withoutFaultsSessionsStillUseEveryNode() {
-    assertThat(new ProtocolMonitor(3, List.of(), 1).listActions()).noneMatch(Action::startsFault).contains(new Action.Connect(1), new Action.Connect(2), new Action.Connect(3));
+    assertThat(new ProtocolMonitor(3, List.of(), 1).listActions())
+        .noneMatch(Action::startsFault)
+        .contains(new Action.Connect(1), new Action.Connect(2), new Action.Connect(3));
   }
 }

@@ -118,10 +118,16 @@ public final class Worker implements AutoCloseable {
       List<Heartbeat.HeldTask> before = state.listProgress();
       MachineLoad.measureCpuShare(allowedCores);
       Thread.sleep(LOAD_INTERVAL.toMillis());
+      List<Heartbeat.HeldTask> after = state.listProgress();
+      // A replay reports no progress, but its end shows that its instance has started.
       long advancingCount =
-          state.listProgress().stream()
-              .filter(task -> task.progress() > 0 && !before.contains(task))
-              .count();
+          after.stream().filter(task -> task.progress() > 0 && !before.contains(task)).count()
+              + before.stream()
+                  .filter(
+                      task ->
+                          task.progress() == 0
+                              && after.stream().noneMatch(held -> held.taskId() == task.taskId()))
+                  .count();
       state.setSlotCount(
           scaler.chooseSlotCount(
               state.getSlotCount(),

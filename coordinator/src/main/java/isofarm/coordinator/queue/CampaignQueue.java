@@ -193,9 +193,12 @@ public final class CampaignQueue {
     return priority == Priority.FIRST_CASE
         ? countFindingCores(priority::equals) < Math.max(1, countFindingSlots() / 2)
         : countFindingCores(each -> each.isRequired() || !priority.isRequired())
-            < countFindingSlots(); }
+            < countFindingSlots();
+  }
 
-private int countFindingSlots() { return Math.max(1, progress.hasFaults() ? slotCount * 3 / 4 : slotCount / 2); }
+  private int countFindingSlots() {
+    return Math.max(1, progress.hasFaults() ? slotCount * 3 / 4 : slotCount / 2);
+  }
 
   /** On a few cores, one job on fresh instances can cost several budgets, so it is saved first. */
   private long computeReserveMillis(Priority priority) {

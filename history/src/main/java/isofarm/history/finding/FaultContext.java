@@ -24,7 +24,7 @@ public final class FaultContext {
 
   public static final String MISSING_WRITE = "missing write";
 
-private static final int PAUSE_SEARCH_STEP_COUNT = 256;
+  private static final int PAUSE_SEARCH_STEP_COUNT = 256;
 
   /** In descending order of significance. */
   public enum Position {
@@ -105,12 +105,19 @@ private static final int PAUSE_SEARCH_STEP_COUNT = 256;
     return switch (failure.anomaly()) {
       case "aborted-read", "dirty-update", "intermediate-read" -> "uncommitted write";
       case "partial-commit", "read-skew" -> "partial commit";
-      case "lost-commit", "lost-append", "vanished-write", "incompatible-order", "no-valid-order" -> MISSING_WRITE;
+      case "lost-commit", "lost-append", "vanished-write", "incompatible-order", "no-valid-order" ->
+          MISSING_WRITE;
       default ->
           failure.proof().cycle().isEmpty()
               ? failure.anomaly().replace('-', ' ')
               : failure.isConfirmable() ? "missed conflict" : MISSING_WRITE;
     };
+  }
+
+  public static boolean hasLongValue(Step step) {
+    return step.isOperation()
+        && step.request().verb().isWrite()
+        && step.request().second().length() > LONG_VALUE_SIZE;
   }
 
   private Fault describeFault(int index, int endIndex) {

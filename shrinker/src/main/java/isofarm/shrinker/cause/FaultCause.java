@@ -1,22 +1,25 @@
 package isofarm.shrinker.cause;
 
-import java.util.HashSet;
-import isofarm.history.step.Action;
-import java.util.ArrayList;
-import isofarm.history.proof.TargetFailure;
-import isofarm.history.finding.FaultContext;
-import java.util.Set;
-import isofarm.history.step.Transactions;
-import java.util.Comparator;
-import isofarm.history.proof.Failure;
-import java.util.List;
-import isofarm.history.step.Verb;
 import isofarm.history.finding.Cause;
-import isofarm.history.step.Step;
 import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.FaultContext;
 import isofarm.history.finding.FaultContext.Fault;
+import isofarm.history.proof.Failure;
+import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.Action;
+import isofarm.history.step.Step;
+import isofarm.history.step.Transactions;
+import isofarm.history.step.Verb;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
-/** Reads the cause of a failure that needs a fault from its reduced schedule, whose reduction was the experiment. */
+/**
+ * Reads the cause of a failure that needs a fault from its reduced schedule, whose reduction was
+ * the experiment.
+ */
 final class FaultCause {
   private static final int MANY_OPERATIONS = 14;
 
@@ -27,12 +30,22 @@ final class FaultCause {
     String symptom = FaultContext.nameSymptom(failure);
     List<String> needs = listNeeds(reduced);
     String text = String.join(", ", needs);
-    // A failure that cites no write has no position relative to the faults, so its name identifies it.
-    String key = failure.proof().listEvidence().stream().anyMatch(cited -> cited.verb().isWrite()) || symptom.equals(FaultContext.MISSING_WRITE)
-        ? symptom + "+" + String.join("+", needs)
-        : symptom + ":" + Integer.toHexString(failure.signature().hashCode()) + "+fault";
-    String sentence = failure instanceof TargetFailure targetFailure ? "In this case " + targetFailure.cause() + ". " : "";
-    return new Cause(key.replace(' ', '-'), text, symptom + "; needs " + text, sentence + "It needs " + text + ".");
+    // A failure that cites no write has no position relative to the faults, so its name identifies
+    // it.
+    String key =
+        failure.proof().listEvidence().stream().anyMatch(cited -> cited.verb().isWrite())
+                || symptom.equals(FaultContext.MISSING_WRITE)
+            ? symptom + "+" + String.join("+", needs)
+            : symptom + ":" + Integer.toHexString(failure.signature().hashCode()) + "+fault";
+    String sentence =
+        failure instanceof TargetFailure targetFailure
+            ? "In this case " + targetFailure.cause() + ". "
+            : "";
+    return new Cause(
+        key.replace(' ', '-'),
+        text,
+        symptom + "; needs " + text,
+        sentence + "It needs " + text + ".");
   }
 
   private static List<String> listNeeds(Counterexample reduced) {
@@ -42,9 +55,13 @@ final class FaultCause {
     List<String> needs = new ArrayList<>();
     Set<String> names = new HashSet<>();
     for (Fault fault : faults.stream().sorted(Comparator.comparing(Fault::position)).toList()) {
-      String name = fault.action() instanceof Action.Stall ? "a stalled link" : "a " + fault.action().getName();
+      String name =
+          fault.action() instanceof Action.Stall
+              ? "a stalled link"
+              : "a " + fault.action().getName();
       if (names.add(name)) {
-        boolean hasPosition = needs.isEmpty() && fault.position() != FaultContext.Position.BEFORE_TRANSACTIONS;
+        boolean hasPosition =
+            needs.isEmpty() && fault.position() != FaultContext.Position.BEFORE_TRANSACTIONS;
         needs.add(hasPosition ? name + " " + fault.describePosition() : name);
       }
     }
@@ -53,14 +70,23 @@ final class FaultCause {
       needs.add("a second kill");
     }
     // Without a restart, a task mostly supplies time or messages.
-    steps.stream().filter(step -> killCount > 0 && step.hasVerb(Verb.MAINTAIN)).map(step -> "the task " + step.request().first()).distinct().sorted().forEach(needs::add);
-    if (FaultContext.nameSymptom(failure).equals(FaultContext.MISSING_WRITE) && faults.stream().anyMatch(Fault::overlapsRead)) {
-      needs.add(steps.stream().anyMatch(step -> step.hasVerb(Verb.SCAN)) ? "a scan during the fault" : "a read during the fault");
+    steps.stream()
+        .filter(step -> killCount > 0 && step.hasVerb(Verb.MAINTAIN))
+        .map(step -> "the task " + step.request().first())
+        .distinct()
+        .sorted()
+        .forEach(needs::add);
+    if (FaultContext.nameSymptom(failure).equals(FaultContext.MISSING_WRITE)
+        && faults.stream().anyMatch(Fault::overlapsRead)) {
+      needs.add(
+          steps.stream().anyMatch(step -> step.hasVerb(Verb.SCAN))
+              ? "a scan during the fault"
+              : "a read during the fault");
     }
     if (steps.stream().anyMatch(step -> step.hasVerb(Verb.DELETE))) {
       needs.add("a delete");
     }
-    if (steps.stream().anyMatch(step -> step.isOperation() && step.request().verb().isWrite() && step.request().second().length() > FaultContext.LONG_VALUE_SIZE)) {
+    if (steps.stream().anyMatch(FaultContext::hasLongValue)) {
       needs.add("a long value");
     } else if (reduced.countOperations() > MANY_OPERATIONS) {
       needs.add("many operations");

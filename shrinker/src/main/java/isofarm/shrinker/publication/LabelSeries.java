@@ -35,7 +35,7 @@ public final class LabelSeries {
 
   private static final double PROMISED_RATE = 0.9;
   private static final int FINDING_RUN_COUNT = 10;
-private static final int FAULT_BATCH_SIZE = 10;
+  private static final int FAULT_BATCH_SIZE = 10;
 
   private final SequentialTest test;
   private final Trial trial;
@@ -67,8 +67,13 @@ private static final int FAULT_BATCH_SIZE = 10;
     LabelSeries series = new LabelSeries(model, recording);
     for (int count = series.countNextRuns(); count > 0; count = series.countNextRuns()) {
       // Where each replay takes seconds, small batches end the series of a flaky schedule early.
-int limit = recording.schedule().hasFault() ? Math.max(FAULT_BATCH_SIZE, runner.getParallelism()) : count;
-runner.collectFreshReplays(recording.schedule(), Math.min(count, limit)).forEach(series::addReplay);
+      int limit =
+          recording.schedule().hasFault()
+              ? Math.max(FAULT_BATCH_SIZE, runner.getParallelism())
+              : count;
+      runner
+          .collectFreshReplays(recording.schedule(), Math.min(count, limit))
+          .forEach(series::addReplay);
     }
     return series;
   }

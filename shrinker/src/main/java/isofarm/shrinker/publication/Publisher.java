@@ -52,12 +52,19 @@ public final class Publisher {
    */
   public Optional<MinimalCase> publishCase(Recording candidate, Recording own)
       throws InterruptedException {
-    Recording current = candidate; while (true) {
-// With faults a removal often still fails, which would waste a whole series.
-Optional<Trial> early = current.schedule().hasFault() ? new RemovalCheck(context, current, 1).findUnrejectedRemoval() : Optional.empty();
-Optional<Recording> smaller = early.flatMap(Trial::findAcceptedHit);
-if (smaller.isPresent()) { current = smaller.get(); continue; }
-boolean isChecked = current.schedule().hasFault() && early.isEmpty();
+    Recording current = candidate;
+    while (true) {
+      // With faults a removal often still fails, which would waste a whole series.
+      Optional<Trial> early =
+          current.schedule().hasFault()
+              ? new RemovalCheck(context, current, 1).findUnrejectedRemoval()
+              : Optional.empty();
+      Optional<Recording> smaller = early.flatMap(Trial::findAcceptedHit);
+      if (smaller.isPresent()) {
+        current = reduceRemoval(smaller.get());
+        continue;
+      }
+      boolean isChecked = current.schedule().hasFault() && early.isEmpty();
       LabelSeries series = labelAndStabilize(current);
       if (!series.hasHit()) {
         return Optional.empty();
@@ -65,8 +72,11 @@ boolean isChecked = current.schedule().hasFault() && early.isEmpty();
       progress.enterStage(ShrinkProgress.Stage.CHECKING_MINIMALITY);
       RemovalCheck check =
           new RemovalCheck(context, series.getTypicalRecording(), series.getUndisturbedRate());
-      isChecked &= series.getUndisturbedRate() == 1 && series.getTypicalRecording().schedule().hashActions() == current.schedule().hashActions();
-Optional<Trial> unrejected = isChecked ? Optional.empty() : check.findUnrejectedRemoval();
+      isChecked &=
+          series.getUndisturbedRate() == 1
+              && series.getTypicalRecording().schedule().hashActions()
+                  == current.schedule().hashActions();
+      Optional<Trial> unrejected = isChecked ? Optional.empty() : check.findUnrejectedRemoval();
       if (unrejected.isEmpty()) {
         return Optional.of(createCase(series, check.getMinimality(), own));
       }
@@ -82,7 +92,7 @@ Optional<Trial> unrejected = isChecked ? Optional.empty() : check.findUnrejected
   private Recording reduceRemoval(Recording removal) throws InterruptedException {
     progress.saveCheckpoint(removal);
     Reduction reduction = new Reduction(context, removal, ReplayMode.FRESH);
-    if (!removal.schedule().isShort()) {
+    if (!removal.schedule().isShort() && !removal.schedule().hasFault()) {
       progress.enterStage(ShrinkProgress.Stage.REDUCING);
       reduction.setGainListener(progress::saveCheckpoint);
       DeltaDebugger.removeUncitedUnits(reduction);

@@ -1,14 +1,13 @@
 package isofarm.shrinker.reduction;
 
-import isofarm.shrinker.statistics.SequentialTest;
-import isofarm.history.run.ReplayMode;
-import isofarm.shrinker.trial.Trial;
 import isofarm.checker.Checker;
 import isofarm.execution.replay.Replay;
 import isofarm.history.finding.FaultContext;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Observation;
+import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
 import isofarm.shrinker.schedule.FaultCuts;
 import isofarm.shrinker.schedule.FaultEdits;
 import isofarm.shrinker.schedule.Recording;
@@ -18,9 +17,11 @@ import isofarm.shrinker.schedule.Rewrites;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.Unit;
 import isofarm.shrinker.schedule.UnitTree;
+import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.trial.BudgetExceededException;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.ReplayCost;
+import isofarm.shrinker.trial.Trial;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -34,7 +35,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -56,7 +56,7 @@ public final class FaultReducer {
   private static final int SMALL_OPERATION_COUNT = 10;
 
   /** A candidate without a sleep can hit by chance. */
-  private static final int SLEEP_REMOVAL_HIT_COUNT = 3;
+  private static final int SLEEP_REMOVAL_HIT_COUNT = 2;
 
   /**
    * A class of units, with the expected number of them that a failure needs, and the highest
@@ -113,18 +113,7 @@ public final class FaultReducer {
                   .filter(root -> !root.isCited() && root.children().size() > 1)
                   .flatMap(root -> root.children().stream()));
       removeCitedUnits();
-      // Whatever these edits leave is part of the cause.
-      for (UnaryOperator<Schedule> edit :
-          List.<UnaryOperator<Schedule>>of(
-              Rewrites::removeRaces,
-              schedule -> Rewrites.removeYields(schedule, session -> true),
-              FaultEdits::replaceDeletes,
-              schedule -> FaultEdits.replaceScans(schedule, listCitedKeys(current)),
-              schedule ->
-                  Renaming.renameValues(
-                      schedule, write -> write.second().length() > FaultContext.LONG_VALUE_SIZE))) {
-        adoptCandidate(edit.apply(current.schedule()), 1);
-      }
+      replaceSpecialSteps();
     } catch (BudgetExceededException e) {
       // The check of 1-minimality continues from here.
     } finally {
@@ -135,6 +124,8 @@ public final class FaultReducer {
 
   /** Returns the recording with few nodes and short names, as far as it still fails. */
   public Recording simplifyRecording() throws InterruptedException {
+    triedHashes.add(current.schedule().hashActions());
+    replaceSpecialSteps();
     boolean isMerged = true;
     while (isMerged) {
       isMerged = false;
@@ -152,13 +143,44 @@ public final class FaultReducer {
     return current;
   }
 
+  /** Whatever these edits leave is part of the cause. */
+  private void replaceSpecialSteps() throws InterruptedException {
+    adoptCandidate(Rewrites.removeRaces(current.schedule()), 1);
+    for (Step step : current.schedule().getSteps()) {
+      if (step.hasVerb(Verb.YIELDS)) {
+        adoptCandidate(
+            Rewrites.removeYields(current.schedule(), session -> session == step.session()), 1);
+      }
+    }
+    adoptCandidate(FaultEdits.replaceDeletes(current.schedule()), 1);
+    adoptCandidate(FaultEdits.replaceScans(current.schedule(), listCitedKeys(current)), 1);
+    if (current.schedule().getSteps().stream().anyMatch(FaultContext::hasLongValue)) {
+      adoptCandidate(Renaming.renameValues(current.schedule(), write -> true), 1);
+    }
+  }
+
   private boolean adoptFirstCut() throws InterruptedException {
     FaultCuts faultCuts = new FaultCuts(current);
-// A frequent bug that needs no fault is recognized on a reused instance, without a start.
-Optional<Recording> faultless = !(current.failure() instanceof Anomaly) ? Optional.empty() : context.runner().runTrial(new Trial(faultCuts.cutWithoutFaults(),
-  new FailureMatcher(context.model(), current, FailureMatcher.Criterion.OWN_PROOF), SequentialTest.forAbsence(0.8, Reduction.MISS_PROBABILITY), 1), ReplayMode.ACCELERATED);
-if (faultless.isPresent()) { current = faultless.get(); return true; }
-List<Supplier<Schedule>> cuts = faultCuts.listCuts((int) Math.pow(context.getEffortFactor(), 2));
+    // A frequent bug that needs no fault is recognized on a reused instance, without a start.
+    Optional<Recording> faultless =
+        !(current.failure() instanceof Anomaly)
+            ? Optional.empty()
+            : context
+                .runner()
+                .runTrial(
+                    new Trial(
+                        faultCuts.cutWithoutFaults(),
+                        new FailureMatcher(
+                            context.model(), current, FailureMatcher.Criterion.OWN_PROOF),
+                        SequentialTest.forAbsence(0.8, Reduction.MISS_PROBABILITY),
+                        1),
+                    ReplayMode.ACCELERATED);
+    if (faultless.isPresent()) {
+      current = faultless.get();
+      return true;
+    }
+    List<Supplier<Schedule>> cuts =
+        faultCuts.listCuts((int) Math.pow(context.getEffortFactor(), 2));
     for (int attempt = 0; attempt <= context.effort(); attempt++) {
       triedHashes.clear();
       for (Supplier<Schedule> cut : cuts) {

@@ -39,10 +39,13 @@ public final class Stabilizer {
     }
     List<Schedule> candidates = new ArrayList<>();
     if (schedule.hasFault()) {
- // Each candidate costs two starts, and the check of 1-minimality removes the needless sleeps.
- return reduction.adoptReliableCandidate(List.of(FaultEdits.lengthenWaits(schedule, 2), FaultEdits.sleepAfterFaults(schedule, SLEEP_MILLIS.get(1))));
-}
-candidates.add(Rewrites.makeAbortsExplicit(schedule));
+      // Each candidate costs two starts, and the check of 1-minimality removes the needless sleeps.
+      return reduction.adoptReliableCandidate(
+          List.of(
+              FaultEdits.scaleWaits(schedule, 2),
+              FaultEdits.sleepAfterFaults(schedule, SLEEP_MILLIS.get(1))));
+    }
+    candidates.add(Rewrites.makeAbortsExplicit(schedule));
     ancestors.stream().filter(Schedule::isShort).forEach(candidates::add);
     if (target.features().contains(Feature.YIELD)) {
       candidates.addAll(listPausedVariants(schedule));

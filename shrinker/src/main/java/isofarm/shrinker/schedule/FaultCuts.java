@@ -1,9 +1,8 @@
 package isofarm.shrinker.schedule;
 
-import isofarm.history.step.Step;
-import java.util.stream.IntStream;
-import isofarm.history.step.Reply;
 import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -21,9 +21,9 @@ import java.util.stream.Stream;
  */
 public final class FaultCuts {
   /** Longer waits replace the time that the omitted statements took. */
-private static final double OMITTED_TRAFFIC_FACTOR = 1.25;
+  private static final double OMITTED_TRAFFIC_FACTOR = 1.25;
 
-private final Schedule history;
+  private final Schedule history;
   private final List<Unit> roots;
   private final List<Unit> outages;
   private final Set<String> citedKeys = new HashSet<>();
@@ -89,6 +89,8 @@ private final Schedule history;
               .min()
               .orElse(windowStart);
       cuts.add(() -> cutSparsely(isNear, earlierCount));
+      // A failure can also need the fault to end before a timeout.
+      cuts.add(() -> FaultEdits.scaleWaits(cutSparsely(isNear, earlierCount), 0.5));
       cuts.add(
           () ->
               cutSparsely(
@@ -102,11 +104,19 @@ private final Schedule history;
   }
 
   /** Returns the transactions that access a cited key, without any fault. */
-public Schedule cutWithoutFaults() {
- return selectUnits(List.of(), root -> root.children().stream().anyMatch(child -> citedKeys.stream().anyMatch(history.getStep(child.getFirstIndex()).request()::coversKey)));
-}
+  public Schedule cutWithoutFaults() {
+    return selectUnits(
+        List.of(),
+        root ->
+            root.children().stream()
+                .anyMatch(
+                    child ->
+                        citedKeys.stream()
+                            .anyMatch(
+                                history.getStep(child.getFirstIndex()).request()::coversKey)));
+  }
 
-/** Keeps the writers of the cited keys, and the background steps around the kept outages. */
+  /** Keeps the writers of the cited keys, and the background steps around the kept outages. */
   private Schedule cutSparsely(Predicate<Unit> isKeptOutage, int firstOutage) {
     List<Unit> keptOutages = outages.stream().filter(isKeptOutage).toList();
     int startIndex = findSegmentStart(Math.min(firstOutage, outages.indexOf(keptOutages.get(0))));
@@ -118,9 +128,14 @@ public Schedule cutWithoutFaults() {
                     outage ->
                         outage.getFirstIndex() < root.getFirstIndex()
                             && root.getFirstIndex() < outage.getLastIndex());
-    return FaultEdits.lengthenWaits(selectUnits(keptOutages, root -> root.kind() == Unit.Kind.BACKGROUND
-                && root.getFirstIndex() >= startIndex
-                && !isInDroppedOutage.test(root)), OMITTED_TRAFFIC_FACTOR);
+    return FaultEdits.scaleWaits(
+        selectUnits(
+            keptOutages,
+            root ->
+                root.kind() == Unit.Kind.BACKGROUND
+                    && root.getFirstIndex() >= startIndex
+                    && !isInDroppedOutage.test(root)),
+        OMITTED_TRAFFIC_FACTOR);
   }
 
   /** Keeps all traffic after the outage that precedes outage {@code firstOutage}. */
@@ -140,17 +155,25 @@ public Schedule cutWithoutFaults() {
             roots.stream().filter(isKept.or(Unit::isCited).or(this::writesCitedKey)))
         .forEach(unit -> unit.stepIndexes().intStream().forEach(indexes::set));
     Schedule.Builder builder = history.createBuilder();
-for (int index : history.addSetUpIndexes(indexes)) {
- if (history.getStep(index).action() instanceof Action.Stall stall && !indexes.get(findNextRequest(index))) {
-   // The statement that sent the counted messages is gone.
-   builder.replaceStep(index, new Step(0, new Action.Stall(stall.from(), stall.to(), 0), Reply.OK, 0));
- } else { builder.copyStep(index); }
-}
-return builder.build(); }
+    for (int index : history.addSetUpIndexes(indexes)) {
+      if (history.getStep(index).action() instanceof Action.Stall stall
+          && !indexes.get(findNextRequest(index))) {
+        // The statement that sent the counted messages is gone.
+        builder.replaceStep(
+            index, new Step(0, new Action.Stall(stall.from(), stall.to(), 0), Reply.OK, 0));
+      } else {
+        builder.copyStep(index);
+      }
+    }
+    return builder.build();
+  }
 
-private int findNextRequest(int startIndex) {
- return IntStream.range(startIndex, history.countSteps()).filter(index -> history.getStep(index).isRequest()).findFirst().orElse(startIndex);
-}
+  private int findNextRequest(int startIndex) {
+    return IntStream.range(startIndex, history.countSteps())
+        .filter(index -> history.getStep(index).isRequest())
+        .findFirst()
+        .orElse(startIndex);
+  }
 
   private boolean writesCitedKey(Unit root) {
     return root.children().stream()

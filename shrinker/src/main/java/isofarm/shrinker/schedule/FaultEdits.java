@@ -13,6 +13,9 @@ import java.util.stream.IntStream;
 
 /** Edits of the nodes, faults and sleeps of a schedule. */
 public final class FaultEdits {
+  /** Such a wait ends by its condition, so its timeout is irrelevant. */
+  private static final int LONG_WAIT_MILLIS = 60_000;
+
   private FaultEdits() {}
 
   /** Returns the schedules in which the sessions of one node have joined those of another. */
@@ -68,11 +71,12 @@ public final class FaultEdits {
   }
 
   /** Multiplies each sleep, and each timeout of a wait for recovery, by {@code factor}. */
-  public static Schedule lengthenWaits(Schedule schedule, double factor) {
+  public static Schedule scaleWaits(Schedule schedule, double factor) {
     return mapActions(
         schedule,
         action -> {
-          if (action instanceof Action.AwaitRecovery await) {
+          if (action instanceof Action.AwaitRecovery await
+              && await.timeoutMillis() < LONG_WAIT_MILLIS) {
             return new Action.AwaitRecovery(await.node(), (int) (factor * await.timeoutMillis()));
           }
           return action instanceof Action.Sleep sleep
@@ -82,19 +86,22 @@ public final class FaultEdits {
   }
 
   /** Sleeps before the first transaction that begins after a fault or its end. */
-public static Schedule sleepAfterFaults(Schedule schedule, int millis) {
- Schedule.Builder builder = schedule.createBuilder();
- boolean followsFault = false;
- for (int index = 0; index < schedule.countSteps(); index++) {
-  Step step = schedule.getStep(index);
-  if (followsFault && step.hasVerb(Verb.BEGIN)) { builder.addStep(new Step(0, new Action.Sleep(millis), Reply.OK, 0)); }
-  followsFault = !step.action().listNodes().isEmpty() || (followsFault && !step.hasVerb(Verb.BEGIN));
-  builder.copyStep(index);
- }
- return mergeSleeps(builder.build());
-}
+  public static Schedule sleepAfterFaults(Schedule schedule, int millis) {
+    Schedule.Builder builder = schedule.createBuilder();
+    boolean followsFault = false;
+    for (int index = 0; index < schedule.countSteps(); index++) {
+      Step step = schedule.getStep(index);
+      if (followsFault && step.hasVerb(Verb.BEGIN)) {
+        builder.addStep(new Step(0, new Action.Sleep(millis), Reply.OK, 0));
+      }
+      followsFault =
+          !step.action().listNodes().isEmpty() || (followsFault && !step.hasVerb(Verb.BEGIN));
+      builder.copyStep(index);
+    }
+    return mergeSleeps(builder.build());
+  }
 
-/** Replaces each delete with a write of a new value. */
+  /** Replaces each delete with a write of a new value. */
   public static Schedule replaceDeletes(Schedule schedule) {
     PrimitiveIterator.OfInt numbers = IntStream.range(0, schedule.countSteps()).iterator();
     return schedule.mapRequests(
