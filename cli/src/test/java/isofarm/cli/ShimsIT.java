@@ -75,7 +75,7 @@ class ShimsIT {
   }
 
   /** Skips a RocksDB campaign outside CI if the reactor left the shim out, as {@code -pl} does. */
-  private static Path getCampaign(String name) {
+  static Path getCampaign(String name) {
     assumeTrue(
         !name.startsWith("rocksdb")
             || System.getenv("CI") != null

@@ -7,6 +7,7 @@ import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -37,6 +38,11 @@ final class SocketTable {
    * any.
    */
   static Set<String> findConnection(int localPort, int remotePort) {
+    OptionalLong inode = SocketDiagnostics.findInode(localPort, remotePort);
+    if (inode.isPresent()) {
+      return Set.of("socket:[" + inode.getAsLong() + "]");
+    }
+    // The client has bound another loopback address, or the kernel lacks tcp_diag.
     String localText = formatPort(localPort);
     String remoteText = formatPort(remotePort);
     return findSockets(

@@ -1,0 +1,67 @@
+package isofarm.cli.sql;
+
+import static isofarm.cli.IsofarmProcess.runIsofarm;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.cli.IsofarmProcess;
+import isofarm.config.FaultType;
+import isofarm.config.TargetSpec;
+import isofarm.execution.replay.ReplayObserver;
+import isofarm.execution.replay.ScheduleReplay;
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import isofarm.target.Instance;
+import isofarm.target.Target;
+import isofarm.target.Targets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class SqlKillIT {
+  @TempDir private Path directory;
+
+  @Test
+  void postgresqlKeepsItsCommitsAcrossKills() throws Exception {
+    Path campaign = SqlExample.POSTGRESQL.requireFile().resolveSibling("postgresql-kill.yaml");
+
+    IsofarmProcess.Result result =
+        runIsofarm(directory, "fuzz", campaign, "--seed=1", "--operations=1500", "--out=out");
+
+    assertThat(result.exitCode()).as(result.toString()).isZero();
+    assertThat(directory.resolve("out/history.jsonl")).content().contains("\"kill\"");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"MARIADB", "H2"})
+  void listingKillMakesCommitsDurable(SqlExample example) throws Exception {
+    TargetSpec spec =
+        example.requireCampaign().target().withNodesAndFaults(1, List.of(FaultType.KILL));
+    Request begin = new Request(Verb.BEGIN, "read-committed", "");
+    List<Step> steps =
+        Stream.of(
+                begin,
+                new Request(Verb.PUT, "x", "1"),
+                Request.COMMIT,
+                new Action.Kill(1),
+                new Action.Start(1),
+                begin,
+                new Request(Verb.GET, "x", ""))
+            .map(action -> new Step(action.hasSession() ? 1 : 0, action, Reply.OK, 0))
+            .toList();
+
+    try (Target target = Targets.openTemporaryTarget(spec);
+        Instance instance = target.startInstance()) {
+      assertThat(ScheduleReplay.replaySchedule(instance, steps, ReplayObserver.NONE).steps())
+          .last()
+          .extracting(Step::reply)
+          .isEqualTo(new Reply.Value("1"));
+    }
+  }
+}
