@@ -26,10 +26,13 @@ import org.jspecify.annotations.Nullable;
  * replays; an exception of the replayer passes through. Not thread-safe.
  */
 public final class Shrinker {
-  /** Allows one replay of each removal from a case of 400 different transactions. */
+  /** The statements for a publication, besides two replays of each removal from its candidate. */
   private static final long PUBLICATION_BUDGET = 2000 * ReplayCost.STATEMENTS_PER_START;
 
-  /** The attempts of {@link #shrinkFinding} at each job. */
+  /** Covers a threshold of 2,048 rows. A larger case needs a higher effort. */
+private static final int MAXIMUM_BUDGETED_REMOVALS = 2200;
+
+/** The attempts of {@link #shrinkFinding} at each job. */
   private static final int ATTEMPT_COUNT = 3;
 
   private final ConsistencyModel model;
@@ -121,7 +124,9 @@ public final class Shrinker {
       own = fresh.get();
       candidate = publisher.findCandidate(own);
     }
-    context.startBudget(PUBLICATION_BUDGET * context.getEffortFactor());
+    long stepCount = candidate.orElse(own).schedule().countSteps();
+long removalCount = UnitTree.listUnits(candidate.orElse(own)).stream().filter(unit -> !unit.isRepeated()).limit(MAXIMUM_BUDGETED_REMOVALS).count();
+context.startBudget((PUBLICATION_BUDGET + 2 * removalCount * (ReplayCost.STATEMENTS_PER_START + stepCount)) * context.getEffortFactor());
     try {
       return publisher.publishCase(candidate.orElse(own), own);
     } catch (BudgetExceededException e) {

@@ -13,39 +13,39 @@ import org.jspecify.annotations.Nullable;
  */
 public enum Parameter {
   /** The index of the round's strategy among those of the portfolio. */
-  STRATEGY(0, 84, 1, 5, 2, 1, 3, 5, 4, 5, 5, 0),
+  STRATEGY(0, 93, 1, 2, 2, 1, 3, 2, 4, 2, 5, 0),
   /** Whether a cycle round runs several cycles that share their first committer. */
-  STAR(0, 25, 1, 75),
+  STAR(0, 20, 1, 80),
   /** The number of transactions in a generated dependency cycle. */
-  CYCLE_LENGTH(2, 48, 3, 39, 4, 9, 5, 3, 6, 1),
+  CYCLE_LENGTH(2, 39, 3, 48, 4, 9, 5, 3, 6, 1),
   /** The number of random transactions added around a cycle. */
   BYSTANDERS(0, 30, 1, 52, 2, 14, 4, 4),
   /** The percentage of bystanders that make one access to a key of the cycle. */
   TARGETED_BYSTANDERS(0, 12, 100, 88),
   /** The percentage of cycles that must have consecutive rw edges, if the model forbids those. */
-  PIVOTS(0, 40, 100, 60),
+  PIVOTS(0, 25, 100, 75),
   /** The percentage of cycles whose interleaving must not be serial. */
   CONCURRENT_CYCLES(0, 12, 100, 88),
   /** The percentage of cycles in which the read of one rw edge follows the writer's commit. */
   LATE_READS(0, 45, 100, 55),
   /** The most replicas of a cycle's last transaction. */
-  FAN_OUT(0, 860, 1, 15, 3, 30, 8, 55, 17, 30, 33, 10),
+  FAN_OUT(0, 2200, 1, 15, 3, 30, 8, 55, 17, 30, 33, 10),
   /** The least number of steps for which a round is parked while later rounds run. */
   OVERLAP(0, 35, 20, 20, 100, 25, 600, 20),
   /** Whether the rounds of an epoch share their keys. */
   HOT_KEYS(0, 85, 1, 15),
   /** The kind of large build-up that the round belongs to, numbered from 1; 0 for none. */
-  BUILD_UP(0, 85, 1, 2, 2, 2, 3, 2, 4, 3, 5, 3, 6, 2, 7, 1),
+  BUILD_UP(0, 85, 1, 2, 2, 2, 3, 2, 4, 3, 5, 3, 6, 2, 7, 2),
   /** Whether an epoch deletes all keys every few rounds. The run's first round must draw it too. */
   CLEARING(Feature.DELETE, 0, 70, 1, 30),
   /** Whether many short transactions contend for a few keys at once. */
-  DENSE(0, 96, 1, 4),
+  DENSE(0, 98, 1, 2),
   /** The number of transactions that queue for one lock, on a target that blocks often. */
-  LOCK_QUEUE(0, 92, 4, 4, 7, 4),
+  LOCK_QUEUE(0, 76, 4, 8, 7, 16),
   /** The percentage of pauses during which a new transaction accesses the paused one's keys. */
   PAUSE_PROBES(0, 30, 100, 70),
   /** The percentage of commits that a reader follows at once, if the model orders the two. */
-  ORDER_PROBES(0, 65, 100, 35),
+  ORDER_PROBES(0, 40, 100, 60),
   /** Whether a large round is reduced to the simplest cycles. */
   FOCUS(0, 25, 1, 75),
   /** The most random operations added to each transaction of a cycle. */
@@ -95,7 +95,7 @@ public enum Parameter {
   /** The size in bytes to which some values are padded. */
   VALUE_SIZE(0, 680, 70, 100, 300, 90, 1100, 85, 4200, 35, 17000, 8, 33000, 2),
   /** The number of operations that lengthen one transaction. */
-  PADDING(0, 1520, 5, 100, 9, 110, 18, 100, 34, 85, 66, 40, 130, 30, 260, 10, 520, 3, 1100, 1),
+  PADDING(0, 1350, 5, 90, 9, 150, 18, 150, 34, 110, 66, 40, 130, 34, 260, 10, 520, 3, 1100, 1),
   /** The number of additional rows that are preloaded between the round's keys. */
   EXTRA_ROWS(0, 1900, 5, 50, 9, 26, 17, 14, 33, 6, 65, 3, 130, 1),
   /** The number of short transactions that commit in a row while others are open. */
@@ -123,11 +123,11 @@ public enum Parameter {
   /** The percentage of new keys that are lists. */
   LISTS(Feature.APPEND, 0, 28, 50, 17, 100, 55),
   /** The percentage of register writes that repeat an earlier value of their key. */
-  EQUAL_VALUES(0, 96, 50, 4),
+  EQUAL_VALUES(0, 93, 50, 7),
   /** The percentage of register writes whose value is empty. */
-  EMPTY_VALUES(0, 98, 40, 2),
+  EMPTY_VALUES(0, 96, 40, 4),
   /** The percentage of register writes that append. */
-  MIXED_WRITES(Feature.APPEND, 0, 97, 50, 3),
+  MIXED_WRITES(Feature.APPEND, 0, 95, 50, 5),
   /** The percentage of register writes that delete. */
   DELETES(Feature.DELETE, 0, 62, 30, 13, 70, 25),
   /** The percentage of reads that scan. */

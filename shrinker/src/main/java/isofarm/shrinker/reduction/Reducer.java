@@ -1,4 +1,5 @@
 package isofarm.shrinker.reduction;
+import isofarm.shrinker.schedule.VolumeCuts;
 
 import isofarm.history.finding.Counterexample;
 import isofarm.history.run.ReplayMode;
@@ -34,10 +35,18 @@ public final class Reducer {
   /** The statements for the costly cuts at effort 0: enough to reduce a window of 200 steps. */
   private static final long FIRST_COSTLY_BUDGET = 8000;
 
-  /** Three hits in a row expose a coin toss seven times in eight. */
+  /** A cheap cut that reproduces may cost this many replays of its length. */
+private static final long REPLAYS_PER_REDUCTION = 150;
+
+/** Three hits in a row expose a coin toss seven times in eight. */
   private static final int FINAL_HIT_COUNT = 3;
 
-  private final SearchContext context;
+  /** These exceed timers of 100 and 500 ms. Longer ones need a recorded sleep or a higher effort. */
+private static final int SHORT_SLEEP_MILLIS = 150;
+
+private static final int LONG_SLEEP_MILLIS = 600;
+
+private final SearchContext context;
   private final Recording finding;
   private final Cuts cuts;
   private final Consumer<Recording> freshListener;
@@ -62,7 +71,7 @@ public final class Reducer {
         ReplayMode mode = modes.get(index);
         context.startBudget(scaleByEffort(isCostly ? FIRST_COSTLY_BUDGET : FIRST_CHEAP_BUDGET));
         try {
-          reduced = reduceFirstCut(isCostly ? listCostlyCuts(mode) : listCheapCuts(), mode);
+          reduced = reduceFirstCut(mode, isCostly);
         } catch (BudgetExceededException e) {
           // The next mode or the next effort continues the search.
         } finally {
@@ -78,8 +87,8 @@ public final class Reducer {
     return limit * (long) Math.pow(context.getEffortFactor(), 3);
   }
 
-  private Optional<Recording> reduceFirstCut(List<Supplier<Schedule>> suppliers, ReplayMode mode)
-      throws InterruptedException {
+  private Optional<Recording> reduceFirstCut(ReplayMode mode, boolean isCostly) throws InterruptedException {
+List<Supplier<Schedule>> suppliers = isCostly ? listCostlyCuts(mode) : listCheapCuts();
     LongSet triedHashes = new LongOpenHashSet();
     long stepLimit = scaleByEffort(FIRST_CUT_STEP_LIMIT);
     Iterator<Trial> trials =
@@ -91,7 +100,7 @@ public final class Reducer {
     while (trials.hasNext()) {
       Optional<Recording> hit =
           context.runner().searchTrials(trials, mode).flatMap(Trial::findAcceptedHit);
-      Optional<Recording> reduced = hit.isEmpty() ? hit : reduceCut(hit.get(), mode);
+      Optional<Recording> reduced = hit.isEmpty() ? hit : reduceCut(hit.get(), mode, isCostly);
       if (reduced.isPresent()) {
         return reduced.map(recording -> FailureMatcher.renameFailure(context.model(), recording));
       }
@@ -100,11 +109,12 @@ public final class Reducer {
   }
 
   /** Inserted background steps can trigger another bug, so they follow the cuts of similar cost. */
-  private List<Supplier<Schedule>> listCheapCuts() {
-    return Stream.of(
+  private List<Supplier<Schedule>> listCheapCuts() { Supplier<VolumeCuts> volume = cuts::createVolumeCuts;
+return Stream.of(
             cuts.listSparseCuts(),
             cuts.listFillerCuts(),
-            editShortCut(Stabilizer.listMaintenanceEdits(context.target())))
+            editShortCut(Stabilizer.listMaintenanceEdits(context.target())),
+List.<Supplier<Schedule>>of(cuts::cutWithAllVersions, () -> volume.get().cutWithOpenTransactions(), () -> volume.get().cutWithSleep(SHORT_SLEEP_MILLIS), () -> volume.get().cutWithWindowRows(), () -> volume.get().cutWithAllRows(), () -> volume.get().cutWithSleep(LONG_SLEEP_MILLIS)))
         .flatMap(List::stream)
         .toList();
   }
@@ -148,7 +158,7 @@ public final class Reducer {
         cut.isShort() ? Reduction.UNCOUNTED_RUN_LIMIT : context.effort());
   }
 
-  private Optional<Recording> reduceCut(Recording cut, ReplayMode mode)
+  private Optional<Recording> reduceCut(Recording cut, ReplayMode mode, boolean isCostly)
       throws InterruptedException {
     if (cut.schedule().isShort()) {
       // To abandon a short reduction would cost more, since the next effort repeats it.
@@ -161,8 +171,8 @@ public final class Reducer {
     if (!reduction.isRepeatable(1)) {
       return Optional.empty();
     }
-    DeltaDebugger.removeUncitedUnits(reduction);
-    boolean isRepeatable = reduction.isRepeatable(FINAL_HIT_COUNT);
+    if (!isCostly) { context.startBudget(Math.max(scaleByEffort(FIRST_CHEAP_BUDGET), REPLAYS_PER_REDUCTION * cut.schedule().countSteps())); }
+DeltaDebugger.removeUncitedUnits(reduction); boolean isRepeatable = reduction.isRepeatable(FINAL_HIT_COUNT);
     if ((isRepeatable && reduction.getRate() == 1)
         || Stabilizer.stabilizeReduction(reduction, context.target(), 0, List.of(cut.schedule()))) {
       return Optional.of(reduction.getCurrent());

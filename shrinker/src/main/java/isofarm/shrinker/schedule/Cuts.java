@@ -82,7 +82,9 @@ public final class Cuts {
     return history.selectWithSetUp(collectSteps(writesInWindow()));
   }
 
-  /** Returns the cuts whose size does not grow with the unrelated traffic, narrowest first. */
+  public VolumeCuts createVolumeCuts() { return new VolumeCuts(history, transactions, collectSteps(writesInWindow()), windowStart, windowEnd); }
+
+/** Returns the cuts whose size does not grow with the unrelated traffic, narrowest first. */
   public List<Supplier<Schedule>> listSparseCuts() {
     Predicate<Transaction> sharesKey = overlapsWindow(0).and(this::accessesCitedKey);
     return List.of(
@@ -126,7 +128,10 @@ public final class Cuts {
         () -> cutWithFiller(windowStart, number -> ""), () -> cutWithFiller(0, number -> ""));
   }
 
-  /** Returns a cut whose filler fills tables and caches, by writing a new key in each commit. */
+  /** Returns a cut with every version of the cited keys, however old. */
+public Schedule cutWithAllVersions() { return cutSparsely(each -> streamCommittedKeys(each).anyMatch(citedKeys::contains)); }
+
+/** Returns a cut whose filler fills tables and caches, by writing a new key in each commit. */
   public Schedule cutWithDistinctFiller() {
     return cutWithFiller(0, Integer::toString);
   }
