@@ -13,6 +13,7 @@ import isofarm.shrinker.reduction.FaultReducer;
 import isofarm.shrinker.reduction.Reducer;
 import isofarm.shrinker.reduction.SearchContext;
 import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.UnitTree;
 import isofarm.shrinker.trial.BudgetExceededException;
 import isofarm.shrinker.trial.ReplayCost;
 import isofarm.shrinker.trial.TrialRunner;
@@ -30,9 +31,9 @@ public final class Shrinker {
   private static final long PUBLICATION_BUDGET = 2000 * ReplayCost.STATEMENTS_PER_START;
 
   /** Covers a threshold of 2,048 rows. A larger case needs a higher effort. */
-private static final int MAXIMUM_BUDGETED_REMOVALS = 2200;
+  private static final int MAXIMUM_BUDGETED_REMOVALS = 2200;
 
-/** The attempts of {@link #shrinkFinding} at each job. */
+  /** The attempts of {@link #shrinkFinding} at each job. */
   private static final int ATTEMPT_COUNT = 3;
 
   private final ConsistencyModel model;
@@ -125,8 +126,14 @@ private static final int MAXIMUM_BUDGETED_REMOVALS = 2200;
       candidate = publisher.findCandidate(own);
     }
     long stepCount = candidate.orElse(own).schedule().countSteps();
-long removalCount = UnitTree.listUnits(candidate.orElse(own)).stream().filter(unit -> !unit.isRepeated()).limit(MAXIMUM_BUDGETED_REMOVALS).count();
-context.startBudget((PUBLICATION_BUDGET + 2 * removalCount * (ReplayCost.STATEMENTS_PER_START + stepCount)) * context.getEffortFactor());
+    long removalCount =
+        UnitTree.listUnits(candidate.orElse(own)).stream()
+            .filter(unit -> !unit.isRepeated())
+            .limit(MAXIMUM_BUDGETED_REMOVALS)
+            .count();
+    context.startBudget(
+        (PUBLICATION_BUDGET + 2 * removalCount * (ReplayCost.STATEMENTS_PER_START + stepCount))
+            * context.getEffortFactor());
     try {
       return publisher.publishCase(candidate.orElse(own), own);
     } catch (BudgetExceededException e) {

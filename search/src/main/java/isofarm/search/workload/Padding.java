@@ -1,9 +1,9 @@
 package isofarm.search.workload;
-import isofarm.target.Feature;
 
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import isofarm.search.swarm.Parameter;
+import isofarm.target.Feature;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -24,7 +24,7 @@ final class Padding {
 
   private static final int LOCKING_PERCENT = 30;
 
-private Padding() {}
+  private Padding() {}
 
   /** Pads one of {@code programs} in place, if the round's settings ask for it. */
   static void padOneProgram(RoundContext round, List<Program> programs) {
@@ -48,8 +48,11 @@ private Padding() {}
     boolean mayPadValues =
         operationCount * round.settings.getValue(Parameter.VALUE_SIZE) <= WRITE_SET_BYTE_LIMIT;
     // A smaller transaction seldom fills a lock table, and its locks would only cause waits.
-boolean locksRows = round.settings.isEnabled(Parameter.BUILD_UP) && round.workload.hasFeature(Feature.LOCK) && round.random.drawChance(LOCKING_PERCENT);
-List<Statement> padding = new ArrayList<>();
+    boolean locksRows =
+        round.settings.isEnabled(Parameter.BUILD_UP)
+            && round.workload.hasFeature(Feature.LOCK)
+            && round.random.drawChance(LOCKING_PERCENT);
+    List<Statement> padding = new ArrayList<>();
     for (int index = 0; index < operationCount; index++) {
       boolean isWrite = round.random.drawChance(writePercent);
       Key key =
@@ -57,7 +60,9 @@ List<Statement> padding = new ArrayList<>();
               ? oldRows.get(index)
               : round.group.createFillerKey(orderPrefix);
       Request request =
-          isWrite ? round.createValueWrite(key, mayPadValues) : new Request(locksRows ? Verb.GETFORUPDATE : Verb.GET, key.name, "");
+          isWrite
+              ? round.createValueWrite(key, mayPadValues)
+              : new Request(locksRows ? Verb.GETFORUPDATE : Verb.GET, key.name, "");
       padding.add(new Statement(request, key, rank, 0));
     }
     statements.addAll(position, padding);

@@ -1,6 +1,6 @@
 package isofarm.search.workload;
-import isofarm.history.step.Verb;
 
+import isofarm.history.step.Verb;
 import isofarm.search.swarm.Parameter;
 import isofarm.search.swarm.SeededRandom;
 import isofarm.search.workload.StarShape.Leaf;
@@ -19,7 +19,7 @@ import java.util.List;
 public final class StarTransactions {
   private static final int PAD_BOTH_PERCENT = 30;
   private static final int PADDED_READER_PERCENT = 40;
-private static final int EARLIEST_READ_PERCENT = 15;
+  private static final int EARLIEST_READ_PERCENT = 15;
   private static final int EARLY_WRITE_PERCENT = 8;
   private static final int LATE_WRITE_PERCENT = 60;
   private static final int WRITE_FIRST_PERCENT = 15;
@@ -83,8 +83,12 @@ private static final int EARLIEST_READ_PERCENT = 15;
       }
     }
     // The leaves are in random order. A target has more to validate for one that writes.
-Program paddedLeaf = programs.stream().filter(leaf -> leaf.hasVerb(Verb::isWrite) || random.drawChance(PADDED_READER_PERCENT)).findFirst().orElse(programs.get(0));
-List<Program> paddedPrograms = List.of(center, paddedLeaf);
+    Program paddedLeaf =
+        programs.stream()
+            .filter(leaf -> leaf.hasVerb(Verb::isWrite) || random.drawChance(PADDED_READER_PERCENT))
+            .findFirst()
+            .orElse(programs.get(0));
+    List<Program> paddedPrograms = List.of(center, paddedLeaf);
     if (random.drawChance(PAD_BOTH_PERCENT)) {
       paddedPrograms.forEach(program -> Padding.padOneProgram(round, List.of(program)));
     } else {

@@ -1,5 +1,4 @@
 package isofarm.shrinker.reduction;
-import isofarm.shrinker.schedule.VolumeCuts;
 
 import isofarm.history.finding.Counterexample;
 import isofarm.history.run.ReplayMode;
@@ -7,6 +6,7 @@ import isofarm.history.step.Action;
 import isofarm.shrinker.schedule.Cuts;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.schedule.VolumeCuts;
 import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.trial.BudgetExceededException;
 import isofarm.shrinker.trial.FailureMatcher;
@@ -36,17 +36,19 @@ public final class Reducer {
   private static final long FIRST_COSTLY_BUDGET = 8000;
 
   /** A cheap cut that reproduces may cost this many replays of its length. */
-private static final long REPLAYS_PER_REDUCTION = 150;
+  private static final long REPLAYS_PER_REDUCTION = 150;
 
-/** Three hits in a row expose a coin toss seven times in eight. */
+  /** Three hits in a row expose a coin toss seven times in eight. */
   private static final int FINAL_HIT_COUNT = 3;
 
-  /** These exceed timers of 100 and 500 ms. Longer ones need a recorded sleep or a higher effort. */
-private static final int SHORT_SLEEP_MILLIS = 150;
+  /**
+   * These exceed timers of 100 and 500 ms. Longer ones need a recorded sleep or a higher effort.
+   */
+  private static final int SHORT_SLEEP_MILLIS = 150;
 
-private static final int LONG_SLEEP_MILLIS = 600;
+  private static final int LONG_SLEEP_MILLIS = 600;
 
-private final SearchContext context;
+  private final SearchContext context;
   private final Recording finding;
   private final Cuts cuts;
   private final Consumer<Recording> freshListener;
@@ -87,8 +89,9 @@ private final SearchContext context;
     return limit * (long) Math.pow(context.getEffortFactor(), 3);
   }
 
-  private Optional<Recording> reduceFirstCut(ReplayMode mode, boolean isCostly) throws InterruptedException {
-List<Supplier<Schedule>> suppliers = isCostly ? listCostlyCuts(mode) : listCheapCuts();
+  private Optional<Recording> reduceFirstCut(ReplayMode mode, boolean isCostly)
+      throws InterruptedException {
+    List<Supplier<Schedule>> suppliers = isCostly ? listCostlyCuts(mode) : listCheapCuts();
     LongSet triedHashes = new LongOpenHashSet();
     long stepLimit = scaleByEffort(FIRST_CUT_STEP_LIMIT);
     Iterator<Trial> trials =
@@ -109,12 +112,20 @@ List<Supplier<Schedule>> suppliers = isCostly ? listCostlyCuts(mode) : listCheap
   }
 
   /** Inserted background steps can trigger another bug, so they follow the cuts of similar cost. */
-  private List<Supplier<Schedule>> listCheapCuts() { Supplier<VolumeCuts> volume = cuts::createVolumeCuts;
-return Stream.of(
+  private List<Supplier<Schedule>> listCheapCuts() {
+    Supplier<VolumeCuts> volume = cuts::createVolumeCuts;
+    return Stream.of(
             cuts.listSparseCuts(),
             cuts.listFillerCuts(),
             editShortCut(Stabilizer.listMaintenanceEdits(context.target())),
-List.<Supplier<Schedule>>of(cuts::cutWithAllVersions, () -> volume.get().cutWithOpenTransactions(), () -> volume.get().cutWithSleep(SHORT_SLEEP_MILLIS), () -> volume.get().cutWithWindowRows(), () -> volume.get().cutWithAllRows(), () -> volume.get().cutWithSleep(LONG_SLEEP_MILLIS)))
+            List.<Supplier<Schedule>>of(
+                cuts::cutWithAllVersions,
+                () -> volume.get().cutWithOpenTransactions(),
+                () -> volume.get().cutWithSleep(SHORT_SLEEP_MILLIS),
+                () -> volume.get().cutWithWindowRows(),
+                cuts::cutWithDistinctFiller,
+                () -> volume.get().cutWithAllRows(),
+                () -> volume.get().cutWithSleep(LONG_SLEEP_MILLIS)))
         .flatMap(List::stream)
         .toList();
   }
@@ -122,7 +133,6 @@ List.<Supplier<Schedule>>of(cuts::cutWithAllVersions, () -> volume.get().cutWith
   private List<Supplier<Schedule>> listCostlyCuts(ReplayMode mode) {
     boolean allowsSleeps = context.effort() > (mode == ReplayMode.FRESH ? 1 : 0);
     return Stream.of(
-            List.<Supplier<Schedule>>of(cuts::cutWithDistinctFiller),
             editShortCut(
                 Stabilizer.listSleepEdits(allowsSleeps ? context.countSleepDurations() : 0)),
             cuts.listDenseCuts())
@@ -171,8 +181,14 @@ List.<Supplier<Schedule>>of(cuts::cutWithAllVersions, () -> volume.get().cutWith
     if (!reduction.isRepeatable(1)) {
       return Optional.empty();
     }
-    if (!isCostly) { context.startBudget(Math.max(scaleByEffort(FIRST_CHEAP_BUDGET), REPLAYS_PER_REDUCTION * cut.schedule().countSteps())); }
-DeltaDebugger.removeUncitedUnits(reduction); boolean isRepeatable = reduction.isRepeatable(FINAL_HIT_COUNT);
+    if (!isCostly) {
+      context.startBudget(
+          Math.max(
+              scaleByEffort(FIRST_CHEAP_BUDGET),
+              REPLAYS_PER_REDUCTION * cut.schedule().countSteps()));
+    }
+    DeltaDebugger.removeUncitedUnits(reduction);
+    boolean isRepeatable = reduction.isRepeatable(FINAL_HIT_COUNT);
     if ((isRepeatable && reduction.getRate() == 1)
         || Stabilizer.stabilizeReduction(reduction, context.target(), 0, List.of(cut.schedule()))) {
       return Optional.of(reduction.getCurrent());

@@ -82,9 +82,12 @@ public final class Cuts {
     return history.selectWithSetUp(collectSteps(writesInWindow()));
   }
 
-  public VolumeCuts createVolumeCuts() { return new VolumeCuts(history, transactions, collectSteps(writesInWindow()), windowStart, windowEnd); }
+  public VolumeCuts createVolumeCuts() {
+    return new VolumeCuts(
+        history, transactions, collectSteps(writesInWindow()), windowStart, windowEnd);
+  }
 
-/** Returns the cuts whose size does not grow with the unrelated traffic, narrowest first. */
+  /** Returns the cuts whose size does not grow with the unrelated traffic, narrowest first. */
   public List<Supplier<Schedule>> listSparseCuts() {
     Predicate<Transaction> sharesKey = overlapsWindow(0).and(this::accessesCitedKey);
     return List.of(
@@ -129,9 +132,11 @@ public final class Cuts {
   }
 
   /** Returns a cut with every version of the cited keys, however old. */
-public Schedule cutWithAllVersions() { return cutSparsely(each -> streamCommittedKeys(each).anyMatch(citedKeys::contains)); }
+  public Schedule cutWithAllVersions() {
+    return cutSparsely(each -> streamCommittedKeys(each).anyMatch(citedKeys::contains));
+  }
 
-/** Returns a cut whose filler fills tables and caches, by writing a new key in each commit. */
+  /** Returns a cut whose filler fills tables and caches, by writing a new key in each commit. */
   public Schedule cutWithDistinctFiller() {
     return cutWithFiller(0, Integer::toString);
   }

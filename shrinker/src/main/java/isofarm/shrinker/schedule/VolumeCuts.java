@@ -1,25 +1,26 @@
 package isofarm.shrinker.schedule;
+
 import isofarm.history.step.Action;
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Collection;
-import java.util.stream.Collectors;
-import java.util.HashMap;
-import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
-import java.util.Set;
+import isofarm.history.step.Statement;
 import isofarm.history.step.Step;
-import java.util.stream.Stream;
+import isofarm.history.step.Transaction;
 import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
-
-import isofarm.history.step.Statement;
-import isofarm.history.step.Transaction;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Cuts that keep one effect of the unrelated traffic, in far fewer steps: its duration, its open
@@ -29,13 +30,21 @@ public final class VolumeCuts {
   /** A dense cut is cheap enough for fewer steps, transactions or rows. */
   private static final int MINIMUM_VOLUME = 12;
 
+  /** A much longer transaction seldom commits on a target that aborts by chance. */
+  private static final int BATCH_SIZE = 16;
+
   private final Schedule history;
   private final Transactions transactions;
   private final BitSet keptIndexes;
   private final int windowStart;
   private final int windowEnd;
 
-  VolumeCuts(Schedule history, Transactions transactions, BitSet keptIndexes, int windowStart, int windowEnd) {
+  VolumeCuts(
+      Schedule history,
+      Transactions transactions,
+      BitSet keptIndexes,
+      int windowStart,
+      int windowEnd) {
     this.history = history;
     this.transactions = transactions;
     this.keptIndexes = keptIndexes;
@@ -57,7 +66,8 @@ public final class VolumeCuts {
       longestGap = Math.max(longestGap, gap);
       gap = 0;
     }
-    return insertSteps(Map.of(sleepIndex, List.of(new Step(0, new Action.Sleep(millis), Reply.OK, 0))));
+    return insertSteps(
+        Map.of(sleepIndex, List.of(new Step(0, new Action.Sleep(millis), Reply.OK, 0))));
   }
 
   /** Keeps the BEGIN and the first operation of each transaction that is open at a kept step. */
@@ -67,7 +77,9 @@ public final class VolumeCuts {
             .filter(
                 each -> {
                   int next = keptIndexes.nextSetBit(Math.max(windowStart, each.id()));
-                  return next >= 0 && next <= windowEnd && (next < each.endIndex() || isUnfinished(each));
+                  return next >= 0
+                      && next <= windowEnd
+                      && (next < each.endIndex() || isUnfinished(each));
                 })
             .toList();
     BitSet indexes = (BitSet) keptIndexes.clone();
@@ -80,11 +92,12 @@ public final class VolumeCuts {
   }
 
   private boolean isUnfinished(Transaction transaction) {
- Step last = history.getStep(transaction.stepIndexes().getInt(transaction.stepIndexes().size() - 1));
- return last.isOperation() && !(last.reply() instanceof Reply.Failure);
-}
+    Step last =
+        history.getStep(transaction.stepIndexes().getInt(transaction.stepIndexes().size() - 1));
+    return last.isOperation() && !(last.reply() instanceof Reply.Failure);
+  }
 
-/** Keeps the rows that were written and deleted during the window. */
+  /** Keeps the rows that were written and deleted during the window. */
   public Schedule cutWithWindowRows() {
     return cutWithRows(windowStart);
   }
@@ -93,7 +106,9 @@ public final class VolumeCuts {
     return cutWithRows(0);
   }
 
-  /** Replaces the commits between two kept steps by one that writes their rows and one that deletes. */
+  /**
+   * Replaces the commits between two kept steps by batches that write and then delete their rows.
+   */
   private Schedule cutWithRows(int startIndex) {
     Set<String> keptKeys =
         keptIndexes.stream()
@@ -103,13 +118,20 @@ public final class VolumeCuts {
             .collect(Collectors.toSet());
     Map<Integer, List<Request>> writesByGap = new HashMap<>();
     streamOmittedTransactions()
-        .filter(each -> each.isCommitted() && startIndex <= each.endIndex() && each.endIndex() < windowEnd)
+        .filter(
+            each ->
+                each.isCommitted() && startIndex <= each.endIndex() && each.endIndex() < windowEnd)
         .forEach(
             each ->
                 each.operations().stream()
                     .map(Statement::request)
-                    .filter(request -> request.verb().isWrite() && !keptKeys.contains(request.first()))
-                    .forEach(writesByGap.computeIfAbsent(keptIndexes.nextSetBit(each.endIndex() + 1), unused -> new ArrayList<>())::add));
+                    .filter(
+                        request -> request.verb().isWrite() && !keptKeys.contains(request.first()))
+                    .forEach(
+                        writesByGap.computeIfAbsent(
+                                keptIndexes.nextSetBit(each.endIndex() + 1),
+                                unused -> new ArrayList<>())
+                            ::add));
     Map<Integer, List<Step>> insertions = new HashMap<>();
     writesByGap.forEach((index, writes) -> insertions.put(index, mergeWrites(writes)));
     boolean hasVolume = writesByGap.values().stream().mapToInt(List::size).sum() >= MINIMUM_VOLUME;
@@ -126,17 +148,27 @@ public final class VolumeCuts {
     Request begin = TransactionMode.findDefaultBegin(history.getSteps()).orElseThrow();
     int session = history.findUnusedSession();
     return Stream.of(inserts.values(), deletes.values())
-        .filter(requests -> !requests.isEmpty())
-        .flatMap(requests -> Stream.of(List.of(begin), requests, List.of(Request.COMMIT)).flatMap(Collection::stream))
+        .flatMap(requests -> splitBatches(List.copyOf(requests)))
+        .flatMap(
+            requests ->
+                Stream.of(List.of(begin), requests, List.of(Request.COMMIT))
+                    .flatMap(Collection::stream))
         .map(request -> new Step(session, request, Reply.OK, 0))
         .toList();
+  }
+
+  private static Stream<List<Request>> splitBatches(List<Request> requests) {
+    return IntStream.iterate(0, start -> start < requests.size(), start -> start + BATCH_SIZE)
+        .mapToObj(start -> requests.subList(start, Math.min(requests.size(), start + BATCH_SIZE)));
   }
 
   private Stream<Transaction> streamOmittedTransactions() {
     return transactions.listTransactions().stream().filter(each -> !keptIndexes.get(each.id()));
   }
 
-  /** Returns the sparse cut, with {@code insertions} before the steps whose indexes are their keys. */
+  /**
+   * Returns the sparse cut, with {@code insertions} before the steps whose indexes are their keys.
+   */
   private Schedule insertSteps(Map<Integer, List<Step>> insertions) {
     Schedule.Builder builder = history.createBuilder();
     for (int index : history.addSetUpIndexes(keptIndexes)) {
