@@ -16,9 +16,11 @@
       <groupId>isofarm</groupId>
       <artifactId>isofarm-shim</artifactId>
     </dependency>
+    <!-- Jackson would add 0.5 s of CPU time to each start of a node. -->
     <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-databind</artifactId>
+      <groupId>org.json</groupId>
+      <artifactId>json</artifactId>
+      <version>20260814</version>
     </dependency>
   </dependencies>
 

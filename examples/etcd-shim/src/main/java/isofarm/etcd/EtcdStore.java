@@ -1,7 +1,5 @@
 package isofarm.etcd;
 
-import static isofarm.etcd.EtcdTransaction.KEY_PREFIX;
-
 import isofarm.shim.Feature;
 import isofarm.shim.Shim;
 import isofarm.shim.Store;
@@ -15,7 +13,8 @@ import java.util.concurrent.Callable;
 
 /** The shim of one member. Arguments: {@code linearizable|serializable PORT MEMBER_PORT}. */
 public final class EtcdStore implements Store {
-  private static final byte[] KEY_PREFIX_END = {(byte) (KEY_PREFIX[0] + 1)};
+  private static final String RANGE_START = EtcdClient.encodeBytes(EtcdTransaction.KEY_PREFIX);
+  private static final String RANGE_END = EtcdClient.encodeBytes(new byte[] {Byte.MAX_VALUE});
   private static final int RETRY_MILLIS = 20;
 
   private final EtcdClient client;
@@ -26,7 +25,7 @@ public final class EtcdStore implements Store {
     this.client = client;
     this.readMode = readMode;
     version =
-        retryCall(() -> client.postRequest("maintenance/status", Map.of())).get("version").asText();
+        retryCall(() -> client.postRequest("maintenance/status", Map.of())).getString("version");
   }
 
   /** Listens only once the member serves clients, which it does after it has joined a quorum. */
@@ -63,14 +62,14 @@ public final class EtcdStore implements Store {
   @Override
   public void removeAllKeys() throws Exception {
     Map<String, ?> deletion =
-        Map.of("request_delete_range", Map.of("key", KEY_PREFIX, "range_end", KEY_PREFIX_END));
+        Map.of("request_delete_range", Map.of("key", RANGE_START, "range_end", RANGE_END));
     retryCall(
         () -> {
           Map<String, ?> comparison =
-              EtcdTransaction.requireUnchanged(KEY_PREFIX, KEY_PREFIX_END, readRevision());
+              EtcdTransaction.requireUnchanged(RANGE_START, RANGE_END, readRevision());
           Map<String, ?> request =
               Map.of("compare", List.of(comparison), "success", List.of(deletion));
-          if (!client.postRequest("kv/txn", request).path("succeeded").asBoolean()) {
+          if (!client.postRequest("kv/txn", request).optBoolean("succeeded")) {
             throw new IOException("a late commit changed a key");
           }
           return true;
@@ -94,9 +93,9 @@ public final class EtcdStore implements Store {
 
   private long readRevision() throws IOException {
     return client
-        .postRequest("kv/range", Map.of("key", KEY_PREFIX))
-        .at("/header/revision")
-        .asLong();
+        .postRequest("kv/range", Map.of("key", RANGE_START))
+        .getJSONObject("header")
+        .getLong("revision");
   }
 
   private static <T> T retryCall(Callable<T> call) throws Exception {

@@ -1,18 +1,20 @@
 package isofarm.etcd;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import isofarm.shim.AbortedException;
 import isofarm.shim.Transaction;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import org.json.JSONArray;
+import org.json.JSONObject;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +42,7 @@ final class EtcdTransaction implements Transaction {
   }
 
   /** Returns the condition that no stored key in the range was put after {@code revision}. */
-  static Map<String, ?> requireUnchanged(byte[] start, byte[] end, long revision) {
+  static Map<String, ?> requireUnchanged(String start, String end, long revision) {
     return Map.of(
         "key",
         start,
@@ -71,7 +73,7 @@ final class EtcdTransaction implements Transaction {
   }
 
   private SortedMap<byte[], byte[]> readRange(byte[] start, byte[] end) throws IOException {
-    JsonNode response;
+    JSONObject response;
     try {
       response =
           client.postRequest(
@@ -89,18 +91,19 @@ final class EtcdTransaction implements Transaction {
       throw new AbortedException("read failed");
     }
     if (revision == 0) {
-      revision = response.at("/header/revision").asLong();
+      revision = response.getJSONObject("header").getLong("revision");
     }
     comparisons.add(requireUnchanged(addPrefix(start), addPrefix(end), revision));
     SortedMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
-    for (JsonNode row : response.path("kvs")) {
-      byte[] storedKey = row.get("key").binaryValue();
+    for (Object element : response.optJSONArray("kvs", new JSONArray())) {
+      JSONObject row = (JSONObject) element;
+      byte[] storedKey = Base64.getDecoder().decode(row.getString("key"));
       // The comparison of the range does not cover a key that is deleted meanwhile.
       comparisons.add(
           Map.of("key", storedKey, "target", "MOD", "result", "GREATER", "mod_revision", 0));
       rows.put(
           Arrays.copyOfRange(storedKey, KEY_PREFIX.length, storedKey.length),
-          row.has("value") ? row.get("value").binaryValue() : new byte[0]);
+          Base64.getDecoder().decode(row.optString("value")));
     }
     return rows;
   }
@@ -134,10 +137,12 @@ final class EtcdTransaction implements Transaction {
             updates.add(
                 value == null
                     ? Map.of("request_delete_range", Map.of("key", addPrefix(key)))
-                    : Map.of("request_put", Map.of("key", addPrefix(key), "value", value))));
-    JsonNode response =
+                    : Map.of(
+                        "request_put",
+                        Map.of("key", addPrefix(key), "value", EtcdClient.encodeBytes(value)))));
+    JSONObject response =
         client.postRequest("kv/txn", Map.of("compare", comparisons, "success", updates));
-    if (!response.path("succeeded").asBoolean()) {
+    if (!response.optBoolean("succeeded")) {
       throw new AbortedException("comparison failed");
     }
   }
@@ -145,8 +150,8 @@ final class EtcdTransaction implements Transaction {
   @Override
   public void rollBackTransaction() {}
 
-  private static byte[] addPrefix(byte[] key) {
-    return concatenateBytes(KEY_PREFIX, key);
+  private static String addPrefix(byte[] key) {
+    return EtcdClient.encodeBytes(concatenateBytes(KEY_PREFIX, key));
   }
 
   private static byte[] concatenateBytes(byte[] first, byte[] second) {
