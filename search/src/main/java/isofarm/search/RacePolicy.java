@@ -29,7 +29,11 @@ final class RacePolicy {
   private final boolean hasDefaultShare;
   private final boolean isFarm;
   private long runCount;
-  private boolean isTargetSerial;
+  
+/** Some runtimes start one thread for each core, so this makes every race run use several. */
+private boolean isSerialOnOneCore;
+
+private boolean isTargetSerial;
 
   RacePolicy(Campaign campaign, boolean isFarm) {
     this.isFarm = isFarm;
@@ -48,7 +52,7 @@ final class RacePolicy {
     double defaultShare = isTargetSerial ? SERIAL_TARGET_SHARE : DEFAULT_SHARE;
     double share = Objects.requireNonNullElse(requestedShare, hasDefaultShare ? defaultShare : 0);
     if (isSelected(index, share)) {
-      return countSelected(index, share) % MULTICORE_PERIOD == 2
+      return isSerialOnOneCore || countSelected(index, share) % MULTICORE_PERIOD == 2
           ? RaceMode.MULTICORE
           : RaceMode.STATEMENTS;
     }
@@ -65,7 +69,6 @@ final class RacePolicy {
     return (long) ((lastIndex + 1) * share + PHASE);
   }
 
-  void acceptFeedback(RunFeedback raceFeedback) {
-    isTargetSerial = raceFeedback.isTargetSerial();
+  void acceptFeedback(RaceMode mode, RunFeedback feedback) { if (mode == RaceMode.MULTICORE) { isTargetSerial = feedback.isTargetSerial(); } else { isSerialOnOneCore = feedback.isTargetSerial(); }
   }
 }

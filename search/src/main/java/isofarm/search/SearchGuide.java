@@ -79,7 +79,7 @@ public final class SearchGuide {
 
   public void acceptFeedback(RunParameters parameters, RunFeedback feedback) {
     if (parameters.races().racesStatements()) {
-      racePolicy.acceptFeedback(feedback);
+      racePolicy.acceptFeedback(parameters.races(), feedback);
       return;
     }
     lengthPolicy.acceptFeedback(feedback);

@@ -11,6 +11,7 @@ import isofarm.history.run.RunParameters;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import java.util.stream.Stream;
 
 class RacePolicyTest {
   private static final Campaign DEFAULTS =
@@ -27,10 +28,11 @@ class RacePolicyTest {
   @Test
   void serialTargetGetsFewerRaceRuns() {
     SearchGuide guide = SearchGuide.forFarm(DEFAULTS);
-    RunParameters raceRun =
-        new SearchGuide(createCampaign("portfolio", 1, null)).chooseParameters(0);
-
-    guide.acceptFeedback(raceRun, RunFeedback.forRaceRun(true));
+for (RaceMode expected : List.of(RaceMode.STATEMENTS, RaceMode.MULTICORE)) {
+RunParameters raceRun = Stream.generate(() -> guide.chooseParameters(0)).filter(each -> each.races().racesStatements()).findFirst().orElseThrow();
+assertThat(raceRun.races()).isEqualTo(expected);
+guide.acceptFeedback(raceRun, RunFeedback.forRaceRun(true));
+}
 
     assertThat(listModes(guide)).filteredOn(RaceMode::racesStatements).hasSize(10);
   }

@@ -96,7 +96,7 @@ public final class PythonScript {
     StringBuilder data =
         new StringBuilder(header)
             .append(
-                "NODE_COUNT = "
+                "NODE_TOTAL = "
                     + nodeCount
                     + "\nREPEAT_COUNT = "
                     + repeatCount

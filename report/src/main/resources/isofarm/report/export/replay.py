@@ -58,7 +58,7 @@ class Step:
 ANOMALY = ""
 TIMEOUT = 0.0
 START_TIMEOUT = 0.0
-NODE_COUNT = 1
+NODE_TOTAL = 1
 REPEAT_COUNT = 0
 EMPTIES_STORE = False
 STEPS: list[Step] = []
@@ -142,7 +142,7 @@ class Replay:
         self.control = Connection(self.port, self.timeout)
         features = self.control.call_command("FEATURES")
         # WAITS shows neither a wait behind a fault nor one on another node.
-        self.has_waits = NODE_COUNT == 1 and not HAS_FAULTS
+        self.has_waits = NODE_TOTAL == 1 and not HAS_FAULTS
         self.has_waits &= isinstance(features, list) and b"waits" in features
         self.sessions: dict[int, Session] = {}
         self.results: dict[int, Reply] = {}
@@ -539,7 +539,7 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     if (arguments.port is None) == (not arguments.command):
         parser.error("expected either --port or a server command after --")
-    if arguments.port and (HAS_FAULTS or REPEAT_COUNT or NODE_COUNT > 1):
+    if arguments.port and (HAS_FAULTS or REPEAT_COUNT or NODE_TOTAL > 1):
         parser.error("a case with faults, a race or several nodes needs a server command after --")
     if arguments.runs < 1:
         parser.error(f"--runs must be at least 1, got {arguments.runs}")
@@ -574,7 +574,7 @@ def replay_case(arguments: argparse.Namespace) -> int:
     was_blocked = False
     for run_index in range(arguments.runs):
         with contextlib.ExitStack() as resources:
-            deployment = Deployment(arguments.command, NODE_COUNT, arguments.port)
+            deployment = Deployment(arguments.command, NODE_TOTAL, arguments.port)
             resources.callback(deployment.close)
             start_all_nodes(deployment, arguments.start_timeout)
             prefix = f"!{run_index}:" if arguments.port and run_index else ""
