@@ -29,11 +29,11 @@ final class RacePolicy {
   private final boolean hasDefaultShare;
   private final boolean isFarm;
   private long runCount;
-  
-/** Some runtimes start one thread for each core, so this makes every race run use several. */
-private boolean isSerialOnOneCore;
 
-private boolean isTargetSerial;
+  /** Some runtimes start one thread for each core, so this makes every race run use several. */
+  private boolean isSerialOnOneCore;
+
+  private boolean isTargetSerial;
 
   RacePolicy(Campaign campaign, boolean isFarm) {
     this.isFarm = isFarm;
@@ -69,6 +69,11 @@ private boolean isTargetSerial;
     return (long) ((lastIndex + 1) * share + PHASE);
   }
 
-  void acceptFeedback(RaceMode mode, RunFeedback feedback) { if (mode == RaceMode.MULTICORE) { isTargetSerial = feedback.isTargetSerial(); } else { isSerialOnOneCore = feedback.isTargetSerial(); }
+  void acceptFeedback(RaceMode mode, RunFeedback feedback) {
+    if (mode == RaceMode.MULTICORE) {
+      isTargetSerial = feedback.isTargetSerial();
+    } else {
+      isSerialOnOneCore = feedback.isTargetSerial();
+    }
   }
 }

@@ -56,18 +56,19 @@ final class RaceRunner {
   private final ConsistencyModel model;
   private final Instance instance;
   private final RunParameters parameters;
-private final RunListener listener;
+  private final RunListener listener;
   private final BlockRunner blocks;
   private final RunTally tally;
   private final Set<String> serialSignatures = new HashSet<>();
   private long fastestRepetitionNanos = Long.MAX_VALUE;
   private final long runStartNanos = System.nanoTime();
-private long progressNanos = runStartNanos;
-private boolean isEnded;
-private int sightingCount;
+  private long progressNanos = runStartNanos;
+  private boolean isEnded;
+  private int sightingCount;
 
-  private RaceRunner(ConsistencyModel model, Instance instance, RunParameters parameters, RunListener listener) {
-this.parameters = parameters;
+  private RaceRunner(
+      ConsistencyModel model, Instance instance, RunParameters parameters, RunListener listener) {
+    this.parameters = parameters;
     this.model = model;
     this.instance = instance;
     this.listener = listener;
@@ -94,29 +95,36 @@ this.parameters = parameters;
     return runner.createResult();
   }
 
-  private void executeRounds(Campaign campaign, long seed)
-      throws InterruptedException {
+  private void executeRounds(Campaign campaign, long seed) throws InterruptedException {
     TargetInfo target =
         RunGenerator.selectUsableFeatures(campaign, instance.getInfo(), StrategyName.PORTFOLIO);
     RaceGenerator generator = new RaceGenerator(campaign, target, seed);
     boolean isRequested = campaign.search().raceShare() != null;
-int coreCount = Math.min(parameters.races().countCores(campaign.target()), CpuAffinity.listThreadCores().size());
-while (continuesRun() && (isRequested || !blocks.getRaceCounts().showsSerialTarget())) {
-int suspendedPercent = blocks.getRaceCounts().computeSuspendedPercent();
-executeRound(new RaceBlock(generator.drawSteps(), new Action.Repeat(FINDING_REPETITION_COUNT, coreCount, suspendedPercent)));
-}}
+    int coreCount =
+        Math.min(
+            parameters.races().countCores(campaign.target()), CpuAffinity.listThreadCores().size());
+    while (continuesRun() && (isRequested || !blocks.getRaceCounts().showsSerialTarget())) {
+      int suspendedPercent = blocks.getRaceCounts().computeSuspendedPercent();
+      executeRound(
+          new RaceBlock(
+              generator.drawSteps(),
+              new Action.Repeat(FINDING_REPETITION_COUNT, coreCount, suspendedPercent)));
+    }
+  }
 
-/** Reports progress if that is due, and returns whether the run is within its limits. */
-private boolean continuesRun() {
-RunStatistics statistics = tally.summarizeCounts(List.of());
-long nowNanos = System.nanoTime();
-if (nowNanos - progressNanos > PROGRESS_INTERVAL.toNanos()) {
-progressNanos = nowNanos;
-isEnded |= !listener.acceptProgress(statistics);
-}
-return !isEnded && !blocks.getExecutor().hasTerminalFailure() && statistics.operationCount() < parameters.operationCount()
-&& Duration.ofNanos(nowNanos - runStartNanos).compareTo(parameters.timeLimit()) < 0;
-}
+  /** Reports progress if that is due, and returns whether the run is within its limits. */
+  private boolean continuesRun() {
+    RunStatistics statistics = tally.summarizeCounts(List.of());
+    long nowNanos = System.nanoTime();
+    if (nowNanos - progressNanos > PROGRESS_INTERVAL.toNanos()) {
+      progressNanos = nowNanos;
+      isEnded |= !listener.acceptProgress(statistics);
+    }
+    return !isEnded
+        && !blocks.getExecutor().hasTerminalFailure()
+        && statistics.operationCount() < parameters.operationCount()
+        && Duration.ofNanos(nowNanos - runStartNanos).compareTo(parameters.timeLimit()) < 0;
+  }
 
   /**
    * A round is promising if the target has to abort a transaction, or if the timing of its race
@@ -136,7 +144,8 @@ return !isEnded && !blocks.getExecutor().hasTerminalFailure() && statistics.oper
         index
                 < BASE_REPETITION_COUNT
                     + BONUS_REPETITION_COUNT * Math.max(abortCount, results.size() / 2)
-            && (System.nanoTime() - startNanos) / ROUND_TIME_FACTOR < fastestRepetitionNanos && continuesRun();
+            && (System.nanoTime() - startNanos) / ROUND_TIME_FACTOR < fastestRepetitionNanos
+            && continuesRun();
         index++) {
       Replay replay = runRepetition(block.steps());
       if (checkedTraces.add(Traces.hashTrace(replay.steps())) || !replay.failures().isEmpty()) {

@@ -10,8 +10,8 @@ import isofarm.history.run.RunFeedback;
 import isofarm.history.run.RunParameters;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 class RacePolicyTest {
   private static final Campaign DEFAULTS =
@@ -28,11 +28,15 @@ class RacePolicyTest {
   @Test
   void serialTargetGetsFewerRaceRuns() {
     SearchGuide guide = SearchGuide.forFarm(DEFAULTS);
-for (RaceMode expected : List.of(RaceMode.STATEMENTS, RaceMode.MULTICORE)) {
-RunParameters raceRun = Stream.generate(() -> guide.chooseParameters(0)).filter(each -> each.races().racesStatements()).findFirst().orElseThrow();
-assertThat(raceRun.races()).isEqualTo(expected);
-guide.acceptFeedback(raceRun, RunFeedback.forRaceRun(true));
-}
+    for (RaceMode expected : List.of(RaceMode.STATEMENTS, RaceMode.MULTICORE)) {
+      RunParameters raceRun =
+          Stream.generate(() -> guide.chooseParameters(0))
+              .filter(each -> each.races().racesStatements())
+              .findFirst()
+              .orElseThrow();
+      assertThat(raceRun.races()).isEqualTo(expected);
+      guide.acceptFeedback(raceRun, RunFeedback.forRaceRun(true));
+    }
 
     assertThat(listModes(guide)).filteredOn(RaceMode::racesStatements).hasSize(10);
   }

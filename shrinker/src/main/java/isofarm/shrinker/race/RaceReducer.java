@@ -28,10 +28,12 @@ public final class RaceReducer {
   /** Rejects a candidate after two misses. */
   private static final SequentialTest CANDIDATE_TEST = SequentialTest.forAbsence(0.8, 0.05);
 
-  /** Rejects a serial order after four misses. A wrong rejection would report a race that is none. */
-private static final SequentialTest SERIAL_TEST = SequentialTest.forAbsence(0.6, 0.03);
+  /**
+   * Rejects a serial order after four misses. A wrong rejection would report a race that is none.
+   */
+  private static final SequentialTest SERIAL_TEST = SequentialTest.forAbsence(0.6, 0.03);
 
-private static final int UNCOUNTED_RUN_LIMIT = 2;
+  private static final int UNCOUNTED_RUN_LIMIT = 2;
 
   private final SearchContext context;
 
@@ -127,7 +129,9 @@ private static final int UNCOUNTED_RUN_LIMIT = 2;
       return Optional.of(removeRepetitions(current));
     }
     return findHit(
-            block.listSerialOrders().stream().map(order -> block.withSteps(order).toSchedule()), SERIAL_TEST) .map(RaceReducer::removeRepetitions);
+            block.listSerialOrders().stream().map(order -> block.withSteps(order).toSchedule()),
+            SERIAL_TEST)
+        .map(RaceReducer::removeRepetitions);
   }
 
   private static Recording removeRepetitions(Recording block) {
@@ -142,13 +146,13 @@ private static final int UNCOUNTED_RUN_LIMIT = 2;
     return hit.isPresent();
   }
 
-  private Optional<Recording> findHit(Stream<List<Step>> candidates, SequentialTest test) throws InterruptedException {
+  private Optional<Recording> findHit(Stream<List<Step>> candidates, SequentialTest test)
+      throws InterruptedException {
     FailureMatcher matcher =
         new FailureMatcher(context.model(), current, FailureMatcher.Criterion.SIGNATURE);
     Stream<Trial> trials =
         candidates.map(
-            steps ->
-                new Trial(Schedule.fromSteps(steps), matcher, test, UNCOUNTED_RUN_LIMIT));
+            steps -> new Trial(Schedule.fromSteps(steps), matcher, test, UNCOUNTED_RUN_LIMIT));
     return context
         .runner()
         .searchTrials(trials.iterator(), ReplayMode.FRESH)

@@ -37,8 +37,8 @@ public final class RepeatCountSearch {
   private static final int GROWTH_FACTOR = 3;
   private static final int BATCH_SIZE = 3;
 
-/** More repetitions would find only rates that {@link #MAXIMUM_COUNT} cannot make reliable. */
-private static final int MAXIMUM_EFFORT_FACTOR = 4;
+  /** More repetitions would find only rates that {@link #MAXIMUM_COUNT} cannot make reliable. */
+  private static final int MAXIMUM_EFFORT_FACTOR = 4;
 
   private RepeatCountSearch() {}
 
@@ -68,7 +68,8 @@ private static final int MAXIMUM_EFFORT_FACTOR = 4;
       throws InterruptedException {
     FailureMatcher matcher =
         new FailureMatcher(context.model(), block, FailureMatcher.Criterion.SIGNATURE);
-    long repetitionLimit = goal.repetitionLimit() * Math.min(context.getEffortFactor(), MAXIMUM_EFFORT_FACTOR);
+    long repetitionLimit =
+        goal.repetitionLimit() * Math.min(context.getEffortFactor(), MAXIMUM_EFFORT_FACTOR);
     Optional<Recording> firstHit = Optional.empty();
     long repetitionCount = 0;
     int hitCount = 0;

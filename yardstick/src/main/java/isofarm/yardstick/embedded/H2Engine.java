@@ -27,7 +27,7 @@ public final class H2Engine implements Engine {
   private volatile TransactionStore store = openStore();
 
   public H2Engine(ServerOptions options) {
-    hasRaceMutant = options.bugNames().stream().anyMatch(name -> name.contains("-unlock-"));
+    hasRaceMutant = options.hasRaceMutant();
   }
 
   @Override

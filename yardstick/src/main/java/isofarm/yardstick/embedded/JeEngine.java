@@ -42,11 +42,13 @@ public final class JeEngine implements Engine {
 
   private final Environment environment;
   private final boolean waitsForLocks;
+  private final boolean hasRaceMutant;
   private final Map<Locker, Long> sessionIds = new ConcurrentHashMap<>();
   private volatile Database database;
 
   public JeEngine(ServerOptions options) {
     waitsForLocks = options.bugNames().contains(LOCK_WAIT_BUG);
+    hasRaceMutant = options.hasRaceMutant();
     var config = new EnvironmentConfig().setAllowCreate(true).setTransactional(true);
     // Some deadlocks between serializable inserts end only by this timeout.
     config.setLockTimeout(100, TimeUnit.MILLISECONDS);
@@ -75,9 +77,10 @@ public final class JeEngine implements Engine {
     return features;
   }
 
+  /** A read in JE also misses an insert that races with it, so other builds take turns. */
   @Override
   public boolean isThreadSafe() {
-    return true;
+    return waitsForLocks || hasRaceMutant;
   }
 
   @Override

@@ -14,4 +14,9 @@ public record ServerOptions(
     Path dataDirectory,
     double drift,
     int commitThreshold,
-    List<String> bugNames) {}
+    List<String> bugNames) {
+  /** Returns whether a mutant removes a lock, and so needs sessions that run in parallel. */
+  public boolean hasRaceMutant() {
+    return bugNames.stream().anyMatch(name -> name.contains("-unlock-"));
+  }
+}
