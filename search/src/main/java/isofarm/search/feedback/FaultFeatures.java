@@ -1,5 +1,6 @@
 package isofarm.search.feedback;
 
+import isofarm.history.proof.Observation;
 import isofarm.history.finding.FaultContext;
 import isofarm.history.finding.FaultContext.Fault;
 import isofarm.history.finding.FaultContext.Position;
@@ -19,28 +20,28 @@ import java.util.Optional;
  * anomaly names.
  */
 final class FaultFeatures {
-  private FaultFeatures() {}
+  /** A longer proof mostly combines failures that also have short ones. */
+private static final int TRANSACTION_LIMIT = 4;
 
-  static List<String> listFeatures(List<Step> steps, Transactions transactions, Failure anomaly) {
-    List<String> features = new ArrayList<>(List.of(FaultContext.nameSymptom(anomaly)));
-    List<Fault> faults = FaultContext.listFaults(steps, transactions, anomaly);
-    Optional<Fault> closest =
-        faults.stream()
-            .filter(fault -> fault.position() != Position.BEFORE_TRANSACTIONS)
-            .min(Comparator.comparing(Fault::position));
-    closest.ifPresent(
-        fault ->
-            features.add(
-                (fault.action() instanceof Action.Kill ? "kill " : "outage ")
-                    + fault.describePosition()));
-    if (faults.stream().anyMatch(Fault::overlapsRead)) {
-      features.add("read during the fault");
-    }
-    for (Verb verb : List.of(Verb.DELETE, Verb.SCAN)) {
-      if (anomaly.proof().listEvidence().stream().anyMatch(cited -> cited.verb() == verb)) {
-        features.add(verb.name());
-      }
-    }
-    return features;
-  }
+private FaultFeatures() {}
+
+
+static List<String> listFeatures(List<Step> steps, Transactions transactions, Failure anomaly) {
+ if (anomaly.proof().listTransactions().size() > TRANSACTION_LIMIT) { return List.of("long proof"); }
+ String symptom = FaultContext.nameSymptom(anomaly);
+ List<Fault> faults = FaultContext.listFaults(steps, transactions, anomaly);
+ List<Observation> evidence = anomaly.proof().listEvidence();
+ boolean isStaleRead = FaultContext.mayBeStaleRead(anomaly, faults);
+ if (isStaleRead && evidence.stream().anyMatch(cited -> cited.verb() == Verb.SCAN && cited.value() == null)) {
+   return List.of("scan during a fault");
+ }
+ List<String> features = new ArrayList<>(List.of(symptom));
+ faults.stream().filter(fault -> fault.position() != Position.BEFORE_TRANSACTIONS).min(Comparator.comparing(Fault::position))
+   .ifPresent(fault -> features.add("fault " + fault.describePosition()));
+ if (faults.stream().anyMatch(fault -> fault.action() instanceof Action.Kill && fault.position() != Position.BEFORE_TRANSACTIONS)) {
+   features.add(evidence.stream().anyMatch(cited -> cited.verb() == Verb.DELETE) ? "kill and delete" : "kill");
+ }
+ if (isStaleRead) { features.add("read during the fault"); }
+ return features;
+}
 }

@@ -54,6 +54,7 @@ final class FaultCause {
     List<Fault> faults = FaultContext.listFaults(steps, Transactions.splitSteps(steps), failure);
     List<String> needs = new ArrayList<>();
     Set<String> names = new HashSet<>();
+boolean scansDuringFault = FaultContext.mayBeStaleRead(failure, faults) && steps.stream().anyMatch(step -> step.hasVerb(Verb.SCAN));
     for (Fault fault : faults.stream().sorted(Comparator.comparing(Fault::position)).toList()) {
       String name =
           fault.action() instanceof Action.Stall
@@ -61,7 +62,7 @@ final class FaultCause {
               : "a " + fault.action().getName();
       if (names.add(name)) {
         boolean hasPosition =
-            needs.isEmpty() && fault.position() != FaultContext.Position.BEFORE_TRANSACTIONS;
+            needs.isEmpty() && !scansDuringFault && fault.position() != FaultContext.Position.BEFORE_TRANSACTIONS;
         needs.add(hasPosition ? name + " " + fault.describePosition() : name);
       }
     }
@@ -76,11 +77,9 @@ final class FaultCause {
         .distinct()
         .sorted()
         .forEach(needs::add);
-    if (FaultContext.nameSymptom(failure).equals(FaultContext.MISSING_WRITE)
-        && faults.stream().anyMatch(Fault::overlapsRead)) {
+    if (FaultContext.mayBeStaleRead(failure, faults)) {
       needs.add(
-          steps.stream().anyMatch(step -> step.hasVerb(Verb.SCAN))
-              ? "a scan during the fault"
+          scansDuringFault ? "a scan during the fault"
               : "a read during the fault");
     }
     if (steps.stream().anyMatch(step -> step.hasVerb(Verb.DELETE))) {

@@ -154,19 +154,15 @@ public final class FaultCuts {
             keptOutages.stream(),
             roots.stream().filter(isKept.or(Unit::isCited).or(this::writesCitedKey)))
         .forEach(unit -> unit.stepIndexes().intStream().forEach(indexes::set));
-    Schedule.Builder builder = history.createBuilder();
-    for (int index : history.addSetUpIndexes(indexes)) {
-      if (history.getStep(index).action() instanceof Action.Stall stall
-          && !indexes.get(findNextRequest(index))) {
-        // The statement that sent the counted messages is gone.
-        builder.replaceStep(
-            index, new Step(0, new Action.Stall(stall.from(), stall.to(), 0), Reply.OK, 0));
-      } else {
-        builder.copyStep(index);
-      }
-    }
-    return builder.build();
-  }
+Schedule cut = history.selectWithSetUp(indexes);
+Schedule.Builder builder = cut.createBuilder();
+for (int index = 0; index < cut.countSteps(); index++) {
+ if (cut.getStep(index).action() instanceof Action.Stall stall && !indexes.get(findNextRequest(history.findIndex(cut.getId(index))))) {
+   // The statement that sent the counted messages is gone.
+   builder.replaceStep(index, new Step(0, new Action.Stall(stall.from(), stall.to(), 0), Reply.OK, 0));
+ } else { builder.copyStep(index); }
+}
+return builder.build(); }
 
   private int findNextRequest(int startIndex) {
     return IntStream.range(startIndex, history.countSteps())
