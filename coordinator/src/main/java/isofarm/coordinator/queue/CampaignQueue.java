@@ -27,8 +27,8 @@ public final class CampaignQueue {
   private static final double HORIZON_MILLIS = 120_000;
 
   /**
-   * With faults each replay needs a new instance, and a case costs more than its sighting. Required
-   * classes then have this multiple of their budgets, which decays after the horizon.
+   * With faults each replay needs a new instance, and a case costs more than its sighting. The
+   * first three classes then have this multiple of their budgets, which decays after the horizon.
    */
   private static final int FAULT_BUDGET_FACTOR = 6;
 
@@ -117,7 +117,7 @@ public final class CampaignQueue {
 
   private double computeBudget(Priority priority) {
     double factor =
-        progress.hasFaults() && priority.isRequired() && priority != Priority.SAMPLE
+        progress.hasFaults() && priority.compareTo(Priority.SAMPLE) < 0
             ? FAULT_BUDGET_FACTOR * Math.min(1, FAULT_HORIZON_MILLIS / slotMillis)
             : 1;
     return priority.getBudget() * Math.max(1, factor);
@@ -141,7 +141,8 @@ public final class CampaignQueue {
                 priority ->
                     !isFuzzing
                         || priority == Priority.FUZZ
-                        || getUsage(priority).coreCount() < computeCoreLimit(priority))
+                        || (getUsage(priority).coreCount() < computeCoreLimit(priority)
+                            && leavesSlotsToFuzzing()))
             .filter(
                 priority ->
                     mayStartFindingJob(priority)
@@ -194,6 +195,12 @@ public final class CampaignQueue {
         ? countFindingCores(priority::equals) < Math.max(1, countFindingSlots() / 2)
         : countFindingCores(each -> each.isRequired() || !priority.isRequired())
             < countFindingSlots();
+  }
+
+  /** The multiplied budgets of a campaign with faults exceed its cores. */
+  private boolean leavesSlotsToFuzzing() {
+    return !progress.hasFaults()
+        || countLeasedCores() - getUsage(Priority.FUZZ).coreCount() < countFindingSlots();
   }
 
   private int countFindingSlots() {

@@ -120,12 +120,15 @@ public final class FaultContext {
         && step.request().second().length() > LONG_VALUE_SIZE;
   }
 
-  /** Returns whether the missing write of {@code failure} may be visible once {@code faults} end. */
-public static boolean mayBeStaleRead(Failure failure, List<Fault> faults) {
- return (nameSymptom(failure).equals(MISSING_WRITE) || !failure.proof().cycle().isEmpty()) && faults.stream().anyMatch(Fault::overlapsRead);
-}
+  /**
+   * Returns whether the missing write of {@code failure} may be visible once {@code faults} end.
+   */
+  public static boolean mayBeStaleRead(Failure failure, List<Fault> faults) {
+    return (nameSymptom(failure).equals(MISSING_WRITE) || !failure.proof().cycle().isEmpty())
+        && faults.stream().anyMatch(Fault::overlapsRead);
+  }
 
-private Fault describeFault(int index, int endIndex) {
+  private Fault describeFault(int index, int endIndex) {
     String pausePoint = findPausePoint(index);
     Position position =
         cited.stream()

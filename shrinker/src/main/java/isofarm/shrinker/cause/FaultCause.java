@@ -54,7 +54,9 @@ final class FaultCause {
     List<Fault> faults = FaultContext.listFaults(steps, Transactions.splitSteps(steps), failure);
     List<String> needs = new ArrayList<>();
     Set<String> names = new HashSet<>();
-boolean scansDuringFault = FaultContext.mayBeStaleRead(failure, faults) && steps.stream().anyMatch(step -> step.hasVerb(Verb.SCAN));
+    boolean scansDuringFault =
+        FaultContext.mayBeStaleRead(failure, faults)
+            && steps.stream().anyMatch(step -> step.hasVerb(Verb.SCAN));
     for (Fault fault : faults.stream().sorted(Comparator.comparing(Fault::position)).toList()) {
       String name =
           fault.action() instanceof Action.Stall
@@ -62,7 +64,9 @@ boolean scansDuringFault = FaultContext.mayBeStaleRead(failure, faults) && steps
               : "a " + fault.action().getName();
       if (names.add(name)) {
         boolean hasPosition =
-            needs.isEmpty() && !scansDuringFault && fault.position() != FaultContext.Position.BEFORE_TRANSACTIONS;
+            needs.isEmpty()
+                && !scansDuringFault
+                && fault.position() != FaultContext.Position.BEFORE_TRANSACTIONS;
         needs.add(hasPosition ? name + " " + fault.describePosition() : name);
       }
     }
@@ -78,9 +82,7 @@ boolean scansDuringFault = FaultContext.mayBeStaleRead(failure, faults) && steps
         .sorted()
         .forEach(needs::add);
     if (FaultContext.mayBeStaleRead(failure, faults)) {
-      needs.add(
-          scansDuringFault ? "a scan during the fault"
-              : "a read during the fault");
+      needs.add(scansDuringFault ? "a scan during the fault" : "a read during the fault");
     }
     if (steps.stream().anyMatch(step -> step.hasVerb(Verb.DELETE))) {
       needs.add("a delete");

@@ -183,7 +183,8 @@ public final class Publisher {
     context.runner().clearBudget();
     Recording minimal = series.getTypicalRecording();
     boolean isSmaller = UnitTree.listUnits(minimal).size() < UnitTree.listUnits(own).size();
-    boolean hasSlipped = isSmaller && !causes.haveSameCause(minimal, own);
+    boolean hasSlipped =
+        isSmaller && !causes.haveSameCause(minimal, own) && !differInFaultsOnly(minimal, own);
     boolean needsOwnLabel = hasSlipped || (isSmaller && findSmallestPassed().isEmpty());
     LabelSeries ownSeries =
         needsOwnLabel && context.verifyRecording(own).isPresent() ? labelRecording(own) : null;
@@ -195,6 +196,12 @@ public final class Publisher {
         hasSlipped && ownSeries != null && ownSeries.hasHit()
             ? ownSeries.toLabeledSchedule()
             : null);
+  }
+
+  /** The removal of a fault changes the cause, but seldom the bug. */
+  private static boolean differInFaultsOnly(Recording minimal, Recording own) {
+    return minimal.schedule().hasFault()
+        && minimal.toCounterexample().countOperations() == own.toCounterexample().countOperations();
   }
 
   private Optional<LabeledSchedule> findSmallestPassed() {

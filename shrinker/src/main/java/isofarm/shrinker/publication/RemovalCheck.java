@@ -107,7 +107,7 @@ final class RemovalCheck {
             createTrials(
                 unit ->
                     SequentialTest.forAbsence(
-                        unit.isCited() || unit.kind() == Unit.Kind.FAULT ? floor : uncitedFloor,
+                        unit.isCited() || recording.schedule().hasFault() ? floor : uncitedFloor,
                         ERROR_PROBABILITY)));
   }
 

@@ -7,6 +7,7 @@ import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Observation;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Step;
+import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.schedule.FaultCuts;
 import isofarm.shrinker.schedule.FaultEdits;
@@ -180,7 +181,7 @@ public final class FaultReducer {
       return true;
     }
     List<Supplier<Schedule>> cuts =
-        faultCuts.listCuts((int) Math.pow(context.getEffortFactor(), 2));
+        faultCuts.listCuts(defersDenseCuts() ? -1 : (int) Math.pow(context.getEffortFactor(), 2));
     for (int attempt = 0; attempt <= context.effort(); attempt++) {
       triedHashes.clear();
       for (Supplier<Schedule> cut : cuts) {
@@ -190,6 +191,13 @@ public final class FaultReducer {
       }
     }
     return false;
+  }
+
+  /** On a cluster, the reduction of a dense cut costs as much as those of three other findings. */
+  private boolean defersDenseCuts() {
+    return context.effort() == 0
+        && current.failure() instanceof Anomaly
+        && Transactions.splitSteps(current.schedule().getSteps()).getFaults().hasSeveralNodes();
   }
 
   private void removeUnits(Function<List<Unit>, Stream<Unit>> selector)

@@ -69,7 +69,8 @@ public final class FaultCuts {
   /**
    * Returns the cuts, cheapest first.
    *
-   * @param earlierOutageLimit how many outages before the proof's transactions a cut may have
+   * @param earlierOutageLimit how many outages before the proof's transactions a cut with all
+   *     traffic may have; -1 for no such cut
    */
   public List<Supplier<Schedule>> listCuts(int earlierOutageLimit) {
     int earlierCount =
@@ -154,15 +155,20 @@ public final class FaultCuts {
             keptOutages.stream(),
             roots.stream().filter(isKept.or(Unit::isCited).or(this::writesCitedKey)))
         .forEach(unit -> unit.stepIndexes().intStream().forEach(indexes::set));
-Schedule cut = history.selectWithSetUp(indexes);
-Schedule.Builder builder = cut.createBuilder();
-for (int index = 0; index < cut.countSteps(); index++) {
- if (cut.getStep(index).action() instanceof Action.Stall stall && !indexes.get(findNextRequest(history.findIndex(cut.getId(index))))) {
-   // The statement that sent the counted messages is gone.
-   builder.replaceStep(index, new Step(0, new Action.Stall(stall.from(), stall.to(), 0), Reply.OK, 0));
- } else { builder.copyStep(index); }
-}
-return builder.build(); }
+    Schedule cut = history.selectWithSetUp(indexes);
+    Schedule.Builder builder = cut.createBuilder();
+    for (int index = 0; index < cut.countSteps(); index++) {
+      if (cut.getStep(index).action() instanceof Action.Stall stall
+          && !indexes.get(findNextRequest(history.findIndex(cut.getId(index))))) {
+        // The statement that sent the counted messages is gone.
+        builder.replaceStep(
+            index, new Step(0, new Action.Stall(stall.from(), stall.to(), 0), Reply.OK, 0));
+      } else {
+        builder.copyStep(index);
+      }
+    }
+    return builder.build();
+  }
 
   private int findNextRequest(int startIndex) {
     return IntStream.range(startIndex, history.countSteps())

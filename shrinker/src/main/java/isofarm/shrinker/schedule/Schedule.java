@@ -124,19 +124,25 @@ public final class Schedule {
   /** Returns the steps at {@code indexes}, with the set-up steps of exactly their sessions. */
   Schedule selectWithSetUp(BitSet indexes) {
     int[] keptIndexes = addSetUpIndexes(indexes);
-return hasFault() ? selectKeepingReplyOrder(keptIndexes) : selectSteps(keptIndexes); }
+    return hasFault() ? selectKeepingReplyOrder(keptIndexes) : selectSteps(keptIndexes);
+  }
 
-/** A replay awaits each reply where the recording has it, which replaces the time of removed steps. */
-private Schedule selectKeepingReplyOrder(int[] indexes) {
- Builder builder = createBuilder();
- for (int position = 0; position < indexes.length; position++) {
-  Step step = steps.get(indexes[position]);
-  int found = Arrays.binarySearch(indexes, indexes[position] + step.delay());
-  int delay = (found < 0 ? ~found - 1 : found) - position;
-  builder.replaceStep(indexes[position], new Step(step.session(), step.action(), step.reply(), delay, step.raced(), null));
- }
- return builder.build();
-}
+  /**
+   * A replay awaits each reply where the recording has it, which replaces the time of removed
+   * steps.
+   */
+  private Schedule selectKeepingReplyOrder(int[] indexes) {
+    Builder builder = createBuilder();
+    for (int position = 0; position < indexes.length; position++) {
+      Step step = steps.get(indexes[position]);
+      int found = Arrays.binarySearch(indexes, indexes[position] + step.delay());
+      int delay = (found < 0 ? ~found - 1 : found) - position;
+      builder.replaceStep(
+          indexes[position],
+          new Step(step.session(), step.action(), step.reply(), delay, step.raced(), null));
+    }
+    return builder.build();
+  }
 
   int[] addSetUpIndexes(BitSet indexes) {
     IntSet sessions =
