@@ -1,5 +1,9 @@
 package isofarm.search;
 
+import java.util.HashMap;
+import java.util.Map;
+import isofarm.search.swarm.Parameter;
+import isofarm.config.Protocol;
 import isofarm.base.EnumNames;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
@@ -42,7 +46,9 @@ final class RunGenerator implements PlanListener {
   /** Some runs send each statement on its own connection, so that this path stays tested. */
   private static final int UNBATCHED_SEED_INTERVAL = 64;
 
-  private final PatternCoverage coverage = new PatternCoverage();
+  private static final int POSTGRESQL_DISCONNECT_RUN_PERCENT = 20;
+
+private final PatternCoverage coverage = new PatternCoverage();
   private final RoundLog rounds = new RoundLog();
   private final List<Integer> clearingSteps = new ArrayList<>();
   private final @Nullable Dispatcher dispatcher;
@@ -58,7 +64,7 @@ final class RunGenerator implements PlanListener {
         new Workload(target, new TransactionModes(campaign), campaign.model(), random);
     SettingsSampler sampler =
         new SettingsSampler(
-            parameters.weights(), target.features(), new SeededRandom(random.drawSeed()));
+            selectWeights(campaign, parameters, random), target.features(), new SeededRandom(random.drawSeed()));
     DispatchLimits limits =
         new DispatchLimits(
             parameters.sessionCount(),
@@ -160,6 +166,16 @@ final class RunGenerator implements PlanListener {
         (int) statistics.operationCount(),
         dispatcher == null ? 0 : dispatcher.getSpanLimit(),
         coverage.encodePatterns());
+  }
+
+  /** A PostgreSQL connection is a process, which costs as much as 150 statements. */
+  private static Map<String, List<Integer>> selectWeights(Campaign campaign, RunParameters parameters, SeededRandom random) {
+    Map<String, List<Integer>> weights = new HashMap<>(parameters.weights());
+    if (campaign.target().protocol() == Protocol.POSTGRESQL && !random.drawChance(POSTGRESQL_DISCONNECT_RUN_PERCENT)) {
+      weights.put(Parameter.DISCONNECT.toString(), List.of(1, 0));
+      weights.put(Parameter.WAITER_DISCONNECT.toString(), List.of(1, 0));
+    }
+    return weights;
   }
 
   static TargetInfo selectUsableFeatures(

@@ -146,7 +146,9 @@ final class SessionThread extends Thread implements RequestHandler {
     callExecutingTransaction(Transaction::resolveDeadlock);
   }
 
-  boolean isPaused() {
+  boolean hasStatement() { return nextStatement != null || executingTransaction != null; }
+
+boolean isPaused() {
     return isPaused;
   }
 

@@ -1,5 +1,6 @@
 package isofarm.shim;
 
+import java.util.concurrent.locks.LockSupport;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -23,7 +24,10 @@ final class StoreService implements Service {
   /** The holder in a {@code WAITS} reply if the store names none; no session has this id. */
   static final int UNKNOWN_HOLDER = 0;
 
-  final Store store;
+  private static final int MAX_POLL_COUNT = 8;
+private static final long POLL_INTERVAL_NANOS = 30_000;
+
+final Store store;
   final Set<Feature> features = EnumSet.noneOf(Feature.class);
 
   /** The sessions whose thread is alive. */
@@ -65,7 +69,18 @@ final class StoreService implements Service {
     return sessions.stream().anyMatch(SessionThread::isPaused);
   }
 
+  /** A client that finds a statement running sleeps for a millisecond, so it is better to wait here. */
+  private void awaitRunningStatements() {
+    int pollCount = 0;
+    for (SessionThread session : sessions) {
+      while (session.hasStatement() && !session.isBlocked() && pollCount++ < MAX_POLL_COUNT) {
+        LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+      }
+    }
+  }
+
   private Encodable listWaits() {
+    awaitRunningStatements();
     List<SessionThread> waiters = new ArrayList<>(sessions);
     waiters.removeIf(session -> !session.isBlocked());
     if (waiters.size() > 1) {
