@@ -1,12 +1,9 @@
 package isofarm.search;
 
-import java.util.HashMap;
-import java.util.Map;
-import isofarm.search.swarm.Parameter;
-import isofarm.config.Protocol;
 import isofarm.base.EnumNames;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
+import isofarm.config.Protocol;
 import isofarm.execution.ContentionGuard;
 import isofarm.execution.Lookahead;
 import isofarm.execution.StatementSource;
@@ -26,6 +23,7 @@ import isofarm.search.plan.PlanListener;
 import isofarm.search.plan.RoundPlan;
 import isofarm.search.proxy.ProxySource;
 import isofarm.search.strategy.StrategyName;
+import isofarm.search.swarm.Parameter;
 import isofarm.search.swarm.SeededRandom;
 import isofarm.search.swarm.Settings;
 import isofarm.search.swarm.SettingsSampler;
@@ -36,7 +34,9 @@ import isofarm.target.TargetInfo;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +48,7 @@ final class RunGenerator implements PlanListener {
 
   private static final int POSTGRESQL_DISCONNECT_RUN_PERCENT = 20;
 
-private final PatternCoverage coverage = new PatternCoverage();
+  private final PatternCoverage coverage = new PatternCoverage();
   private final RoundLog rounds = new RoundLog();
   private final List<Integer> clearingSteps = new ArrayList<>();
   private final @Nullable Dispatcher dispatcher;
@@ -64,7 +64,9 @@ private final PatternCoverage coverage = new PatternCoverage();
         new Workload(target, new TransactionModes(campaign), campaign.model(), random);
     SettingsSampler sampler =
         new SettingsSampler(
-            selectWeights(campaign, parameters, random), target.features(), new SeededRandom(random.drawSeed()));
+            selectWeights(campaign, parameters, random),
+            target.features(),
+            new SeededRandom(random.drawSeed()));
     DispatchLimits limits =
         new DispatchLimits(
             parameters.sessionCount(),
@@ -169,9 +171,11 @@ private final PatternCoverage coverage = new PatternCoverage();
   }
 
   /** A PostgreSQL connection is a process, which costs as much as 150 statements. */
-  private static Map<String, List<Integer>> selectWeights(Campaign campaign, RunParameters parameters, SeededRandom random) {
+  private static Map<String, List<Integer>> selectWeights(
+      Campaign campaign, RunParameters parameters, SeededRandom random) {
     Map<String, List<Integer>> weights = new HashMap<>(parameters.weights());
-    if (campaign.target().protocol() == Protocol.POSTGRESQL && !random.drawChance(POSTGRESQL_DISCONNECT_RUN_PERCENT)) {
+    if (campaign.target().protocol() == Protocol.POSTGRESQL
+        && !random.drawChance(POSTGRESQL_DISCONNECT_RUN_PERCENT)) {
       weights.put(Parameter.DISCONNECT.toString(), List.of(1, 0));
       weights.put(Parameter.WAITER_DISCONNECT.toString(), List.of(1, 0));
     }

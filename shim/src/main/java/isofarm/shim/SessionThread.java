@@ -146,9 +146,11 @@ final class SessionThread extends Thread implements RequestHandler {
     callExecutingTransaction(Transaction::resolveDeadlock);
   }
 
-  boolean hasStatement() { return nextStatement != null || executingTransaction != null; }
+  boolean hasStatement() {
+    return nextStatement != null || executingTransaction != null;
+  }
 
-boolean isPaused() {
+  boolean isPaused() {
     return isPaused;
   }
 

@@ -1,6 +1,5 @@
 package isofarm.shim;
 
-import java.util.concurrent.locks.LockSupport;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** The sessions of a {@link Store}, and the requests that need no session thread. */
@@ -25,9 +25,9 @@ final class StoreService implements Service {
   static final int UNKNOWN_HOLDER = 0;
 
   private static final int MAX_POLL_COUNT = 8;
-private static final long POLL_INTERVAL_NANOS = 30_000;
+  private static final long POLL_INTERVAL_NANOS = 30_000;
 
-final Store store;
+  final Store store;
   final Set<Feature> features = EnumSet.noneOf(Feature.class);
 
   /** The sessions whose thread is alive. */
@@ -69,7 +69,9 @@ final Store store;
     return sessions.stream().anyMatch(SessionThread::isPaused);
   }
 
-  /** A client that finds a statement running sleeps for a millisecond, so it is better to wait here. */
+  /**
+   * A client that finds a statement running sleeps for a millisecond, so it is better to wait here.
+   */
   private void awaitRunningStatements() {
     int pollCount = 0;
     for (SessionThread session : sessions) {

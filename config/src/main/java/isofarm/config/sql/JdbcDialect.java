@@ -46,9 +46,11 @@ public record JdbcDialect(
         statements.put("get_for_update", STANDARD_STATEMENTS.get("get") + " FOR UPDATE");
         // The statistics thread takes locks at times that no schedule records.
         javaOptions =
-            List.of("-Dderby.system.home={data_dir}", "-Dderby.storage.indexStats.auto=false",
-// Otherwise each interrupt logs all threads.
-"-Dderby.stream.error.logSeverityLevel=50000");
+            List.of(
+                "-Dderby.system.home={data_dir}",
+                "-Dderby.storage.indexStats.auto=false",
+                // Otherwise each interrupt logs all threads.
+                "-Dderby.stream.error.logSeverityLevel=50000");
       }
       // An interrupt is what cancels the blocked statement of a disconnected client.
       case "hsqldb" ->

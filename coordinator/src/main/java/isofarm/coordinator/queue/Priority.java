@@ -8,7 +8,10 @@ package isofarm.coordinator.queue;
 public enum Priority {
   /** The publication of a group's first reliable case, and a campaign's first reductions. */
   FIRST_CASE(0.15, true, 0),
-  /** The first reduction of a fingerprint key. */
+  /**
+   * The first reduction of a fingerprint key, and a group's first case of an anomaly without a
+   * cycle.
+   */
   NEW_FINGERPRINT(0.05, true, 10),
   RETEST(0.25, true, 120),
   /** Any further reduction. */

@@ -97,6 +97,7 @@ final class Backlog {
   private static final class CauseGroup {
     final List<Candidate> candidates = new ArrayList<>();
     final Set<String> reliableVariants = new HashSet<>();
+    final Set<String> anomalyNames = new HashSet<>();
     final Set<String> flakyCaseIds = new HashSet<>();
     final Map<String, Label> labelsByCaseId = new HashMap<>();
 
@@ -104,6 +105,7 @@ final class Backlog {
     int missCount;
 
     void addCase(FindingRecord finding, Cause cause) {
+      anomalyNames.add(finding.upload.anomaly());
       labelsByCaseId.put(finding.id, finding.getCase().label());
       if (finding.getCase().label() == Label.FLAKY
           && finding.getCase().schedule().size().operationCount() <= MAX_REPEATED_OPERATION_COUNT) {
@@ -272,10 +274,15 @@ final class Backlog {
                 missCount);
         boolean isRetry =
             missCount > 0 || (group.reliableVariants.isEmpty() && group.missCount > 0);
+        // No case with a cycle shows such a symptom, and there are few of them.
+        boolean isNewSymptom =
+            !candidate.finding().upload.confirmable()
+                && group.anomalyNames.add(candidate.finding().upload.anomaly());
+        Priority variantPriority = isNewSymptom ? Priority.NEW_FINGERPRINT : Priority.VARIANT;
         entries.add(
             new Entry(
                 task,
-                isFirst ? Priority.FIRST_CASE : isRetry ? Priority.RETRY : Priority.VARIANT,
+                isFirst ? Priority.FIRST_CASE : isRetry ? Priority.RETRY : variantPriority,
                 candidate.job()));
       }
     }

@@ -5,6 +5,7 @@ import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
 import isofarm.shrinker.schedule.Cuts;
 import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Rewrites;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.VolumeCuts;
 import isofarm.shrinker.statistics.SequentialTest;
@@ -188,6 +189,12 @@ public final class Reducer {
               REPLAYS_PER_REDUCTION * cut.schedule().countSteps()));
     }
     DeltaDebugger.removeUncitedUnits(reduction);
+    if (!finding.failure().isConfirmable()
+        && reduction.getSchedule().isShort()
+        && reduction.adoptCandidate(Rewrites.redirectUncitedReads(reduction.getCurrent()))) {
+      // Otherwise 1-minimality would keep the anomaly of those reads instead of the finding's.
+      DeltaDebugger.removeUncitedUnits(reduction);
+    }
     boolean isRepeatable = reduction.isRepeatable(FINAL_HIT_COUNT);
     if ((isRepeatable && reduction.getRate() == 1)
         || Stabilizer.stabilizeReduction(reduction, context.target(), 0, List.of(cut.schedule()))) {

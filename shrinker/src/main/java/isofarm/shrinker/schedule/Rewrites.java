@@ -1,14 +1,18 @@
 package isofarm.shrinker.schedule;
 
+import isofarm.history.proof.Observation;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.TransactionMode;
+import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
@@ -41,6 +45,33 @@ public final class Rewrites {
   public static Schedule resetMode(Schedule schedule, int index) {
     return replaceRequest(
         schedule, index, TransactionMode.findDefaultBegin(schedule.getSteps()).orElseThrow());
+  }
+
+  /**
+   * Returns the schedule of {@code recording}, in which the reads of cited keys that the proof does
+   * not cite read an unused key instead. They then still take a snapshot, but show no other
+   * anomaly.
+   */
+  public static Schedule redirectUncitedReads(Recording recording) {
+    Schedule schedule = recording.schedule();
+    List<Observation> evidence = recording.failure().proof().listEvidence();
+    Transactions transactions = Transactions.splitSteps(schedule.getSteps());
+    List<Integer> citedIndexes =
+        evidence.stream().map(cited -> transactions.getStatement(cited).stepIndex()).toList();
+    for (int index = 0; index < schedule.countSteps(); index++) {
+      if (schedule.getStep(index).action() instanceof Request request
+          && request.verb().isRead()
+          && !citedIndexes.contains(index)
+          && evidence.stream().anyMatch(cited -> request.coversKey(cited.key()))) {
+        schedule =
+            replaceRequest(
+                schedule,
+                index,
+                new Request(
+                    Verb.GET, Collections.max(Renaming.listKeys(recording.schedule())) + "~", ""));
+      }
+    }
+    return schedule;
   }
 
   private static Schedule replaceRequest(Schedule schedule, int index, Request request) {

@@ -35,9 +35,13 @@ final class WaitCache {
 
   /** Locks last until the transaction ends, but a holder's statement can close a cycle. */
   void acceptReply(SqlSession session) {
-    if (graph == null) { return; }
-    boolean mayRelease = serverAbortsVictims || !session.state.isInTransaction() || session.state.isPaused();
-    if (graph.isWaiting(session.number) || (mayRelease && streamHolders(graph).anyMatch(holder -> holder == session.number))) {
+    if (graph == null) {
+      return;
+    }
+    boolean mayRelease =
+        serverAbortsVictims || !session.state.isInTransaction() || session.state.isPaused();
+    if (graph.isWaiting(session.number)
+        || (mayRelease && streamHolders(graph).anyMatch(holder -> holder == session.number))) {
       discardGraph();
     }
   }
