@@ -22,7 +22,7 @@ public final class RaftLeader {
   private final long firstIndex;
 
   /** The last index sent to each node. A rejection moves it back. */
-  private final long[] sentIndexes = new long[RaftReplica.NODE_COUNT + 1];
+  private final long[] sentIndexes = new long[RaftReplica.GROUP_SIZE + 1];
 
   private final Queue<Confirmation> confirmations = new ArrayDeque<>();
   private long round;

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One node's replica of one group: its elections, and its duties as a follower. */
 public final class RaftReplica {
-  public static final int NODE_COUNT = 3;
+  public static final int GROUP_SIZE = 3;
 
   /** The election timeout, by distance from the preferred node. */
   private static final int[] ELECTION_TICKS = {6, 8, 12};
@@ -41,8 +41,8 @@ public final class RaftReplica {
     this.preferredNode = preferredNode;
     this.host = host;
     this.bugs = bugs;
-    peerNodes = new int[] {node % NODE_COUNT + 1, (node + 1) % NODE_COUNT + 1};
-    electionTicks = ELECTION_TICKS[Math.floorMod(node - preferredNode, NODE_COUNT)];
+    peerNodes = new int[] {node % GROUP_SIZE + 1, (node + 1) % GROUP_SIZE + 1};
+    electionTicks = ELECTION_TICKS[Math.floorMod(node - preferredNode, GROUP_SIZE)];
     idleTicks = node == preferredNode ? electionTicks : 0;
     log = new RaftLog(file);
   }

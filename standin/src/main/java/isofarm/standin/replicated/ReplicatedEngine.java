@@ -25,7 +25,7 @@ public final class ReplicatedEngine implements Engine {
   /** The interval of {@link #advanceTick}. Every timeout is a number of ticks. */
   public static final int TICK_MILLIS = 25;
 
-  static final int SHARD_COUNT = RaftReplica.NODE_COUNT;
+  static final int SHARD_COUNT = RaftReplica.GROUP_SIZE;
 
   private static final int RAFT_MESSAGE = 0;
   private static final int CALL_MESSAGE = 1;

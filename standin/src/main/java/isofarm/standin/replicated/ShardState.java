@@ -27,7 +27,7 @@ final class ShardState {
   private final Map<Long, Boolean> outcomes = new HashMap<>();
 
   /** For each gateway, the greatest identifier whose state a reset has discarded. */
-  private final long[] discardedIds = new long[RaftReplica.NODE_COUNT];
+  private final long[] discardedIds = new long[RaftReplica.GROUP_SIZE];
 
   private long version;
   private long resetVersion;

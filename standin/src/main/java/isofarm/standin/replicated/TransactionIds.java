@@ -1,6 +1,6 @@
 package isofarm.standin.replicated;
 
-import static isofarm.standin.raft.RaftReplica.NODE_COUNT;
+import static isofarm.standin.raft.RaftReplica.GROUP_SIZE;
 
 import isofarm.standin.engine.Bug;
 import isofarm.standin.storage.RecordFile;
@@ -19,19 +19,19 @@ final class TransactionIds {
     this.file = file;
     nextId = node;
     for (RecordReader record : file.readRecords()) {
-      nextId = record.readLong() + (bugs.contains(Bug.LAST_ID_REUSED) ? 0 : NODE_COUNT);
+      nextId = record.readLong() + (bugs.contains(Bug.LAST_ID_REUSED) ? 0 : GROUP_SIZE);
     }
     file.truncateTornTail();
   }
 
-  /** Returns a number below {@code NODE_COUNT} that is distinct for each gateway. */
+  /** Returns a number below {@code GROUP_SIZE} that is distinct for each gateway. */
   static int getGatewayIndex(long transactionId) {
-    return (int) (transactionId % NODE_COUNT);
+    return (int) (transactionId % GROUP_SIZE);
   }
 
   long allocateId() {
     long id = nextId;
-    nextId += NODE_COUNT;
+    nextId += GROUP_SIZE;
     file.bufferRecord(new RecordWriter().writeLong(id));
     if (file.getByteCount() < MAX_FILE_BYTES) {
       file.flushBuffer();
