@@ -41,9 +41,15 @@ record MongoTransaction(ClientSession session, MongoCollection<Document> collect
         .forEach(row -> rows.accept(getBytes(row, "_id"), getBytes(row, "value")));
   }
 
+  /**
+   * The counter changes the row even if its value is equal; otherwise MongoDB skips the write and
+   * its conflict check.
+   */
   @Override
   public void putValue(byte[] key, byte[] value) {
-    collection.updateOne(session, matchKey(key), Updates.set("value", decodeBytes(value)), UPSERT);
+    Bson update =
+        Updates.combine(Updates.set("value", decodeBytes(value)), Updates.inc("put_count", 1));
+    collection.updateOne(session, matchKey(key), update, UPSERT);
   }
 
   @Override
