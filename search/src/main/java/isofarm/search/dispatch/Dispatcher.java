@@ -163,7 +163,7 @@ public final class Dispatcher implements StatementSource {
       owner.stage.strategy().updatePriorities(task, request, owner.tasks);
     }
     if (owner == current && !isEnding()) {
-      consultInjector(owner, isCompleted ? request.verb() : Verb.RESUME);
+      consultInjector(owner, task.program, isCompleted ? request.verb() : Verb.RESUME);
     }
   }
 
@@ -406,7 +406,7 @@ public final class Dispatcher implements StatementSource {
     }
   }
 
-  private void consultInjector(RunningStage owner, Verb verb) {
+  private void consultInjector(RunningStage owner, Program answered, Verb verb) {
     Injector injector = owner.stage.injector();
     Program program =
         backgroundCount < BACKGROUND_LIMIT
@@ -415,7 +415,7 @@ public final class Dispatcher implements StatementSource {
     if (program != null) {
       addTask(program, null);
     }
-    int parkSteps = owner.canPark() ? injector.drawParkSteps(verb) : 0;
+    int parkSteps = owner.canPark() ? injector.drawParkSteps(answered, verb) : 0;
     int spanLimit = isProbingLimit ? 0 : lifetimeLimit.getLimit();
     if (parkSteps > 0 && (spanLimit == 0 || 2 * parkSteps < spanLimit)) {
       owner.wakeStep = stepCount + parkSteps;

@@ -48,10 +48,10 @@ public interface Injector {
   }
 
   /**
-   * Returns the number of steps to park the stage after a reply to {@code verb}, while later stages
+   * Returns the number of steps to park the stage after a reply to {@code verb} of {@code program}, while later stages
    * run; 0 to continue. It is called only while a transaction of the stage is open.
    */
-  default int drawParkSteps(Verb verb) {
+  default int drawParkSteps(Program program, Verb verb) {
     return 0;
   }
 }

@@ -231,7 +231,7 @@ final class BuildUp {
     Injector parker =
         new Injector() {
           @Override
-          public int drawParkSteps(Verb verb) {
+          public int drawParkSteps(Program program, Verb verb) {
             return verb.isOperation() ? parkSteps : 0;
           }
         };

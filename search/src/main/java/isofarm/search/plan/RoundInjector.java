@@ -27,24 +27,21 @@ final class RoundInjector implements Injector {
   private boolean isLongLivedPending;
   private int pendingParkSteps;
 
-  /** The number of replies after which the round parks; 0 to park it after its first commit. */
-  private final int parkPosition;
-
-  private int replyCount;
+  private final ParkPosition parkPosition;
   private boolean isWaiterDisconnectPending;
 
   /** Each injection makes the next less likely, because it would find little left to do. */
   private int maintenanceCount;
 
   RoundInjector(RoundContext round, SeededRandom random) {
-    this(round, random, 0, 0, false);
+    this(round, random, 0, (program, verb) -> false, false);
   }
 
   RoundInjector(
       RoundContext round,
       SeededRandom random,
       int parkSteps,
-      int parkPosition,
+      ParkPosition parkPosition,
       boolean mayDisconnectWaiter) {
     Settings settings = round.getSettings();
     this.parkPosition = parkPosition;
@@ -132,9 +129,9 @@ final class RoundInjector implements Injector {
   }
 
   @Override
-  public int drawParkSteps(Verb verb) {
+  public int drawParkSteps(Program program, Verb verb) {
     int parkSteps = pendingParkSteps;
-    if (parkSteps == 0 || (parkPosition == 0 ? verb != Verb.COMMIT : ++replyCount < parkPosition)) {
+    if (parkSteps == 0 || !parkPosition.isReached(program, verb)) {
       return 0;
     }
     pendingParkSteps = 0;

@@ -51,10 +51,6 @@ public final class RoundPlan implements Plan {
 
   private static final int CLEARING_ROUND_PERCENT = 60;
 
-  /**
-   * The other parked rounds stop after any step. A commit leaves the most for a target to remember.
-   */
-  private static final int PARK_AFTER_COMMIT_PERCENT = 55;
 
   /** A target blocks often if one step in this many waits for a lock. */
   private static final int STEPS_PER_FREQUENT_WAIT = 50;
@@ -356,10 +352,7 @@ public final class RoundPlan implements Plan {
       allPrograms.add(AuxiliaryPrograms.createIdle(round));
     }
     allPrograms.addAll(programs);
-    int parkPosition =
-        random.drawChance(PARK_AFTER_COMMIT_PERCENT)
-            ? 0
-            : random.drawInteger(1, countStatements(allPrograms) * 3 / 4);
+    ParkPosition parkPosition = ParkPosition.drawPosition( countStatements(allPrograms), random);
     pendingStages.add(
         new Stage(
             allPrograms.iterator(),

@@ -27,7 +27,7 @@ public record Program(List<Statement> statements, boolean yielding) {
         .collect(Collectors.toCollection(ArrayList::new));
   }
 
-  boolean hasVerb(Predicate<Verb> filter) {
+  public boolean hasVerb(Predicate<Verb> filter) {
     for (Statement statement : statements) {
       if (filter.test(statement.request().verb())) {
         return true;

@@ -28,7 +28,8 @@ public final class StarTransactions {
   private static final int REVERSED_READS_PERCENT = 25;
   private static final int REPEATED_READ_PERCENT = 15;
   private static final int READ_AFTER_WRITE_PERCENT = 70;
-  private static final int EARLY_BEGIN_PERCENT = 20;
+  private static final int READ_AFTER_PIVOT_PERCENT = 35;
+private static final int EARLY_BEGIN_PERCENT = 20;
   private static final int FILLER_PERCENT = 30;
 
   /** Exceeds the ranks of the leaves, so that a bystander can outlast them. */
@@ -77,7 +78,7 @@ public final class StarTransactions {
       switch (leaf) {
         case LOST_UPDATE -> addLostUpdate();
         case READ_SKEW -> addReadSkew();
-        case FRACTURED_READ -> addLaterReader(witnessKey);
+        case FRACTURED_READ -> addLaterReader(witnessKey, 0);
         case WRITE_SKEW -> addPivot(skewKey);
         case READ_ONLY_ANOMALY -> addReadOnlyAnomaly(round.keys.get(shape.countKeys() - 1));
       }
@@ -188,17 +189,18 @@ public final class StarTransactions {
 
   private void addReadOnlyAnomaly(Key key) {
     addPivot(key);
-    addLaterReader(key);
+// After the pivot's commit, only the reader is left to be stopped.
+double pivotEnd = programs.get(programs.size() - 1).getEndRank();
+addLaterReader(key, random.drawChance(READ_AFTER_PIVOT_PERCENT) ? Math.nextUp(pivotEnd) : 0);
   }
 
   /** Adds a leaf that begins after the center ends, either before or after the bystanders. */
-  private void addLaterReader(Key otherKey) {
-    List<Key> keys = new ArrayList<>(List.of(testedKey, otherKey));
-    random.shuffleElements(keys);
+  private void addLaterReader(Key otherKey, double minimumOtherRank) {
+    List<Key> keys = minimumOtherRank > 0 || random.drawChance(50) ? List.of(testedKey, otherKey) : List.of(otherKey, testedKey);
     double firstRank = endRank + (random.drawChance(50) ? 0.25 : 0.75);
     addLeaf(
         new Access(keys.get(0), false, firstRank),
-        new Access(keys.get(1), false, random.drawChance(50) ? firstRank : drawRankAfterEnd()));
+        new Access(keys.get(1), false, Math.max(minimumOtherRank, random.drawChance(50) ? firstRank : drawRankAfterEnd())));
   }
 
   private void addLeaf(Access first, Access second) {
