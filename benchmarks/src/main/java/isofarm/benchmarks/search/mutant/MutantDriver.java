@@ -60,7 +60,9 @@ public final class MutantDriver implements Driver {
   public void sendRequest(int session, Request request) {
     recordIdleTime();
     Transaction latest = latestTransactions.get(session);
-    if (request.verb() == Verb.BEGIN) {
+    if (request.verb() == Verb.BEGIN && latest != null && latest.outcome == Outcome.OPEN) {
+replies.put(session, new Reply.Failure("ERR BEGIN inside a transaction"));
+} else if (request.verb() == Verb.BEGIN) {
       Transaction transaction =
           new Transaction(
               session, TransactionMode.fromRequest(request), store.getTimestamp(), latest);
