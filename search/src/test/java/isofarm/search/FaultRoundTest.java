@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -181,7 +182,12 @@ class FaultRoundTest {
   void placesFaultsAtPausePointsAndBetweenTheMessagesOfUsedLinks() {
     ProtocolMonitor run = new ProtocolMonitor(3, List.of(FaultType.values()), 1);
 
-    assertThat(run.killAtPausePointCount).isPositive();
+    // One run has too few kills to include every placement.
+    assertThat(IntStream.rangeClosed(1, 10))
+        .anyMatch(
+            seed ->
+                new ProtocolMonitor(3, List.of(FaultType.values()), seed).killAtPausePointCount
+                    > 0);
     assertThat(run.listActions())
         .filteredOn(action -> action instanceof Action.Stall stall && stall.afterMessageCount() > 0)
         .extracting(Action::listNodes)

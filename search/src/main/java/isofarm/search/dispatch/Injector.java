@@ -48,8 +48,9 @@ public interface Injector {
   }
 
   /**
-   * Returns the number of steps to park the stage after a reply to {@code verb} of {@code program}, while later stages
-   * run; 0 to continue. It is called only while a transaction of the stage is open.
+   * Returns the number of steps to park the stage after a reply to {@code verb} of {@code program},
+   * while later stages run; 0 to continue. It is called only while a transaction of the stage is
+   * open.
    */
   default int drawParkSteps(Program program, Verb verb) {
     return 0;

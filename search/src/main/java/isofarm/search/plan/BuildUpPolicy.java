@@ -26,9 +26,9 @@ final class BuildUpPolicy {
   private static final int RUN_OPERATIONS_PER_UNIT = 4;
 
   /** The other sizes are log-uniform. A large build-up crosses the lower thresholds too. */
-private static final int LARGEST_SIZE_PERCENT = 30;
+  private static final int LARGEST_SIZE_PERCENT = 30;
 
-private final Workload workload;
+  private final Workload workload;
   private final PlanLimits limits;
   private long spentStatementCount = FIRST_STEP / STEPS_PER_BULK_STATEMENT;
   private boolean hasSlept;
@@ -59,7 +59,7 @@ private final Workload workload;
 
   private int drawSize(BuildUp.Kind kind, Progress progress) {
     // It at most quadruples the run so far, and ends before the run does.
-int costLimit = Math.min(3 * progress.stepIndex(), progress.remainingOperationCount());
+    int costLimit = Math.min(3 * progress.stepIndex(), progress.remainingOperationCount());
     int maximumSize =
         Math.min(
             Math.min(MAXIMUM_SIZE, limits.operationCount() / RUN_OPERATIONS_PER_UNIT),
@@ -73,8 +73,10 @@ int costLimit = Math.min(3 * progress.stepIndex(), progress.remainingOperationCo
         || spentStatementCount * STEPS_PER_BULK_STATEMENT > progress.stepIndex()) {
       return 0;
     }
-    if (workload.getRandom().drawChance(LARGEST_SIZE_PERCENT)) { minimumSize = Math.max(minimumSize, maximumSize * 2 / 3); }
-int size = workload.getRandom().drawLogUniform(minimumSize, maximumSize);
+    if (workload.getRandom().drawChance(LARGEST_SIZE_PERCENT)) {
+      minimumSize = Math.max(minimumSize, maximumSize * 2 / 3);
+    }
+    int size = workload.getRandom().drawLogUniform(minimumSize, maximumSize);
     spentStatementCount += (long) size * kind.unitCost;
     return size;
   }

@@ -1,7 +1,8 @@
 package isofarm.search.plan;
-import isofarm.search.workload.Program;
-import isofarm.search.swarm.SeededRandom;
+
 import isofarm.history.step.Verb;
+import isofarm.search.swarm.SeededRandom;
+import isofarm.search.workload.Program;
 
 /** The step of a round after which other rounds or a build-up run. */
 @FunctionalInterface
@@ -10,13 +11,14 @@ interface ParkPosition {
   boolean isReached(Program program, Verb verb);
 
   /**
-   * Draws the first commit, the commit of a later writer, or any of the first steps. A commit leaves
-   * the most for a target to remember.
+   * Draws the first commit, the commit of a later writer, or any of the first steps. A commit
+   * leaves the most for a target to remember.
    */
   static ParkPosition drawPosition(int stepCount, SeededRandom random) {
     return switch (random.drawWeightedIndex(new int[] {50, 25, 25})) {
       case 0 -> (program, verb) -> verb == Verb.COMMIT;
-      case 1 -> afterMatches(2, (program, verb) -> verb == Verb.COMMIT && program.hasVerb(Verb::isWrite));
+      case 1 ->
+          afterMatches(2, (program, verb) -> verb == Verb.COMMIT && program.hasVerb(Verb::isWrite));
       default -> afterMatches(random.drawInteger(1, stepCount * 3 / 4), (program, verb) -> true);
     };
   }

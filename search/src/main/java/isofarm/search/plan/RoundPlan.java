@@ -51,7 +51,6 @@ public final class RoundPlan implements Plan {
 
   private static final int CLEARING_ROUND_PERCENT = 60;
 
-
   /** A target blocks often if one step in this many waits for a lock. */
   private static final int STEPS_PER_FREQUENT_WAIT = 50;
 
@@ -352,7 +351,7 @@ public final class RoundPlan implements Plan {
       allPrograms.add(AuxiliaryPrograms.createIdle(round));
     }
     allPrograms.addAll(programs);
-    ParkPosition parkPosition = ParkPosition.drawPosition( countStatements(allPrograms), random);
+    ParkPosition parkPosition = ParkPosition.drawPosition(countStatements(allPrograms), random);
     pendingStages.add(
         new Stage(
             allPrograms.iterator(),

@@ -29,7 +29,7 @@ public final class StarTransactions {
   private static final int REPEATED_READ_PERCENT = 15;
   private static final int READ_AFTER_WRITE_PERCENT = 70;
   private static final int READ_AFTER_PIVOT_PERCENT = 35;
-private static final int EARLY_BEGIN_PERCENT = 20;
+  private static final int EARLY_BEGIN_PERCENT = 20;
   private static final int FILLER_PERCENT = 30;
 
   /** Exceeds the ranks of the leaves, so that a bystander can outlast them. */
@@ -189,18 +189,24 @@ private static final int EARLY_BEGIN_PERCENT = 20;
 
   private void addReadOnlyAnomaly(Key key) {
     addPivot(key);
-// After the pivot's commit, only the reader is left to be stopped.
-double pivotEnd = programs.get(programs.size() - 1).getEndRank();
-addLaterReader(key, random.drawChance(READ_AFTER_PIVOT_PERCENT) ? Math.nextUp(pivotEnd) : 0);
+    // After the pivot's commit, only the reader is left to be stopped.
+    double pivotEnd = programs.get(programs.size() - 1).getEndRank();
+    addLaterReader(key, random.drawChance(READ_AFTER_PIVOT_PERCENT) ? Math.nextUp(pivotEnd) : 0);
   }
 
   /** Adds a leaf that begins after the center ends, either before or after the bystanders. */
   private void addLaterReader(Key otherKey, double minimumOtherRank) {
-    List<Key> keys = minimumOtherRank > 0 || random.drawChance(50) ? List.of(testedKey, otherKey) : List.of(otherKey, testedKey);
+    List<Key> keys =
+        minimumOtherRank > 0 || random.drawChance(50)
+            ? List.of(testedKey, otherKey)
+            : List.of(otherKey, testedKey);
     double firstRank = endRank + (random.drawChance(50) ? 0.25 : 0.75);
     addLeaf(
         new Access(keys.get(0), false, firstRank),
-        new Access(keys.get(1), false, Math.max(minimumOtherRank, random.drawChance(50) ? firstRank : drawRankAfterEnd())));
+        new Access(
+            keys.get(1),
+            false,
+            Math.max(minimumOtherRank, random.drawChance(50) ? firstRank : drawRankAfterEnd())));
   }
 
   private void addLeaf(Access first, Access second) {

@@ -61,8 +61,8 @@ public final class MutantDriver implements Driver {
     recordIdleTime();
     Transaction latest = latestTransactions.get(session);
     if (request.verb() == Verb.BEGIN && latest != null && latest.outcome == Outcome.OPEN) {
-replies.put(session, new Reply.Failure("ERR BEGIN inside a transaction"));
-} else if (request.verb() == Verb.BEGIN) {
+      replies.put(session, new Reply.Failure("ERR BEGIN inside a transaction"));
+    } else if (request.verb() == Verb.BEGIN) {
       Transaction transaction =
           new Transaction(
               session, TransactionMode.fromRequest(request), store.getTimestamp(), latest);
