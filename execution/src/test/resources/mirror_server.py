@@ -71,6 +71,8 @@ class ClientHandler(socketserver.StreamRequestHandler):
             self.writes[key] = value
         elif verb == "GET" and is_restart and "corrupt" in options and key == "x":
             return "-ERR corrupt page"
+        elif verb == "GET" and is_restart and "stale-lock" in options and key == "x":
+            threading.Event().wait()
         elif verb == "GET":
             return encode_bulk((data | self.writes).get(key))
         elif verb == "SCAN":

@@ -87,6 +87,9 @@ final class FaultInjector implements FaultState {
     if (nextState != state) {
       recordDisruption();
       driver.changeNodeState(action.node(), nextState);
+      sessions
+          .listActive()
+          .forEach(session -> session.isKilled = !driver.isConnected(session.number));
     }
   }
 

@@ -27,6 +27,9 @@ final class Session {
   /** Whether the target was disrupted at any time during the current transaction. */
   boolean overlapsFault;
 
+  /** Whether a kill of its node has ended the session, which its next reply will show. */
+  boolean isKilled;
+
   boolean isRaced;
   long releaseNanos;
 
@@ -41,6 +44,6 @@ final class Session {
 
   /** Returns whether the session can hold a lock or a latch. */
   boolean isActive() {
-    return isOutstanding || state.isInTransaction() || state.isPaused();
+    return isOutstanding || (!isKilled && (state.isInTransaction() || state.isPaused()));
   }
 }

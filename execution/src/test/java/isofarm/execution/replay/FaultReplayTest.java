@@ -138,6 +138,16 @@ class FaultReplayTest {
   }
 
   @Test
+  void lockThatOutlivesItsKilledHolderIsHang() throws Exception {
+    TargetSpec spec = TestTargets.createMirrorSpec(1, Duration.ofSeconds(2), "stale-lock");
+    assertThat(
+            replaySteps(spec, parseSteps("1 BEGIN; 1 PUT x 1" + RESTART + "; 2 BEGIN; 2 GET x"))
+                .failures())
+        .containsExactly(
+            new TargetFailure.Hang("the target did not answer GET within 2s (statement_timeout)"));
+  }
+
+  @Test
   void errorAfterRecoveryIsErrorReply() throws Exception {
     assertThat(
             replaySteps(

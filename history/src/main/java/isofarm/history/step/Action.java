@@ -68,7 +68,10 @@ public sealed interface Action
    */
   record Repeat(int count, int cores, int suspendedPercent) implements Action {}
 
-  /** Waits until {@code node} serves transactions, for at most {@code timeoutMillis}. */
+  /**
+   * Waits until {@code node} serves transactions; during a fault, for at most {@code
+   * timeoutMillis}.
+   */
   record AwaitRecovery(int node, int timeoutMillis) implements Action {}
 
   /** A fault of one node's process, or its end. */

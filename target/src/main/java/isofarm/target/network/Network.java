@@ -137,6 +137,16 @@ public final class Network implements AutoCloseable {
     return Arrays.stream(links).flatMap(Arrays::stream).anyMatch(Link::hasStall);
   }
 
+  /**
+   * Throws if the proxies have failed, so that the silence of the links is not blamed on the
+   * target.
+   */
+  public void checkProxies() {
+    if (termination.isCompletedExceptionally()) {
+      runTask(() -> {});
+    }
+  }
+
   private void runTask(Runnable task) {
     CompletableFuture<?> completion = CompletableFuture.runAsync(task, tasks::add);
     selector.wakeup();

@@ -212,6 +212,7 @@ public final class Deployment implements AutoCloseable {
 
   /** Throws {@link TargetFailureException} if a node has exited although it was not killed. */
   public void checkProcesses() throws InterruptedException {
+    checkProxies();
     for (int node = 1; node <= getNodeCount(); node++) {
       TargetProcess process = getProcess(node);
       if (process.getState() != NodeState.KILLED && !process.isRunning()) {
@@ -284,6 +285,13 @@ public final class Deployment implements AutoCloseable {
           .append('\n');
     }
     return text.toString();
+  }
+
+  /** See {@link Network#checkProxies}. */
+  public void checkProxies() {
+    if (proxies != null) {
+      proxies.getNetwork().checkProxies();
+    }
   }
 
   public Path getDataDirectory(int node) {

@@ -1,6 +1,8 @@
 package isofarm.target.process;
 
 import isofarm.base.InconclusiveException;
+import isofarm.base.InvalidInputException;
+import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
 import isofarm.target.bundle.BundleUnpacker;
 import java.io.IOException;
@@ -142,6 +144,10 @@ public final class ProcessLauncher implements AutoCloseable {
         }
         // Losing two different ports in a row is no coincidence: the listener acts for the command.
         if (++foreignListenerCount == 2) {
+          if (spec.faults().contains(FaultType.KILL) || spec.faults().contains(FaultType.PAUSE)) {
+            throw new InvalidInputException(
+                "faults: kill and pause need a server that descends from target.command, but another process listens on {port}");
+          }
           delegatesListening = true;
         }
         deployment.close();

@@ -18,6 +18,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,8 @@ public final class TargetProcess implements AutoCloseable {
 
   private static final int SIGNAL_EXIT_BASE = 128;
   private static final int MESSAGE_LOG_LINES = 15;
+  private static final Pattern LOST_PORT =
+      Pattern.compile("(address|port).{0,40}already in use|addrinuse");
   private static final String RESTART_NOTE = "[restarted by isofarm]";
 
   /** A dying process closes its sockets shortly before its exit code is available. */
@@ -181,7 +184,7 @@ public final class TargetProcess implements AutoCloseable {
     }
     String text = readLog();
     String latest = text.substring(text.lastIndexOf(RESTART_NOTE) + 1).toLowerCase(Locale.ROOT);
-    return latest.contains("already in use") || latest.contains("addrinuse");
+    return LOST_PORT.matcher(latest).find();
   }
 
   /** Returns the loopback address for which {@code {port}} stands. */

@@ -211,6 +211,7 @@ public final class RoutingDriver implements Driver {
   public boolean pollReplies(long timeoutNanos, ReplyConsumer consumer)
       throws InterruptedException {
     receiveReplies(undeliveredReplies.isEmpty() ? timeoutNanos : 0);
+    deployment.checkProxies();
     boolean hasReply = !undeliveredReplies.isEmpty();
     undeliveredReplies.forEach(consumer::acceptReply);
     undeliveredReplies.clear();

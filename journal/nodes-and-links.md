@@ -1,0 +1,75 @@
+# Nodes, link proxies and what a fault explains
+
+The executor knew one process that never went away. Faults need several processes, restarts, links that can hold traffic,
+and a rule for which silence is the target's own fault. Times below are from one core each of a shared 32-core machine
+at a load of 30 to 65, so they show proportions only.
+
+## One driver for each node
+
+| option | result |
+| --- | --- |
+| teach the RESP and SQL drivers about nodes | not built: two copies of the logic, on the hot path of every campaign |
+| `RoutingDriver` holds an unchanged driver for each process, and makes a new one after a restart | chosen. PostgreSQL, MySQL, MariaDB and H2 passed the restart check with no change to their driver |
+
+A single node without faults bypasses the router. The price is polling, at 20 µs to 1 ms, while several nodes have
+unanswered statements. A driver's calls can wait for the server, so connects and closes on a paused node are deferred until it
+resumes; requests on open connections are sent at once.
+
+`start` only spawns. An etcd member is not ready without a quorum, so "kill
+all, start each" would otherwise wait for the first member until the timeout.
+
+Speed without faults: `fuzz` of 311,116 statements on the stand-in, five alternating runs of the commits before and after.
+Before: 41.4, 43.6, 49.2, 49.7, 38.2 s. After: 47.8, 43.1, 47.3, 47.1, 37.7 s. The ratio of the sums is 1.00; the noise
+would hide a change of several percent.
+
+## Waiting behind a fault
+
+No wait probe lists such a statement. A fixed timeout is wrong on both sides: a cold JVM has not yet sent its prepare
+message when a short one expires, and a long one lets the target's election timer fire. So a statement is blocked after
+three times its verb's average latency, and only once no thread of any running node is runnable and the proxies are drained.
+One such check reads about 75 files and takes 2 ms. It first ran every 2 ms, which took a core from the target that it was
+waiting for; the interval now doubles.
+
+## Recovery
+
+PING proves nothing about a quorum, so recovery is a committed probe transaction. On one node the probe only reads:
+a write could advance a counter that recovery had set back, and so hide a bug. In a cluster it must write, and that risk remains.
+
+An error after recovery can still come from a connection that the fault left stale. A grace period would hide every error in a run
+that is dense with faults, and would make a case depend on time. Each node is allowed one error for each peer instead, so
+a persistent error needs three statements in its case.
+
+An instance is not reused after a fault: commits are in doubt, RESET need not be durable, and the leader is not that of a fresh
+start. That is the largest remaining cost. While a case of the replicated stand-in was labeled and checked on two cores, about
+70% of the samples of busy replay threads were in starts; a start takes 0.4 s for it, 3 s for etcd and 8 s for MongoDB. Reuse
+under a key prefix could shorten reduction, but not labels or minimality, which need fresh instances. It was not tried.
+
+## The source of a connection
+
+etcd and MongoDB tell all peers one address, so one proxy serves all sources, and must find the process that owns the
+client socket. isofarm's own CPU time, in ms:
+
+| look-up | etcd start | etcd restart | MongoDB start | MongoDB restart |
+| --- | ---: | ---: | ---: | ---: |
+| /proc/net/tcp for every accepted connection | 1,785 | 2,050 | 1,570 | 2,420 |
+| only if the destination accepts, and without splitting every row | 530 | 250 | 1,175 | 515 |
+| one sock_diag request | 285 | 95 | 585 | 265 |
+
+Peers redial a dead node in a tight loop, and reading the table cost the kernel 25 to 90 ms with 2,700 sockets. The table
+remains for a connection that sock_diag does not find.
+
+A link is every byte from A to B, not the connections that A opened. etcd's receivers open the streams, so the other
+definition would name a stall by the opposite direction.
+
+## Smaller findings
+
+- Listing a process tree took 17 ms, mostly to read the markers of unrelated processes. Skipping the children of non-members, and
+  remembering unmarked processes, gave 8 ms. A kill signals the latest listing first, and lists afterwards.
+- The watchdog took killed children for live processes, because a zombie keeps its limits. That cost 2 s at each exit until
+  init reaped them; the replay tests went from 37 s to 14 s.
+- A killed PostgreSQL leaves a System V segment, of which a machine has 4,096. It is removed with the lock file.
+- Slots assume that an instance is small. Three nodes in every slot can exhaust the memory, and the kernel's kills would
+  be reported as crashes, so clusters are limited by their measured size. Only a unit test has reached that limit.
+- The fix of a lost commit is often that the commit now blocks until the fault ends it. The absence rule counted that
+  as divergence, so such a case could never be fixed. Statements that overlap a fault are now exempt, and the serial run repeats the
+  faults before its final read.

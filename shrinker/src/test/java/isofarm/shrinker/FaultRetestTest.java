@@ -1,0 +1,86 @@
+package isofarm.shrinker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.checker.Checker;
+import isofarm.config.ConsistencyModel;
+import isofarm.execution.replay.Replay;
+import isofarm.execution.replay.Replayer;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Finding;
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import isofarm.shrinker.retest.ReplayReport.Outcome;
+import isofarm.shrinker.retest.ReplaySeries;
+import isofarm.standin.engine.Bug;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The evidence that a build has fixed a commit that a kill loses. */
+class FaultRetestTest {
+  private static final Request BEGIN = new Request(Verb.BEGIN, "snapshot-isolation", "");
+  private static final Reply WRITTEN = new Reply.Value("1");
+  private static final int COMMIT_INDEX = 2;
+  private static final List<Step> LOST_COMMIT =
+      List.of(
+          new Step(1, BEGIN, Reply.OK, 0),
+          new Step(1, new Request(Verb.PUT, "x", "1"), Reply.OK, 0),
+          new Step(1, Request.COMMIT, Reply.OK, 0),
+          new Step(0, new Action.Kill(1), Reply.OK, 0),
+          new Step(0, new Action.Start(1), Reply.OK, 0),
+          new Step(2, BEGIN, Reply.OK, 0),
+          new Step(2, new Request(Verb.GET, "x", ""), Reply.NIL, 0),
+          new Step(2, Request.COMMIT, Reply.OK, 0));
+
+  /** In the stored schedule, this build leaves the commit unanswered until the kill. */
+  private static Outcome judgeBuild(Reply storedRead, Reply serialRead) throws Exception {
+    Finding finding =
+        new Finding(
+            InMemoryBuild.withBugs(Bug.LOST_UPDATE).recordFinding(Scripts.LOST_UPDATE).origin(),
+            new Counterexample(
+                LOST_COMMIT,
+                Checker.checkSteps(LOST_COMMIT, ConsistencyModel.SNAPSHOT_ISOLATION)
+                    .anomalies()
+                    .get(0)));
+    Replayer build =
+        new SynchronousReplayer(
+            (schedule, mode) -> {
+              boolean isStored = schedule.equals(LOST_COMMIT);
+              boolean hasKill =
+                  schedule.stream().anyMatch(step -> step.action() instanceof Action.Kill);
+              Reply read = isStored ? storedRead : hasKill ? serialRead : WRITTEN;
+              List<Step> steps = new ArrayList<>(schedule);
+              steps.replaceAll(
+                  step ->
+                      step.hasVerb(Verb.GET)
+                          ? new Step(step.session(), step.action(), read, 0)
+                          : step);
+              if (isStored) {
+                steps.set(COMMIT_INDEX, new Step(1, Request.COMMIT, Reply.CLOSED, 1));
+              }
+              return new Replay(
+                  steps, IntStream.range(0, steps.size()).toArray(), -1, List.of(), true, "");
+            });
+    return new ReplaySeries(finding, null, build).replayUntilDecided().outcome();
+  }
+
+  @Test
+  void commitThatWaitsUntilTheKillIsAbsence() throws Exception {
+    assertThat(judgeBuild(Reply.NIL, WRITTEN)).isEqualTo(Outcome.ABSENT);
+  }
+
+  @Test
+  void readThatFailsAfterTheRestartIsNoEvidence() throws Exception {
+    assertThat(judgeBuild(Reply.CLOSED, WRITTEN)).isEqualTo(Outcome.DIVERGED);
+  }
+
+  @Test
+  void commitThatTheSerialRunLosesIsNoAbsence() throws Exception {
+    assertThat(judgeBuild(Reply.NIL, Reply.NIL)).isNotEqualTo(Outcome.ABSENT);
+  }
+}
