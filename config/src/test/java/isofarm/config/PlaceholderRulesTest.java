@@ -30,7 +30,9 @@ class PlaceholderRulesTest {
     assertThat(target.faults()).containsExactly(FaultType.KILL, FaultType.PARTITION);
   }
 
-  @ParameterizedTest
+  @Test void rejectsFaultsWithClientCommand() { assertThatThrownBy(() -> readTarget(1, "", "kill]\nclient_command: [./client")).hasMessageContaining("not to client_command"); }
+
+ @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       value = {

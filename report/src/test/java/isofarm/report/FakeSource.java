@@ -1,5 +1,6 @@
 package isofarm.report;
 
+import isofarm.config.FaultType;
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.finding.ScheduleSize;
 import isofarm.api.report.BuildSummary;
@@ -53,7 +54,8 @@ public final class FakeSource implements ReportSource {
   public String build = "build-1";
   public SeedCounts seeds = new SeedCounts(100, 0, 0, 100, 0, 0, 2);
   public long committedCount = 8000;
-  public long targetFailureCount;
+  public Map<String, Long> faultCounts = Map.of("kill", 12L);
+ public long targetFailureCount;
   public long sightingCount;
   public long lostSightingCount;
   public TaskResult.Failed failure;
@@ -174,7 +176,7 @@ public final class FakeSource implements ReportSource {
                 List.of(
                     ConsistencyModel.STRONG_SNAPSHOT_ISOLATION,
                     ConsistencyModel.STRICT_SERIALIZABLE),
-                Map.of("kill", 12L)));
+                faultCounts));
     CampaignTotals totals =
         new CampaignTotals(
             seeds.completed(),
@@ -196,7 +198,7 @@ public final class FakeSource implements ReportSource {
             CAMPAIGN_ID,
             null,
             IsolationLevel.SERIALIZABLE,
-            ConsistencyModel.SERIALIZABLE,
+            ConsistencyModel.SERIALIZABLE, List.of(FaultType.KILL),
             start,
             start,
             null,

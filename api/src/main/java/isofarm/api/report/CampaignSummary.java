@@ -1,5 +1,7 @@
 package isofarm.api.report;
 
+import isofarm.config.FaultType;
+import java.util.List;
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.work.TaskResult;
 import isofarm.config.ConsistencyModel;
@@ -28,7 +30,7 @@ public record CampaignSummary(
     String buildId,
     @Nullable String bundleHash,
     IsolationLevel isolation,
-    ConsistencyModel model,
+    ConsistencyModel model, List<FaultType> faults,
     Instant submittedAt,
     @Nullable Instant startedAt,
     @Nullable Instant endedAt,
@@ -52,8 +54,7 @@ public record CampaignSummary(
         buildId,
         bundleHash,
         isolation,
-        model,
-        submittedAt,
+        model, faults, submittedAt,
         startedAt,
         endedAt,
         duration,

@@ -83,7 +83,7 @@ public final class ReportView {
         campaign.getBuild().id(),
         campaign.header.submission().bundleHash(),
         settings.isolation(),
-        settings.model(),
+        settings.model(), settings.target().faults(),
         campaign.header.submittedAt(),
         campaign.startedAt,
         campaign.endedAt,

@@ -1,5 +1,6 @@
 package isofarm.report.ci;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.api.campaign.CampaignState;
@@ -39,8 +40,9 @@ class ReportVerdictTest {
     assertVerdict(failOn, expectedExitCode, "1 " + status + " group");
   }
 
-  @Test
-  void mutedGroupPassesAndIsNamed() {
+  @Test void campaignThatReachedNoneOfItsFaultsIsInconclusive() { source.faultCounts = Map.of(); assertVerdict(FailOn.ANY, 3, "no run reached a fault"); }
+
+ @Test void mutedGroupPassesAndIsNamed() {
     source.publishCase(writeSkew, GroupStatus.NEW, true);
     source.sightingCount = 5;
     assertVerdict(FailOn.ANY, 0, "muted");
