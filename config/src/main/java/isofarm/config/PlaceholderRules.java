@@ -62,7 +62,10 @@ final class PlaceholderRules {
 
   /** A fault that has no effect would let a campaign pass without testing anything. */
   static void checkFaults(YamlSection root, TargetSpec target) {
- if (!target.faults().isEmpty() && !root.readList("client_command", word -> word).isEmpty()) { throw root.describeKeyError("faults", "applies only to generated workloads, not to client_command"); }
+    if (!target.faults().isEmpty() && !root.readList("client_command", word -> word).isEmpty()) {
+      throw root.describeKeyError(
+          "faults", "applies only to generated workloads, not to client_command");
+    }
     if (target.faults().contains(FaultType.PARTITION)
         && (target.nodes() == 1 || !PROXY.matcher(joinWords(target)).find())) {
       throw root.describeKeyError(

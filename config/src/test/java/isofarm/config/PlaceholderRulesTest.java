@@ -30,9 +30,13 @@ class PlaceholderRulesTest {
     assertThat(target.faults()).containsExactly(FaultType.KILL, FaultType.PARTITION);
   }
 
-  @Test void rejectsFaultsWithClientCommand() { assertThatThrownBy(() -> readTarget(1, "", "kill]\nclient_command: [./client")).hasMessageContaining("not to client_command"); }
+  @Test
+  void rejectsFaultsWithClientCommand() {
+    assertThatThrownBy(() -> readTarget(1, "", "kill]\nclient_command: [./client"))
+        .hasMessageContaining("not to client_command");
+  }
 
- @ParameterizedTest
+  @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       value = {

@@ -100,7 +100,7 @@ final class TimeoutDetector implements QuiescenceDetector {
   /** Sends the barrier's PINGs, and returns true as soon as any statement has replied. */
   private boolean pingUntilReply() throws InterruptedException {
     int pingLimit = barrier.getPingCount();
-    for (int pingCount = 0; pingLimit > 0; pingCount++) {
+    for (int pingCount = 0; pingLimit > 0 && pingCount <= pingLimit; pingCount++) {
       if (sessions.pollReplies(0)) {
         barrier.recordReply(pingCount);
         return true;

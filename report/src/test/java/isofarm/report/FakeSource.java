@@ -1,6 +1,5 @@
 package isofarm.report;
 
-import isofarm.config.FaultType;
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.finding.ScheduleSize;
 import isofarm.api.report.BuildSummary;
@@ -24,6 +23,7 @@ import isofarm.api.status.WorkerSummary;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
 import isofarm.config.ConsistencyModel;
+import isofarm.config.FaultType;
 import isofarm.config.IsolationLevel;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.CaseVerdict;
@@ -55,7 +55,7 @@ public final class FakeSource implements ReportSource {
   public SeedCounts seeds = new SeedCounts(100, 0, 0, 100, 0, 0, 2);
   public long committedCount = 8000;
   public Map<String, Long> faultCounts = Map.of("kill", 12L);
- public long targetFailureCount;
+  public long targetFailureCount;
   public long sightingCount;
   public long lostSightingCount;
   public TaskResult.Failed failure;
@@ -198,7 +198,8 @@ public final class FakeSource implements ReportSource {
             CAMPAIGN_ID,
             null,
             IsolationLevel.SERIALIZABLE,
-            ConsistencyModel.SERIALIZABLE, List.of(FaultType.KILL),
+            ConsistencyModel.SERIALIZABLE,
+            List.of(FaultType.KILL),
             start,
             start,
             null,

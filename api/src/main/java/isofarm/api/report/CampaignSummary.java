@@ -1,13 +1,13 @@
 package isofarm.api.report;
 
-import isofarm.config.FaultType;
-import java.util.List;
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.work.TaskResult;
 import isofarm.config.ConsistencyModel;
+import isofarm.config.FaultType;
 import isofarm.config.IsolationLevel;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +30,8 @@ public record CampaignSummary(
     String buildId,
     @Nullable String bundleHash,
     IsolationLevel isolation,
-    ConsistencyModel model, List<FaultType> faults,
+    ConsistencyModel model,
+    List<FaultType> faults,
     Instant submittedAt,
     @Nullable Instant startedAt,
     @Nullable Instant endedAt,
@@ -54,7 +55,9 @@ public record CampaignSummary(
         buildId,
         bundleHash,
         isolation,
-        model, faults, submittedAt,
+        model,
+        faults,
+        submittedAt,
         startedAt,
         endedAt,
         duration,

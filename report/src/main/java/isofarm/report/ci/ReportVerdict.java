@@ -127,8 +127,10 @@ public record ReportVerdict(Outcome outcome, String reason) {
           formatCount(seeds.failed(), "seed")
               + " failed in every attempt; `status --seeds` has the causes");
     }
-    if (!summary.faults().isEmpty() && totals.statistics().evidence().faultCounts().isEmpty()) { return Optional.of("faults is " + summary.faults() + ", but no run reached a fault"); }
- return EvidenceRules.findCampaignDeficit(totals.statistics());
+    if (!summary.faults().isEmpty() && totals.statistics().evidence().faultCounts().isEmpty()) {
+      return Optional.of("faults is " + summary.faults() + ", but no run reached a fault");
+    }
+    return EvidenceRules.findCampaignDeficit(totals.statistics());
   }
 
   private static Optional<String> findUndecidedFailure(CampaignReport report) {

@@ -1,6 +1,5 @@
 package isofarm.report.ci;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.api.campaign.CampaignState;
@@ -15,6 +14,7 @@ import isofarm.history.finding.ReplayCounts;
 import isofarm.report.Cases;
 import isofarm.report.FakeSource;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,9 +40,14 @@ class ReportVerdictTest {
     assertVerdict(failOn, expectedExitCode, "1 " + status + " group");
   }
 
-  @Test void campaignThatReachedNoneOfItsFaultsIsInconclusive() { source.faultCounts = Map.of(); assertVerdict(FailOn.ANY, 3, "no run reached a fault"); }
+  @Test
+  void campaignThatReachedNoneOfItsFaultsIsInconclusive() {
+    source.faultCounts = Map.of();
+    assertVerdict(FailOn.ANY, 3, "no run reached a fault");
+  }
 
- @Test void mutedGroupPassesAndIsNamed() {
+  @Test
+  void mutedGroupPassesAndIsNamed() {
     source.publishCase(writeSkew, GroupStatus.NEW, true);
     source.sightingCount = 5;
     assertVerdict(FailOn.ANY, 0, "muted");
