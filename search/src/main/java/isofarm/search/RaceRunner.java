@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import isofarm.history.proof.Anomaly;
 
 /**
  * Executes a race run: a series of rounds, each of which repeats one {@link RaceBlock}. Repetitions
@@ -150,9 +151,7 @@ final class RaceRunner {
       Replay replay = runRepetition(block.steps());
       if (checkedTraces.add(Traces.hashTrace(replay.steps())) || !replay.failures().isEmpty()) {
         results.add(Traces.hashReplies(replay));
-        List<Failure> failures = listFailures(replay);
-        if (!failures.isEmpty()) {
-          reportRacingFailures(block, replay, failures);
+        if (!listFailures(replay).isEmpty()) { if (!failsWithoutRace(block, replay)) { reportRace(block, replay); }
           return;
         }
       }
@@ -172,29 +171,33 @@ final class RaceRunner {
     return failures;
   }
 
-  /** Runs controls first, so that a bug that needs no race does not flood the sample of races. */
-  private void reportRacingFailures(RaceBlock block, Replay replay, List<Failure> failures)
-      throws InterruptedException {
-    List<List<Step>> orders = block.listSerialOrders();
-    for (int index = 0;
-        index < CONTROL_COUNT && !blocks.getExecutor().hasTerminalFailure();
-        index++) {
-      Replay control = runRepetition(orders.get(index % orders.size()));
-      if (!replay.failures().isEmpty()
-          && Traces.hashReplies(control) == Traces.hashReplies(replay)) {
-        // Only the first occurrence of an error reply is a failure of its repetition.
-        reportFailures(blocks.getExecutor().getSteps(), replay.failures(), "");
-        reportSerialFailures(control);
-        return;
-      } else if (reportSerialFailures(control) && control.failures().isEmpty()) {
-        return;
-      }
-    }
-    reportFailures(
-        block.withSteps(replay.steps()).toSchedule(),
-        failures,
-        "race:" + block.listRacingSteps().get(0).request().verb() + ":");
-  }
+/**
+ * Returns whether {@code block} also fails without its race, and reports that. Otherwise a bug that
+ * needs no race would flood the sample of races.
+ */
+private boolean failsWithoutRace(RaceBlock block, Replay failed) throws InterruptedException {
+List<Step> history = blocks.getExecutor().getSteps();
+List<List<Step>> orders = block.listSerialOrders();
+for (int index = 0; index < CONTROL_COUNT && failed.isComplete(); index++) {
+Replay control = runRepetition(orders.get(index % orders.size()));
+// Only the first occurrence of an error reply is a failure of its repetition.
+boolean repeatsError = !failed.failures().isEmpty() && Traces.hasErrorReply(control.steps());
+if (index == 0 && repeatsError) {
+// This order passed before the race, which must have left the target unusable.
+isEnded = true;
+return false;
+} else if (reportSerialFailures(control) || repeatsError) {
+reportFailures(history, failed.failures(), "");
+return true;
+}}
+return false;
+}
+
+private void reportRace(RaceBlock block, Replay failed) {
+// Later error replies are usually consequences of the first.
+List<Failure> failures = listFailures(failed).stream().filter(failure -> failure instanceof Anomaly || failure.equals(failed.failure())).toList();
+reportFailures(block.withSteps(failed.steps()).toSchedule(), failures, "race:" + block.listRacingSteps().get(0).request().verb() + ":");
+}
 
   /**
    * Returns whether {@code latest}, a repetition without a race, failed. The first failure of each
@@ -218,6 +221,7 @@ final class RaceRunner {
 
   private void reportFailures(
       List<Step> steps, List<? extends Failure> failures, String keyPrefix) {
+if (failures.isEmpty()) { return; }
     Fingerprinter fingerprinter =
         new Fingerprinter(steps, Transactions.splitSteps(steps), new RoundLog());
     List<Sighting> sightings = new ArrayList<>();

@@ -35,7 +35,7 @@ public final class BlockRunner implements AutoCloseable {
     timer = executor.enableRaceTimer();
   }
 
-  /** Runs all repetitions of {@code block}, or those up to a crash or hang. */
+  /** Runs all repetitions of {@code block}, or those up to a crash, a hang or its error reply. */
   static Replay replayBlock(Instance instance, RaceBlock block, ReplayObserver observer)
       throws InterruptedException {
     Map<Long, Repetitions.Trace> traces = new LinkedHashMap<>();
@@ -43,7 +43,8 @@ public final class BlockRunner implements AutoCloseable {
     try (SharedCore unused = block.coreCount() == 1 ? new SharedCore(instance) : null;
         BlockRunner runner = new BlockRunner(instance, source, source)) {
       Executor executor = runner.executor;
-      int index = 0;
+      boolean endsAtError = Traces.hasErrorReply(block.steps());
+int index = 0;
       do {
         Replay replay =
             runner.runRepetition(block.steps(), index == 0 ? observer : ReplayObserver.NONE);
@@ -51,7 +52,7 @@ public final class BlockRunner implements AutoCloseable {
             Traces.hashTrace(replay.steps()) + replay.failures().hashCode(),
             new Repetitions.Trace(replay, 1),
             (first, second) -> new Repetitions.Trace(first.replay(), first.count() + 1));
-      } while (++index < block.count() && !executor.hasTerminalFailure());
+      } while (++index < block.count() && !executor.hasTerminalFailure() && !(endsAtError && executor.getFailure() != null));
       List<Repetitions.Trace> rarestFirst =
           traces.values().stream()
               .sorted(Comparator.comparingInt(Repetitions.Trace::count))

@@ -48,7 +48,12 @@ public final class Traces {
     return hash;
   }
 
-  private static int hashReply(Reply reply) {
+  /** Returns whether a step got an error that is no outcome of its transaction. */
+public static boolean hasErrorReply(List<Step> steps) {
+return steps.stream().map(Step::reply).anyMatch(reply -> reply instanceof Reply.Failure && !Reply.isAborted(reply) && !Reply.isUnknown(reply) && !reply.equals(Reply.CLOSED));
+}
+
+private static int hashReply(Reply reply) {
     return (reply instanceof Reply.Failure failure ? getErrorCode(failure) : reply).hashCode();
   }
 

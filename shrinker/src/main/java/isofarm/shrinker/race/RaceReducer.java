@@ -122,16 +122,16 @@ public final class RaceReducer {
     return RepeatCountSearch.getBlock(current).listRacingSteps().size() - 1;
   }
 
-  /** A bug that depends on chance or on a timer also fails in repetitions without a race. */
+  /** A bug that depends on chance, a timer or earlier commits also fails in repetitions without a race. */
   private Optional<Recording> findSerialFailure() throws InterruptedException {
     RaceBlock block = RepeatCountSearch.getBlock(current);
     if (block.listRacingSteps().isEmpty()) {
       return Optional.of(removeRepetitions(current));
     }
     return findHit(
-            block.listSerialOrders().stream().map(order -> block.withSteps(order).toSchedule()),
+            block.listSerialOrders().stream().map(order -> block.withSteps(order).expandSteps()),
             SERIAL_TEST)
-        .map(RaceReducer::removeRepetitions);
+        ;
   }
 
   private static Recording removeRepetitions(Recording block) {
