@@ -9,6 +9,7 @@ import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.ReplayObserver;
 import isofarm.execution.replay.Traces;
 import isofarm.history.finding.Fingerprint;
+import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
 import isofarm.history.run.RunFeedback;
 import isofarm.history.run.RunParameters;
@@ -31,7 +32,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import isofarm.history.proof.Anomaly;
 
 /**
  * Executes a race run: a series of rounds, each of which repeats one {@link RaceBlock}. Repetitions
@@ -151,7 +151,10 @@ final class RaceRunner {
       Replay replay = runRepetition(block.steps());
       if (checkedTraces.add(Traces.hashTrace(replay.steps())) || !replay.failures().isEmpty()) {
         results.add(Traces.hashReplies(replay));
-        if (!listFailures(replay).isEmpty()) { if (!failsWithoutRace(block, replay)) { reportRace(block, replay); }
+        if (!listFailures(replay).isEmpty()) {
+          if (!failsWithoutRace(block, replay)) {
+            reportRace(block, replay);
+          }
           return;
         }
       }
@@ -171,33 +174,40 @@ final class RaceRunner {
     return failures;
   }
 
-/**
- * Returns whether {@code block} also fails without its race, and reports that. Otherwise a bug that
- * needs no race would flood the sample of races.
- */
-private boolean failsWithoutRace(RaceBlock block, Replay failed) throws InterruptedException {
-List<Step> history = blocks.getExecutor().getSteps();
-List<List<Step>> orders = block.listSerialOrders();
-for (int index = 0; index < CONTROL_COUNT && failed.isComplete(); index++) {
-Replay control = runRepetition(orders.get(index % orders.size()));
-// Only the first occurrence of an error reply is a failure of its repetition.
-boolean repeatsError = !failed.failures().isEmpty() && Traces.hasErrorReply(control.steps());
-if (index == 0 && repeatsError) {
-// This order passed before the race, which must have left the target unusable.
-isEnded = true;
-return false;
-} else if (reportSerialFailures(control) || repeatsError) {
-reportFailures(history, failed.failures(), "");
-return true;
-}}
-return false;
-}
+  /**
+   * Returns whether {@code block} also fails without its race, and reports that. Otherwise a bug
+   * that needs no race would flood the sample of races.
+   */
+  private boolean failsWithoutRace(RaceBlock block, Replay failed) throws InterruptedException {
+    List<Step> history = blocks.getExecutor().getSteps();
+    List<List<Step>> orders = block.listSerialOrders();
+    for (int index = 0; index < CONTROL_COUNT && failed.isComplete(); index++) {
+      Replay control = runRepetition(orders.get(index % orders.size()));
+      // Only the first occurrence of an error reply is a failure of its repetition.
+      boolean repeatsError = !failed.failures().isEmpty() && Traces.hasErrorReply(control.steps());
+      if (index == 0 && repeatsError) {
+        // This order passed before the race, which must have left the target unusable.
+        isEnded = true;
+        return false;
+      } else if (reportSerialFailures(control) || repeatsError) {
+        reportFailures(history, failed.failures(), "");
+        return true;
+      }
+    }
+    return false;
+  }
 
-private void reportRace(RaceBlock block, Replay failed) {
-// Later error replies are usually consequences of the first.
-List<Failure> failures = listFailures(failed).stream().filter(failure -> failure instanceof Anomaly || failure.equals(failed.failure())).toList();
-reportFailures(block.withSteps(failed.steps()).toSchedule(), failures, "race:" + block.listRacingSteps().get(0).request().verb() + ":");
-}
+  private void reportRace(RaceBlock block, Replay failed) {
+    // Later error replies are usually consequences of the first.
+    List<Failure> failures =
+        listFailures(failed).stream()
+            .filter(failure -> failure instanceof Anomaly || failure.equals(failed.failure()))
+            .toList();
+    reportFailures(
+        block.withSteps(failed.steps()).toSchedule(),
+        failures,
+        "race:" + block.listRacingSteps().get(0).request().verb() + ":");
+  }
 
   /**
    * Returns whether {@code latest}, a repetition without a race, failed. The first failure of each
@@ -221,7 +231,9 @@ reportFailures(block.withSteps(failed.steps()).toSchedule(), failures, "race:" +
 
   private void reportFailures(
       List<Step> steps, List<? extends Failure> failures, String keyPrefix) {
-if (failures.isEmpty()) { return; }
+    if (failures.isEmpty()) {
+      return;
+    }
     Fingerprinter fingerprinter =
         new Fingerprinter(steps, Transactions.splitSteps(steps), new RoundLog());
     List<Sighting> sightings = new ArrayList<>();

@@ -51,7 +51,7 @@ final class Catalog {
               fields[0],
               fields[1],
               parseEngine(line),
-              parseEngine(line),
+              fields[1].contains("-race-") ? "race" : parseEngine(line),
               !line.endsWith("\talone")));
     }
     for (String name :

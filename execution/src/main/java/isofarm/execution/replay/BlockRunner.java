@@ -44,7 +44,7 @@ public final class BlockRunner implements AutoCloseable {
         BlockRunner runner = new BlockRunner(instance, source, source)) {
       Executor executor = runner.executor;
       boolean endsAtError = Traces.hasErrorReply(block.steps());
-int index = 0;
+      int index = 0;
       do {
         Replay replay =
             runner.runRepetition(block.steps(), index == 0 ? observer : ReplayObserver.NONE);
@@ -52,7 +52,9 @@ int index = 0;
             Traces.hashTrace(replay.steps()) + replay.failures().hashCode(),
             new Repetitions.Trace(replay, 1),
             (first, second) -> new Repetitions.Trace(first.replay(), first.count() + 1));
-      } while (++index < block.count() && !executor.hasTerminalFailure() && !(endsAtError && executor.getFailure() != null));
+      } while (++index < block.count()
+          && !executor.hasTerminalFailure()
+          && !(endsAtError && executor.getFailure() != null));
       List<Repetitions.Trace> rarestFirst =
           traces.values().stream()
               .sorted(Comparator.comparingInt(Repetitions.Trace::count))

@@ -49,11 +49,18 @@ public final class Traces {
   }
 
   /** Returns whether a step got an error that is no outcome of its transaction. */
-public static boolean hasErrorReply(List<Step> steps) {
-return steps.stream().map(Step::reply).anyMatch(reply -> reply instanceof Reply.Failure && !Reply.isAborted(reply) && !Reply.isUnknown(reply) && !reply.equals(Reply.CLOSED));
-}
+  public static boolean hasErrorReply(List<Step> steps) {
+    return steps.stream()
+        .map(Step::reply)
+        .anyMatch(
+            reply ->
+                reply instanceof Reply.Failure
+                    && !Reply.isAborted(reply)
+                    && !Reply.isUnknown(reply)
+                    && !reply.equals(Reply.CLOSED));
+  }
 
-private static int hashReply(Reply reply) {
+  private static int hashReply(Reply reply) {
     return (reply instanceof Reply.Failure failure ? getErrorCode(failure) : reply).hashCode();
   }
 

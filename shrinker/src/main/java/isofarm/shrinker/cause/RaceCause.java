@@ -2,6 +2,7 @@ package isofarm.shrinker.cause;
 
 import isofarm.base.EnumNames;
 import isofarm.history.finding.Cause;
+import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
 import isofarm.history.step.Action;
 import isofarm.history.step.RaceBlock;
@@ -42,7 +43,11 @@ final class RaceCause {
         Stream.of(outer, inner)
             .map(RaceCause::formatName)
             .sorted()
-            .collect(Collectors.joining("+", "race+", ""));
+            .collect(
+                Collectors.joining(
+                    "+",
+                    (failure instanceof Anomaly ? "" : failure.anomaly() + "+") + "race+",
+                    ""));
     String need =
         formatPhrase(inner)
             + " that races with "

@@ -11,13 +11,10 @@ import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.Unit;
 import isofarm.shrinker.schedule.UnitTree;
-import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.trial.FailureMatcher;
-import isofarm.shrinker.trial.Trial;
 import isofarm.target.Feature;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * Reduces a race block to the units and the inner statements that its failure needs. A candidate
@@ -25,15 +22,10 @@ import java.util.stream.Stream;
  */
 public final class RaceReducer {
 
-  /** Rejects a candidate after two misses. */
-  private static final SequentialTest CANDIDATE_TEST = SequentialTest.forAbsence(0.8, 0.05);
+  private static final int CANDIDATE_REPLAY_COUNT = 2;
 
-  /**
-   * Rejects a serial order after four misses. A wrong rejection would report a race that is none.
-   */
-  private static final SequentialTest SERIAL_TEST = SequentialTest.forAbsence(0.6, 0.03);
-
-  private static final int UNCOUNTED_RUN_LIMIT = 2;
+  /** A serial order gets more replays, because its wrong rejection reports a race that is none. */
+  private static final int SERIAL_REPLAY_COUNT = 3;
 
   private final SearchContext context;
 
@@ -122,16 +114,22 @@ public final class RaceReducer {
     return RepeatCountSearch.getBlock(current).listRacingSteps().size() - 1;
   }
 
-  /** A bug that depends on chance, a timer or earlier commits also fails in repetitions without a race. */
+  /**
+   * A bug that depends on chance, a timer or earlier commits also fails in repetitions without a
+   * race.
+   */
   private Optional<Recording> findSerialFailure() throws InterruptedException {
     RaceBlock block = RepeatCountSearch.getBlock(current);
     if (block.listRacingSteps().isEmpty()) {
       return Optional.of(removeRepetitions(current));
     }
-    return findHit(
-            block.listSerialOrders().stream().map(order -> block.withSteps(order).expandSteps()),
-            SERIAL_TEST)
-        ;
+    for (List<Step> order : block.listSerialOrders()) {
+      Optional<Recording> hit = findHit(block.withSteps(order).expandSteps(), SERIAL_REPLAY_COUNT);
+      if (hit.isPresent()) {
+        return hit;
+      }
+    }
+    return Optional.empty();
   }
 
   private static Recording removeRepetitions(Recording block) {
@@ -140,22 +138,19 @@ public final class RaceReducer {
   }
 
   private boolean adoptCandidate(List<Step> candidate) throws InterruptedException {
-    Optional<Recording> hit = findHit(Stream.of(candidate), CANDIDATE_TEST);
+    Optional<Recording> hit = findHit(candidate, CANDIDATE_REPLAY_COUNT);
     current = hit.orElse(current);
 
     return hit.isPresent();
   }
 
-  private Optional<Recording> findHit(Stream<List<Step>> candidates, SequentialTest test)
+  private Optional<Recording> findHit(List<Step> candidate, int replayCount)
       throws InterruptedException {
+    Schedule schedule = Schedule.fromSteps(candidate);
     FailureMatcher matcher =
         new FailureMatcher(context.model(), current, FailureMatcher.Criterion.SIGNATURE);
-    Stream<Trial> trials =
-        candidates.map(
-            steps -> new Trial(Schedule.fromSteps(steps), matcher, test, UNCOUNTED_RUN_LIMIT));
-    return context
-        .runner()
-        .searchTrials(trials.iterator(), ReplayMode.FRESH)
-        .flatMap(Trial::findAcceptedHit);
+    return context.runner().collectFreshReplays(schedule, replayCount).stream()
+        .flatMap(replay -> matcher.matchReplay(schedule, replay).stream())
+        .findFirst();
   }
 }
