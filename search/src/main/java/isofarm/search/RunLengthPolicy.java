@@ -102,7 +102,7 @@ final class RunLengthPolicy {
   int chooseSleepMillis(RunLength length, SeededRandom random) {
     double seconds =
         runCount == 0 ? FIRST_RUN_SECONDS : length.operationCount() * runSeconds / operationCount;
-    int runMillis = (int) Math.min(1000 * seconds, campaign.duration().toMillis());
+    int runMillis = (int) Math.min((long) (1000 * seconds), campaign.duration().toMillis());
     return random.drawPareto(runMillis / 100, Math.min(MAXIMUM_SLEEP_MILLIS, runMillis / 3));
   }
 }
