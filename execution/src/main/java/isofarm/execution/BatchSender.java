@@ -86,7 +86,9 @@ final class BatchSender {
   private void sendBatch(BatchStep first) throws InterruptedException {
     steps.clear();
     steps.add(first);
-    source.addPlannedSteps(steps);
+    if (!source.addPlannedSteps(steps)) {
+ return;
+ }
     int byteCount = 0;
     for (int index = 0; index < steps.size(); index++) {
       byteCount += steps.get(index).request().first().length();
@@ -95,7 +97,7 @@ final class BatchSender {
         steps.subList(index, steps.size()).clear();
       }
     }
-    if (steps.size() > 1) {
+    if (!steps.isEmpty()) {
       isUnanswered = true;
       List<Reply> received = driver.executeBatch(steps);
       isUnanswered = received == null;

@@ -62,6 +62,12 @@ public final class ContentionGuard implements StatementSource {
   }
 
   @Override
+  public void acceptHeldRequest(int session) {
+    awaitedSession = awaitedSession == session ? 0 : awaitedSession;
+    locks.endTransaction(session);
+  }
+
+  @Override
   public void acceptSkippedRequest(Request request) {
     source.acceptSkippedRequest(request);
   }

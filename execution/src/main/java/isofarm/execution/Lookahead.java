@@ -139,6 +139,9 @@ public final class Lookahead implements StatementSource {
         entry.indexConsumer = null;
       }
       if (entry.session.hasHiddenWait()) {
+        if (!entry.isAssumed) {
+          source.acceptHeldRequest(entry.release.session());
+        }
         continue;
       }
       entries.remove();
@@ -209,15 +212,15 @@ public final class Lookahead implements StatementSource {
   }
 
   @Override
-  public void addPlannedSteps(List<BatchStep> steps) {
+  public boolean addPlannedSteps(List<BatchStep> steps) {
     if (!sendsBatches) {
-      return;
+      return false;
     }
     restartedSessions.clear();
     for (Entry entry : window) {
       Release release = entry.release;
       if (!release.isRequest() || release.raced() || entry.session.isRecovering) {
-        return;
+        break;
       }
       boolean isWaiting = entry.session.outstanding != null && release.session() != releasedSession;
       if (!isWaiting && (!isSkipped(entry) || restartedSessions.contains(entry.session))) {
@@ -227,6 +230,7 @@ public final class Lookahead implements StatementSource {
         steps.add(new BatchStep(release.session(), release.request()));
       }
     }
+    return true;
   }
 
   @Override

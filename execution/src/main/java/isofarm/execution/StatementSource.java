@@ -30,8 +30,10 @@ public interface StatementSource {
    * Adds the requests that follow the latest release, provided that each step replies at once
    * without a pause or an error, and wakes no other. After ABORTED the source must omit exactly the
    * steps that a batch skips.
+   *
+   * @return whether to send {@code steps}, which starts with the latest release, as a batch
    */
-  default void addPlannedSteps(List<BatchStep> steps) {}
+  default boolean addPlannedSteps(List<BatchStep> steps) { return false; }
 
   /** Returns whether a {@link Lookahead} must not assume that the latest release succeeds. */
   default boolean needsReply() {
@@ -40,6 +42,9 @@ public interface StatementSource {
 
   /** Reports that a {@link Lookahead} has not sent {@code request}, which was released earlier. */
   default void acceptSkippedRequest(Request request) {}
+
+  /** Reports that the request of {@code session} waits in a {@link Lookahead}, and so in no lock's queue. */
+  default void acceptHeldRequest(int session) {}
 
   /**
    * Reports that the target left a deadlock to a timeout, so that a source may avoid further ones.

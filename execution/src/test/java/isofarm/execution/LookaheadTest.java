@@ -79,13 +79,10 @@ class LookaheadTest {
   @Test
   void recordsStepsOfBatchInWhichTargetCrashes() throws Exception {
     try (Target target = openStandin("--engine serializable --crashes 0.05")) {
-      Reply lastReply;
-      do {
-        Executor executor = executeRun(target, true, Integer.MAX_VALUE);
-        assertThat(executor.getFailure()).isInstanceOf(TargetFailure.Crash.class);
-        lastReply = executor.getSteps().get(executor.getStepCount() - 1).reply();
-      } while (lastReply.equals(Reply.CLOSED)); // That crash hit a statement that was sent alone.
+      Executor executor = executeRun(target, true, Integer.MAX_VALUE);
+      Reply lastReply = executor.getSteps().get(executor.getStepCount() - 1).reply();
 
+      assertThat(executor.getFailure()).isInstanceOf(TargetFailure.Crash.class);
       assertThat(lastReply).isEqualTo(new Reply.Failure("UNKNOWN the batch got no reply"));
     }
   }

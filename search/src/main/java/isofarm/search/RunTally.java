@@ -133,8 +133,8 @@ final class RunTally implements StatementSource {
   }
 
   @Override
-  public void addPlannedSteps(List<BatchStep> steps) {
-    source.addPlannedSteps(steps);
+  public boolean addPlannedSteps(List<BatchStep> steps) {
+    return source.addPlannedSteps(steps);
   }
 
   @Override

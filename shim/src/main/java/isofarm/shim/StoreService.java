@@ -1,5 +1,6 @@
 package isofarm.shim;
 
+import isofarm.shim.server.IntegerArray;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -60,7 +61,10 @@ final class StoreService implements Service {
       case BUILD -> new Bulk(new String(store.getBuild().getBytes(UTF_8), ISO_8859_1));
       case FEATURES -> new BulkArray(features.stream().map(Feature::getProtocolName).toList());
       case TASKS -> new BulkArray(store.listTasks());
-      case WAITS -> listWaits();
+      case WAITS -> {
+ awaitRunningStatements();
+ yield new IntegerArray(listWaits());
+}
       default -> null;
     };
   }
@@ -81,8 +85,8 @@ final class StoreService implements Service {
     }
   }
 
-  private Encodable listWaits() {
-    awaitRunningStatements();
+  @Override
+  public List<Integer> listWaits() {
     List<SessionThread> waiters = new ArrayList<>(sessions);
     waiters.removeIf(session -> !session.isBlocked());
     if (waiters.size() > 1) {
@@ -100,12 +104,9 @@ final class StoreService implements Service {
     for (SessionThread waiter : waiters) {
       for (int holderId : waiter.listLockHolders()) {
         sessionIds.add(waiter.getSessionId());
-        sessionIds.add(holderId);
+        sessionIds.add(Math.max(holderId, UNKNOWN_HOLDER));
       }
     }
-    return buffer -> {
-      buffer.writeArrayHeader(sessionIds.size());
-      sessionIds.forEach(sessionId -> buffer.writeLine(":" + sessionId));
-    };
+    return sessionIds;
   }
 }

@@ -174,12 +174,12 @@ final class ScheduleSource implements StatementSource {
 
   /** Plans the recorded steps up to the first that may need a repair, or that blocked or paused. */
   @Override
-  public void addPlannedSteps(List<BatchStep> steps) {
+  public boolean addPlannedSteps(List<BatchStep> steps) {
     if (!sendsBatches
         || releasedIndex == ADDED_STEP
         || releasedIndex != highestReleasedIndex
         || !changedScripts.isEmpty()) {
-      return;
+      return false;
     }
     Map<Integer, Boolean> isOpenBySession = new HashMap<>();
     Step previous = schedule.get(releasedIndex);
@@ -198,11 +198,12 @@ final class ScheduleSource implements StatementSource {
           || step.raced()
           || step.hasVerb(Verb.RESUME)
           || isOpen != BatchStep.continuesTransaction(step.request().verb())) {
-        return;
+        break;
       }
       steps.add(new BatchStep(step.session(), step.request()));
       previous = step;
     }
+    return steps.size() > 1;
   }
 
   private static boolean allowsNextStep(Step step) {

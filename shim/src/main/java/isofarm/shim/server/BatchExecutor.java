@@ -28,6 +28,7 @@ final class BatchExecutor implements Encodable {
 
   private static final int MAX_REPLY_BYTES = 1 << 20;
 
+  private final Service service;
   private final Map<Integer, Connection> connectionsBySessionId;
   private final ReplyBuffer replies = new ReplyBuffer();
   private final RequestDecoder steps = new RequestDecoder();
@@ -40,7 +41,8 @@ final class BatchExecutor implements Encodable {
   /** Null once the batch has ended. */
   private volatile @Nullable Step currentStep;
 
-  BatchExecutor(Map<Integer, Connection> connectionsBySessionId) {
+  BatchExecutor(Service service, Map<Integer, Connection> connectionsBySessionId) {
+ this.service = service;
     this.connectionsBySessionId = connectionsBySessionId;
   }
 
@@ -64,7 +66,28 @@ final class BatchExecutor implements Encodable {
     if (syntaxError != null) {
       throw syntaxError;
     }
+    addWaits();
     return this;
+  }
+
+  /** Adds the lock waits if they include every unanswered statement, and nil otherwise. */
+  private void addWaits() {
+    List<Integer> unlistedIds = new ArrayList<>();
+    for (Connection waiter : waiters) {
+      if (waiter.hasOutstandingRequest()) {
+        unlistedIds.add(waiter.getSessionId());
+      }
+    }
+    List<Integer> waits = unlistedIds.isEmpty() ? List.of() : service.listWaits();
+    for (int index = 0; index < waits.size(); index += 2) {
+      unlistedIds.remove(waits.get(index));
+    }
+    if (unlistedIds.isEmpty()) {
+      new IntegerArray(waits).writeTo(replies);
+    } else {
+      replies.writeBulk(null);
+    }
+    replyCount++;
   }
 
   @Override
@@ -80,6 +103,7 @@ final class BatchExecutor implements Encodable {
       if ((step.connection.isBlocked() || System.nanoTime() - startNanos > TIMEOUT_NANOS)
           && step.connection.cancelRedirection(step)) {
         addStatus("+PENDING");
+        waiters.add(step.connection);
         return;
       }
       LockSupport.parkNanos(step.isLast ? lastStepIntervalNanos : POLL_INTERVAL_NANOS);
@@ -111,7 +135,7 @@ final class BatchExecutor implements Encodable {
 
   /** Returns the next step that is not skipped, or null if the batch ends before it. */
   private @Nullable Step readStep() throws ProtocolException {
-    for (int index = 0; replyCount > 0 && index < waiters.size(); index++) {
+    for (int index = 0; replyCount > 0 && steps.hasInput() && index < waiters.size(); index++) {
       if (!waiters.get(index).isBlocked()) {
         return null;
       }

@@ -43,6 +43,10 @@ public final class Connection implements ReplySink {
     this.handler = handler;
   }
 
+  int getSessionId() {
+    return handler == null ? -1 : handler.getSessionId();
+  }
+
   boolean hasOutstandingRequest() {
     return hasOutstandingRequest;
   }

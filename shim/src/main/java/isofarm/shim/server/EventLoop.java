@@ -37,7 +37,7 @@ public final class EventLoop {
    */
   public EventLoop(Service service, int port, Selector selector) throws IOException {
     this.service = service;
-    batchExecutor = new BatchExecutor(connectionsBySessionId);
+    batchExecutor = new BatchExecutor(service, connectionsBySessionId);
     this.selector = selector;
     listener = ServerSocketChannel.open();
     listener.bind(

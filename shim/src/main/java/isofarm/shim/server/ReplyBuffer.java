@@ -43,6 +43,11 @@ public final class ReplyBuffer {
     writeHeader('*', elementCount);
   }
 
+  void writeInteger(int value) {
+    reserveBytes(0);
+    writeHeader(':', value);
+  }
+
   void writeBuffer(ReplyBuffer source) {
     reserveBytes(source.size);
     System.arraycopy(source.bytes, 0, bytes, size, source.size);

@@ -1,5 +1,6 @@
 package isofarm.shim.server;
 
+import java.util.List;
 /** The application behind an {@link EventLoop}. */
 public interface Service {
   /** Returns the handler of a new {@code connection}. Runs on the event loop's thread. */
@@ -7,6 +8,9 @@ public interface Service {
 
   /** Returns whether the event loop executes {@code BATCH}; otherwise a handler receives it. */
   boolean supportsBatches();
+
+  /** Returns the session ids of the lock waits: waiter, holder, waiter, holder. */
+  List<Integer> listWaits();
 
   /** Runs after the handlers and tasks of each iteration of the event loop. */
   default void finishIteration() {}

@@ -54,6 +54,14 @@ public sealed interface Reply extends Outcome, Encodable {
       return new Array(elements);
     }
 
+    public static Array ofIntegers(List<Integer> integers) {
+      List<Reply> elements = new ArrayList<>(integers.size());
+      for (int integer : integers) {
+        elements.add(Line.ofInteger(integer));
+      }
+      return new Array(elements);
+    }
+
     /** Returns the flat array key, value, key, value of {@code rows}, which are sorted. */
     public static Array ofRows(Map<String, String> rows) {
       List<Reply> elements = new ArrayList<>(2 * rows.size());

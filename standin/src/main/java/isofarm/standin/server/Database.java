@@ -93,18 +93,18 @@ public final class Database {
     return Reply.Array.ofStrings(names);
   }
 
-  Reply listWaits() {
-    List<Reply> pairs = new ArrayList<>();
+  List<Integer> listWaits() {
+    List<Integer> pairs = new ArrayList<>();
     for (Session session : sessions.values()) {
       Transaction waiter = session.getTransaction();
       if (waiter != null) {
         for (Transaction blocker : engine.getLockTable().findBlockers(waiter)) {
-          pairs.add(Reply.Line.ofInteger(waiter.getSessionId()));
-          pairs.add(Reply.Line.ofInteger(blocker.getSessionId()));
+          pairs.add(waiter.getSessionId());
+          pairs.add(blocker.getSessionId());
         }
       }
     }
-    return new Reply.Array(pairs);
+    return pairs;
   }
 
   /** Returns the error reply if a transaction is open, and null otherwise. */

@@ -93,7 +93,7 @@ public final class Session implements RequestHandler {
       case BUILD -> new Reply.Bulk(database.buildIdentifier);
       case FEATURES -> database.listFeatures();
       case SESSION -> Reply.Line.ofInteger(sessionId);
-      case WAITS -> database.listWaits();
+      case WAITS -> Reply.Array.ofIntegers(database.listWaits());
       case TASKS -> Reply.Array.ofStrings(database.engine.getTaskNames());
       case MAINTAIN ->
           transaction == null

@@ -1,5 +1,6 @@
 package isofarm.standin.server;
 
+import java.util.List;
 import isofarm.shim.Feature;
 import isofarm.shim.server.Connection;
 import isofarm.shim.server.EventLoop;
@@ -55,6 +56,11 @@ public final class StandinServer implements Service {
   @Override
   public boolean supportsBatches() {
     return database.features.contains(Feature.BATCH);
+  }
+
+  @Override
+  public List<Integer> listWaits() {
+    return database.listWaits();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package isofarm.target.resp;
 
+import org.jspecify.annotations.Nullable;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Reply;
 import isofarm.target.BatchStep;
@@ -10,6 +11,17 @@ import java.util.List;
 /** Rejects a reply to BATCH that skips or continues where the protocol does not. */
 final class BatchRules {
   private BatchRules() {}
+
+  /** Removes the last element of {@code replies}, and returns its identifiers or null for nil. */
+  static @Nullable List<String> removeWaits(List<Reply> replies) {
+    Reply last = replies.isEmpty() ? null : replies.remove(replies.size() - 1);
+    if (last instanceof Reply.Rows waits && waits.keysAndValues().size() % 2 == 0) {
+      return waits.keysAndValues();
+    } else if (!(last instanceof Reply.Nil)) {
+      throw createViolation("must end with nil or the reply to WAITS");
+    }
+    return null;
+  }
 
   static void checkReplies(List<BatchStep> steps, List<Reply> replies) {
     if (replies.size() > steps.size()) {

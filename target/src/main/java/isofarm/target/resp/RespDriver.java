@@ -49,6 +49,9 @@ final class RespDriver implements Driver, RawCommandSupport {
   /** Stands in for RESET on a target that lacks it. */
   private KeyPrefix keyPrefix = KeyPrefix.NONE;
 
+  /** The waits that ended the latest batch's reply, which stand in for the next probe. */
+  private @Nullable List<String> batchedWaits;
+
   private int keyRangeCount;
 
   private record Session(int number, RespConnection connection, SessionState state) {}
@@ -99,6 +102,7 @@ final class RespDriver implements Driver, RawCommandSupport {
     session.state().acceptRequest(request);
     outstandingSessions.add(session);
     hasUnpolledRequest = true;
+    batchedWaits = null;
     client.sendRequest(
         session.connection(), keyPrefix.addToRequest(request).listWords(), statementTimeout);
   }
@@ -115,6 +119,7 @@ final class RespDriver implements Driver, RawCommandSupport {
     if (replies == null) {
       return null;
     }
+    batchedWaits = BatchRules.removeWaits(replies);
     BatchRules.checkReplies(steps, replies);
     int pendingSession = 0;
     for (int index = 0; index < replies.size(); index++) {
@@ -228,7 +233,8 @@ final class RespDriver implements Driver, RawCommandSupport {
 
   @Override
   public WaitGraph probeWaits() throws InterruptedException {
-    List<String> identifiers = control.listWaits();
+    List<String> identifiers = batchedWaits != null ? batchedWaits : control.listWaits();
+    batchedWaits = null;
     int[] pairs = new int[identifiers.size()];
     for (int index = 0; index < pairs.length; index++) {
       pairs[index] =
@@ -240,6 +246,7 @@ final class RespDriver implements Driver, RawCommandSupport {
 
   @Override
   public void closeSession(int sessionNumber) throws InterruptedException {
+    batchedWaits = null;
     Session session = findSession(sessionNumber);
     if (session != null) {
       if (outstandingSessions.remove(session) || session.state().isPaused()) {
@@ -251,6 +258,7 @@ final class RespDriver implements Driver, RawCommandSupport {
 
   @Override
   public void checkHealth() throws InterruptedException {
+    batchedWaits = null;
     control.checkHealth();
   }
 
