@@ -1,5 +1,6 @@
 package isofarm.cli;
 
+import org.junit.jupiter.api.Test;
 import static isofarm.cli.IsofarmProcess.ROOT;
 import static isofarm.cli.IsofarmProcess.runIsofarm;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -60,6 +61,14 @@ class ShimsIT {
     }
     assertThat(readReport().get("cases").findValuesAsText("anomaly"))
         .doesNotContain("lost-update", "read-skew");
+  }
+
+  @Test
+  void jePassesDoctorWithLockWaitsFromThreadStates() throws Exception {
+    IsofarmProcess.Result doctor = runIsofarm(directory, "doctor", getCampaign("je"));
+
+    assertThat(doctor.exitCode()).as(doctor.toString()).isZero();
+    assertThat(doctor.toString()).contains("of the time in", "With batches:");
   }
 
   private void assertConfirmedWriteSkew() throws IOException {

@@ -26,6 +26,9 @@ public final class ContentionGuard implements StatementSource {
   /** From this count on, each power of two lets a deadlock happen, so that victims stay tested. */
   private static final int FIRST_ALLOWED_DEADLOCK = 256;
 
+  /** A reply that a {@link Lookahead} assumed can make a wake-up seem out of order. */
+  private static final int WAKE_UPS_PER_TOLERATED_ERROR = 256;
+
   private final StatementSource source;
   private final LockModel locks = new LockModel();
 
@@ -43,6 +46,8 @@ public final class ContentionGuard implements StatementSource {
   private boolean avoidsDeadlocks;
   private boolean avoidsQueues;
   private int predictedDeadlockCount;
+  private int wakeUpCount;
+  private int unorderedWakeUpCount;
 
   /** The sessions whose blocked operation succeeded at the current quiescence. */
   private final List<Integer> wokenSessions = new ArrayList<>();
@@ -103,7 +108,9 @@ public final class ContentionGuard implements StatementSource {
    */
   private void completeWokenRequests() {
     if (wokenSessions.size() == 1) {
-      avoidsQueues |= locks.hasEarlierWaiter(wokenSessions.get(0));
+      wakeUpCount++;
+      unorderedWakeUpCount += locks.hasEarlierWaiter(wokenSessions.get(0)) ? 1 : 0;
+      avoidsQueues |= unorderedWakeUpCount > wakeUpCount / WAKE_UPS_PER_TOLERATED_ERROR;
     }
     wokenSessions.forEach(locks::completeRequest);
     wokenSessions.clear();

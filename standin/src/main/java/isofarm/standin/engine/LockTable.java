@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LockTable {
   private final Set<Bug> bugs;
-  private final Map<Object, Lock> locks = new HashMap<>();
+  private Map<Object, Lock> locks = new HashMap<>();
   private final Queue<Transaction> runnable = new ArrayDeque<>();
   private long lastStartOrder;
 
@@ -94,7 +94,7 @@ public final class LockTable {
   /** Rebuilds the table and each lock's holder list. */
   public void rehashLocks() {
     List<Lock> liveLocks = new ArrayList<>(locks.values());
-    locks.clear();
+    locks = new HashMap<>();
     for (Lock lock : liveLocks) {
       locks.put(lock.resource, lock);
       if (bugs.contains(Bug.REHASH_DROPS_SHARERS) && lock.queue.isEmpty()) {
