@@ -1,6 +1,5 @@
 package isofarm.cli;
 
-import org.junit.jupiter.api.Test;
 import static isofarm.cli.IsofarmProcess.ROOT;
 import static isofarm.cli.IsofarmProcess.runIsofarm;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -83,13 +83,14 @@ class ShimsIT {
             });
   }
 
-  /** Skips a RocksDB campaign outside CI if the reactor left the shim out, as {@code -pl} does. */
+  /** Skips a Java shim's campaign outside CI if the reactor left it out, as {@code -pl} does. */
   static Path getCampaign(String name) {
+    String module = name.split("-", 2)[0] + "-shim";
     assumeTrue(
-        !name.startsWith("rocksdb")
+        name.equals("sqlite")
             || System.getenv("CI") != null
-            || Files.exists(EXAMPLES.resolve("rocksdb-shim/build/rocksdb-shim.jar")),
-        "the module examples/rocksdb-shim is not built");
+            || Files.exists(EXAMPLES.resolve(module + "/build/" + module + ".jar")),
+        "the module examples/" + module + " is not built");
     return EXAMPLES.resolve(name + ".yaml");
   }
 

@@ -87,8 +87,8 @@ final class BatchSender {
     steps.clear();
     steps.add(first);
     if (!source.addPlannedSteps(steps)) {
- return;
- }
+      return;
+    }
     int byteCount = 0;
     for (int index = 0; index < steps.size(); index++) {
       byteCount += steps.get(index).request().first().length();

@@ -33,7 +33,9 @@ public interface StatementSource {
    *
    * @return whether to send {@code steps}, which starts with the latest release, as a batch
    */
-  default boolean addPlannedSteps(List<BatchStep> steps) { return false; }
+  default boolean addPlannedSteps(List<BatchStep> steps) {
+    return false;
+  }
 
   /** Returns whether a {@link Lookahead} must not assume that the latest release succeeds. */
   default boolean needsReply() {
@@ -43,7 +45,10 @@ public interface StatementSource {
   /** Reports that a {@link Lookahead} has not sent {@code request}, which was released earlier. */
   default void acceptSkippedRequest(Request request) {}
 
-  /** Reports that the request of {@code session} waits in a {@link Lookahead}, and so in no lock's queue. */
+  /**
+   * Reports that the request of {@code session} waits in a {@link Lookahead}, and so in no lock's
+   * queue.
+   */
   default void acceptHeldRequest(int session) {}
 
   /**

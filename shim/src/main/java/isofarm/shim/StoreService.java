@@ -1,11 +1,11 @@
 package isofarm.shim;
 
-import isofarm.shim.server.IntegerArray;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import isofarm.shim.server.Connection;
 import isofarm.shim.server.Encodable;
+import isofarm.shim.server.IntegerArray;
 import isofarm.shim.server.Line;
 import isofarm.shim.server.RequestHandler;
 import isofarm.shim.server.Service;

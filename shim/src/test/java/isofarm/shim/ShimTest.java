@@ -154,7 +154,8 @@ class ShimTest {
     second.callCommand(BEGIN);
     control.sendWords(
         "BATCH", new Step(second, "PUT x 2").encodeStep() + new Step(first, "COMMIT").encodeStep());
-    assertThat(control.readReply()).isIn("[PENDING, [" + second.sessionId + ", 0]]", "[PENDING, null]");
+    assertThat(control.readReply())
+        .isIn("[PENDING, [" + second.sessionId + ", 0]]", "[PENDING, null]");
     waitUntilListed(second);
     assertThat(callBatch(List.of(new Step(second, "COMMIT")))).isEqualTo("[]");
     assertThat(callBatch(List.of(new Step(first, "COMMIT"), new Step(first, BEGIN))))
@@ -174,7 +175,10 @@ class ShimTest {
     second.callAll("ROLLBACK", BEGIN);
   }
 
-  /** Returns the reply to a batch of {@code steps}, without its waits, once its pending step has replied. */
+  /**
+   * Returns the reply to a batch of {@code steps}, without its waits, once its pending step has
+   * replied.
+   */
   private String callBatch(List<Step> steps) throws IOException {
     control.sendWords("BATCH", String.join("", steps.stream().map(Step::encodeStep).toList()));
     String reply = control.readReply().replaceFirst("(, )?(null|\\[[0-9, ]*])]$", "]");

@@ -64,5 +64,8 @@ class DoctorTest {
         .anyMatch(
             check ->
                 String.valueOf(check.problem()).contains("PUT neither replied nor was listed"));
+    assertThat(diagnosis.checks().get(diagnosis.checks().size() - 1).problem())
+        .containsPattern("session \\d+ +\\w+ k\\d+.* no reply")
+        .endsWith("WAITS: no waiter");
   }
 }

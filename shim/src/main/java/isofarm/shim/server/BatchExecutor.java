@@ -42,7 +42,7 @@ final class BatchExecutor implements Encodable {
   private volatile @Nullable Step currentStep;
 
   BatchExecutor(Service service, Map<Integer, Connection> connectionsBySessionId) {
- this.service = service;
+    this.service = service;
     this.connectionsBySessionId = connectionsBySessionId;
   }
 

@@ -1,6 +1,7 @@
 package isofarm.shim.server;
 
 import java.util.List;
+
 /** The application behind an {@link EventLoop}. */
 public interface Service {
   /** Returns the handler of a new {@code connection}. Runs on the event loop's thread. */

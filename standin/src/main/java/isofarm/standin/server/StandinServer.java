@@ -1,6 +1,5 @@
 package isofarm.standin.server;
 
-import java.util.List;
 import isofarm.shim.Feature;
 import isofarm.shim.server.Connection;
 import isofarm.shim.server.EventLoop;
@@ -9,6 +8,7 @@ import isofarm.shim.server.Service;
 import isofarm.standin.engine.Reply;
 import java.io.IOException;
 import java.nio.channels.Selector;
+import java.util.List;
 import java.util.SplittableRandom;
 
 /** Serves a database on the shim library's event loop, whose thread is the only engine thread. */

@@ -1,12 +1,12 @@
 package isofarm.target.resp;
 
-import org.jspecify.annotations.Nullable;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Reply;
 import isofarm.target.BatchStep;
 import isofarm.target.TargetFailureException;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Rejects a reply to BATCH that skips or continues where the protocol does not. */
 final class BatchRules {
