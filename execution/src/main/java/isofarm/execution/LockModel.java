@@ -55,9 +55,10 @@ final class LockModel {
 
   /** Returns the modes in which other transactions have accessed a key of {@code request}. */
   int findHeldModes(int session, Request request) {
+    AccessSet.Query query = AccessSet.Query.forRequest(request);
     int modes = 0;
     for (AccessSet holder : transactions) {
-      modes |= holder.session == session ? 0 : holder.findModes(request);
+      modes |= holder.session == session ? 0 : holder.findModes(query);
     }
     return modes;
   }

@@ -62,9 +62,9 @@ final class StoreService implements Service {
       case FEATURES -> new BulkArray(features.stream().map(Feature::getProtocolName).toList());
       case TASKS -> new BulkArray(store.listTasks());
       case WAITS -> {
- awaitRunningStatements();
- yield new IntegerArray(listWaits());
-}
+        awaitRunningStatements();
+        yield new IntegerArray(listWaits());
+      }
       default -> null;
     };
   }

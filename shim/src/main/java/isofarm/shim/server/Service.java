@@ -11,7 +11,9 @@ public interface Service {
   boolean supportsBatches();
 
   /** Returns the session ids of the lock waits: waiter, holder, waiter, holder. */
-  List<Integer> listWaits();
+  default List<Integer> listWaits() {
+    return List.of();
+  }
 
   /** Runs after the handlers and tasks of each iteration of the event loop. */
   default void finishIteration() {}
