@@ -1,6 +1,9 @@
 package isofarm.target.thread;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import isofarm.target.CpuAffinity;
+import java.io.FileWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,7 +44,10 @@ public final class ThreadPriorities {
     Path autogroup = Path.of("/proc/" + threadId + "/autogroup");
     try {
       if (Files.isWritable(autogroup)) {
-        Files.writeString(autogroup, Long.toString(Math.min(groupNice, MAXIMUM_GROUP_NICE)));
+        // Files.write would throw an unchecked exception for EAGAIN.
+        try (var output = new FileWriter(autogroup.toFile(), US_ASCII)) {
+          output.write(Long.toString(Math.min(groupNice, MAXIMUM_GROUP_NICE)));
+        }
       }
       loweredThreadIds.add(threadId);
     } catch (IOException e) {
