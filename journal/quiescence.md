@@ -90,3 +90,10 @@ key as a possible wake-up. Seconds for 15,000 operations, three seeds, before an
 
 In single runs on a loaded machine the 5 bugs took 38 s before, 24 s with the first change and 26 s with both. The second
 change showed no gain of its own and is the only one that adds waits on a correct build, so it was removed.
+
+## PING as a learned barrier
+
+Without a probe, the locking engine ran at 49% of its rate with `waits`. A blocked statement cost at least five `PING`s, and each
+pause of the target's collector raised the peak latency and with it the timeout. The client can learn which kind of server it
+has after all: `PingBarrier` counts how many `PING`s overtake a statement that then replies. After 64 blocked statements it waits
+for twice that peak plus one, and for no timeout. Above four it falls back to the timeout.

@@ -11,9 +11,11 @@ import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
+import isofarm.standin.StandinCommand;
 import isofarm.target.Instance;
 import isofarm.target.Target;
 import isofarm.target.Targets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -84,6 +86,17 @@ class LookaheadTest {
 
       assertThat(executor.getFailure()).isInstanceOf(TargetFailure.Crash.class);
       assertThat(lastReply).isEqualTo(new Reply.Failure("UNKNOWN the batch got no reply"));
+    }
+  }
+
+  @Test
+  void hangHasSameSignatureBatchedAndUnbatched() throws Exception {
+    try (Target target =
+        Targets.openTemporaryTarget(
+            TestTargets.createSpec(StandinCommand.build("--hangs", "1"), Duration.ofSeconds(2)))) {
+      assertThat(executeRun(target, true, Integer.MAX_VALUE).getFailure())
+          .isInstanceOf(TargetFailure.Hang.class)
+          .isEqualTo(executeRun(target, false, Integer.MAX_VALUE).getFailure());
     }
   }
 

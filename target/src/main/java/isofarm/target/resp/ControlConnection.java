@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import isofarm.base.EnumNames;
+import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Reply;
 import isofarm.target.Feature;
 import isofarm.target.TargetFailureException;
@@ -86,10 +87,22 @@ final class ControlConnection {
   }
 
   /** Returns the elements of the reply, or null if the connection was lost. It is never retried. */
-  @Nullable List<Reply> callBatch(String encodedSteps) throws InterruptedException {
+  @Nullable List<Reply> callBatch(String encodedSteps, boolean hasWaits)
+      throws InterruptedException {
     List<Reply> elements = new ArrayList<>();
     connection.collectArrayElements(elements);
-    Reply reply = client.callCommand(connection, List.of("BATCH", encodedSteps), timeout);
+    Reply reply;
+    try {
+      reply = client.callCommand(connection, List.of("BATCH", encodedSteps), timeout);
+    } catch (TargetFailureException e) {
+      if (e.getFailure() instanceof TargetFailure.Hang) {
+        // An unbatched replay reproduces a hang only under the name of the request that it probes
+        // with.
+        connection = openConnection();
+        callCommand(hasWaits ? WAITS : PING);
+      }
+      throw e;
+    }
     if (reply.equals(Reply.CLOSED)) {
       checkHealth();
       return null;

@@ -115,7 +115,8 @@ final class RespDriver implements Driver, RawCommandSupport {
       batchEncoder.appendBatchStep(
           connection.getSessionIdentifier(), keyPrefix.addToRequest(step.request()).listWords());
     }
-    List<Reply> replies = control.callBatch(batchEncoder.takeText());
+    List<Reply> replies =
+        control.callBatch(batchEncoder.takeText(), info.features().contains(Feature.WAITS));
     if (replies == null) {
       return null;
     }

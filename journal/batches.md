@@ -1,0 +1,88 @@
+# Batches
+
+## Problem
+
+A core checked about 22,000 statements a second, and the kernel took 59% of it for one round trip per statement
+([one-core.md](one-core.md)). A message with 50 statements costs the kernel what one with a single statement does. But the
+generator reacts to each reply, and in a default run these differ from plain success:
+
+| share of statements | serializable | snapshot | locking |
+| --- | --- | --- | --- |
+| aborted | 5.4% | 3.9% | 3.5% |
+| paused | 3.2% | 2.6% | 1.7% |
+| blocked | 1.4% | 1.1% | 12.7% |
+
+## How the generator gets ahead
+
+| option | verdict |
+| --- | --- |
+| speculate, and roll the generator back on a wrong guess | not built: every round kind would need snapshots, and batches would end after about 9 steps |
+| let each round kind emit a whole round | not built: it ties batching to round kinds, and loses pause probes and the reaction to lock waits |
+| tell the generator `+OK` for everything, and repair as a replay does | not built: a blocked session would delay the later rounds that reuse it |
+| **tell it `+OK` unless a learned predictor expects a wait, pause, wake-up or error** | chosen (`Lookahead`); the generator only misses aborts, whose remaining statements are skipped |
+
+The predictor is a saturating counter for each verb, conflict kind and pause setting. In 100,000 statements it missed 131 of
+1,327 waits on the serializable engine and 26 of 11,838 on the locking one. It reads no clock, and the executor hands a
+batch's replies out one at a time, so the run does not depend on where a batch ends, or on whether it is sent as one.
+
+The lookahead runs only on targets with `batch`. Elsewhere it would hide aborts for no gain.
+
+### Bugs per statement
+
+The stand-in with and without `batch`, on its development bugs:
+
+| measure | without | with |
+| --- | --- | --- |
+| statements to the first proof, geometric mean of the medians of 21 campaigns, 26 bugs | 474 | 419 |
+| the same without `process-coin-toss`, which is luck | 428 | 425 |
+| anomalies in 6 runs of 40,000 operations, summed over 25 bugs | 35,616 | 35,047 |
+
+The geometric mean of the ratios of anomalies per statement is 0.98, with a range of 0.86 to 1.21 and a standard error of
+about 0.02. Both measurements predate the fix of the false wake order below.
+
+## What each change gained
+
+Microseconds per statement on the serializable engine, on machines with other load, so differences under 10% mean little.
+
+| change | effect |
+| --- | --- |
+| batches alone | requests per statement fell from 1.08 to 0.11, but a 75 s campaign gained nothing: 15,500 a second against 18,000, because C2 took 39% of the core throughout |
+| less inlining (`FreqInlineSize=50`, `InlineSmallCode=500`, `MaxInlineLevel=6`) | 16-21 µs after 40 s, where the default had 50 at 56 s and 26 at 94 s |
+| still less inlining and no loop optimizations | 21-31 µs; rejected |
+| C1 only | 33-45 µs; rejected |
+| the stand-in: stamps in timestamp order, and a hash index beside its tree | scans of all stamps were 17% of its time and are 2%; reads fell from 9% to 5% |
+| the stand-in: `MaxTenuringThreshold=0` | its user time fell from 4.8-5.0 to 3.9-5.0 µs |
+| the stand-in: serial collector, huge pages, or C2 | no further gain; rejected |
+| prefix checks grow eightfold above 32,768 steps | computed: the checker reads a long run 1.2 times, not 1.55, which is 0.9 µs |
+| the reply to `WAITS` at the end of a batch's reply | locking engine: requests per statement fell from 0.47 to 0.26, and kernel time from 13 to 8 µs |
+| key prefixes before string comparisons in the predictor | the lookup was 9% of the worker's time with hundreds of open transactions; not measured alone |
+
+A flag with which a batch continued past an expected pause was in the server at ba412b3 and never in the client. Pauses end
+only 1.8% of statements' batches, and the generator needs those replies to place its probes.
+
+## Why the checker is not incremental
+
+With the compiler settled, 16.5 µs divided into: checker 3.8, the stand-in's code 3.8, kernel 2.8, garbage collection of both
+processes 2.2, generation 1.6, and recording and the rest 2.3. After the sparser prefixes, an incremental checker could save
+the remaining sixth of the checker's time, about 0.5 µs. The cost is in cache misses while tabulating: a statement returns 1.7
+scanned rows on average. A sighting after step 37,000 is now reported at the end of its run, about 10 s later.
+
+Wrong guess: that the Java code would become several times cheaper once context switches stopped evicting it. It did not.
+
+## Mistakes
+
+- A pending step's reply can arrive on its session's connection before the batch's own reply. The client took it for an
+  unsolicited reply, and failed nearly every run.
+- A statement held behind an unpredicted wait looked like a lock waiter that had been passed over. `ContentionGuard` then
+  avoided lock queues for the rest of the run, in 3 of 6 runs on a correct first-in first-out engine. Reporting held requests
+  left 1 of 10, so the guard now also tolerates one such wake-up in 256. Only a profile showed this.
+- A hang of the whole process had the signature of `BATCH`, which no unbatched replay has. The client now probes once more. A
+  target with `batch` but no `waits` can still give another signature in its replay, if only one transaction was open.
+
+## Crashes and replays
+
+Any prefix of an unanswered batch may have run. Its steps are recorded with `-UNKNOWN`, not `-CLOSED`, after which a replay would
+add rollbacks. A shim that exited on one five-operation pattern crashed inside a batch of 60 steps, and shrank to those five.
+
+Reduction replays plan the recorded steps up to the first that may need a repair. If a repair or a crash falls inside a batch
+anyway, the replay is repeated singly, as are the next 32. Their gain was not measured.
