@@ -52,7 +52,7 @@ public final class RoundPlan implements Plan {
   private static final int CLEARING_ROUND_PERCENT = 60;
 
   /** A target blocks often if one step in this many waits for a lock. */
-  private static final int STEPS_PER_FREQUENT_WAIT = 50;
+  private static final int STEPS_PER_FREQUENT_WAIT = 20;
 
   private final Workload workload;
   private final Supplier<RoundSpec> specs;

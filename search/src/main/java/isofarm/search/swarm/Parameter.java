@@ -41,7 +41,7 @@ public enum Parameter {
   /** Whether many short transactions contend for a few keys at once. */
   DENSE(0, 98, 1, 2),
   /** The number of transactions that queue for one lock, on a target that blocks often. */
-  LOCK_QUEUE(0, 76, 4, 8, 7, 16),
+  LOCK_QUEUE(0, 65, 4, 10, 7, 25),
   /** The percentage of pauses during which a new transaction accesses the paused one's keys. */
   PAUSE_PROBES(0, 30, 100, 70),
   /** The percentage of commits that a reader follows at once, if the model orders the two. */

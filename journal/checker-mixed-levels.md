@@ -1,0 +1,37 @@
+# Transactions at several levels in one run
+
+## Problem
+
+Every transaction of a run had one `BEGIN`. A weaker writer that bypasses conflict detection, or a level that leaks into
+its session's next transaction, could not show.
+
+## Which transaction is the weaker one
+
+| option | result |
+| --- | --- |
+| compare each level with the strongest in the history | rejected: a cut or a removal that drops the last strong transaction would check the weak ones against the campaign's model, a false alarm |
+| pass the campaign's level to every check | rejected: `check FILE --model M` would change its meaning, and every caller with it |
+| a fifth component of `Request` | rejected: the step log, the codec and several edits rebuild requests from their fields, and one omission is a false alarm |
+| the transaction's own model in the second argument of its `BEGIN`, not sent | chosen |
+
+## Which levels a target has
+
+A new feature name would have reached no existing shim. The protocol already requires `-ERR` for an unsupported level, so a
+run tries each weaker level until it is refused. A shim that appends by a read and a write loses appends at read committed,
+which its author may not consider a bug, so read committed transactions never append.
+
+## Adya's rule is too strong
+
+It counts every rw edge out of a serializable transaction. PostgreSQL tracks conflicts only among serializable transactions.
+Worse, an edge between two of them can vanish: T1 reads a row, a read committed transaction updates it, and T2's later update
+no longer meets T1's lock. Requiring serializable vertices is therefore not enough. Under a serializable model, a key with a
+weaker writer gives no rw edge, and a second pass checks snapshot isolation on the keys around it.
+
+An edge flag in one graph was the alternative. The type byte was full, and the saturation would have needed the flag too.
+The cost of the exception, against an oracle with Adya's rule: 5.7% of the invalid histories are missed under `serializable`,
+and 2.1% under `snapshot-isolation`, which has no exception.
+
+## Aim
+
+With each transaction of 4% of the rounds weaker at 35%, 4 of 12 mutants that need a read committed peer were proved within
+20,000 statements. A weaker transaction's own decisions are hardly checked, so it is now mostly the round's first committer.
