@@ -52,31 +52,30 @@ public final class Publisher {
    */
   public Optional<MinimalCase> publishCase(Recording candidate, Recording own)
       throws InterruptedException {
-    Recording current = candidate;
+    Recording current = candidate; double rate = 1;
     while (true) {
-      // With faults a removal often still fails, which would waste a whole series.
-      Optional<Trial> early =
-          current.schedule().hasFault()
-              ? new RemovalCheck(context, current, 1).findUnrejectedRemoval()
-              : Optional.empty();
-      Optional<Recording> smaller = early.flatMap(Trial::findAcceptedHit);
-      if (smaller.isPresent()) {
-        current = reduceRemoval(smaller.get());
-        continue;
-      }
-      boolean isChecked = current.schedule().hasFault() && early.isEmpty();
+// With faults a removal often still fails, which would waste a whole series.
+RemovalCheck earlyCheck = null;
+if (current.schedule().hasFault()) {
+ progress.enterStage(ShrinkProgress.Stage.CHECKING_MINIMALITY);
+ RemovalCheck check = new RemovalCheck(context, current, rate);
+ Optional<Trial> unrejected = check.findUnrejectedRemoval();
+ Optional<Recording> smaller = unrejected.flatMap(Trial::findAcceptedHit);
+ if (smaller.isPresent()) {
+   progress.saveCheckpoint(smaller.get());
+   current = smaller.get().schedule().hasFault() ? new FaultReducer(context, smaller.get(), unused -> {}).replaceSpecialSteps() : reduceRemoval(smaller.get());
+   continue;
+ }
+ earlyCheck = unrejected.isEmpty() ? check : null;
+}
       LabelSeries series = labelAndStabilize(current);
       if (!series.hasHit()) {
         return Optional.empty();
       }
       progress.enterStage(ShrinkProgress.Stage.CHECKING_MINIMALITY);
-      RemovalCheck check =
-          new RemovalCheck(context, series.getTypicalRecording(), series.getUndisturbedRate());
-      isChecked &=
-          series.getUndisturbedRate() == 1
-              && series.getTypicalRecording().schedule().hashActions()
-                  == current.schedule().hashActions();
-      Optional<Trial> unrejected = isChecked ? Optional.empty() : check.findUnrejectedRemoval();
+      rate = series.getUndisturbedRate();
+RemovalCheck check = new RemovalCheck(context, series.getTypicalRecording(), rate);
+Optional<Trial> unrejected = earlyCheck != null && earlyCheck.implies(check) ? Optional.empty() : check.findUnrejectedRemoval();
       if (unrejected.isEmpty()) {
         return Optional.of(createCase(series, check.getMinimality(), own));
       }

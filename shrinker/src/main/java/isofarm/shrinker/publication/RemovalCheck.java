@@ -38,7 +38,10 @@ final class RemovalCheck {
   /** The floor of an intermittent schedule follows its rate down to this one: 25 replays. */
   private static final double LOWEST_FLOOR = 0.25;
 
-  /** The rate of a removal that exposes a race. Screening looks for it in every removal. */
+  /** With faults, three hits in a row remove a background step, where the label's rate takes 18. */
+private static final double FAULT_UNSTABLE_RATE = 0.3;
+
+/** The rate of a removal that exposes a race. Screening looks for it in every removal. */
   private static final double RACE_RATE = 0.5;
 
   private static final double SCREENING_ERROR_PROBABILITY = 0.01;
@@ -80,7 +83,10 @@ final class RemovalCheck {
     return new Minimality(rate == 1 ? floor : intermittentFloor, ERROR_PROBABILITY);
   }
 
-  /** Returns a removal that fails on a reused process. This saves starts, and supports no claim. */
+  /** Returns whether {@code other} has the same removals, and a bound that is no stricter. */
+boolean implies(RemovalCheck other) { return rate <= other.rate && recording.schedule().hashActions() == other.recording.schedule().hashActions(); }
+
+/** Returns a removal that fails on a reused process. This saves starts, and supports no claim. */
   Optional<Recording> screenRemovals() throws InterruptedException {
     SequentialTest test =
         SequentialTest.forAbsence(
@@ -145,9 +151,7 @@ final class RemovalCheck {
     return unit.kind() == Unit.Kind.BACKGROUND && rate == 1 && !recording.isHang();
   }
 
-  private static SequentialTest createStabilityTest() {
-    return new SequentialTest(
-        LabelSeries.LABEL_TEST.lowRate(),
+  private SequentialTest createStabilityTest() { return new SequentialTest(recording.schedule().hasFault() ? FAULT_UNSTABLE_RATE : LabelSeries.LABEL_TEST.lowRate(),
         SHORT_FLOOR,
         LabelSeries.LABEL_TEST.falseHighProbability(),
         ERROR_PROBABILITY);

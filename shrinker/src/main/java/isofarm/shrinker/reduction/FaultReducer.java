@@ -125,7 +125,6 @@ public final class FaultReducer {
 
   /** Returns the recording with few nodes and short names, as far as it still fails. */
   public Recording simplifyRecording() throws InterruptedException {
-    triedHashes.add(current.schedule().hashActions());
     replaceSpecialSteps();
     boolean isMerged = true;
     while (isMerged) {
@@ -144,8 +143,9 @@ public final class FaultReducer {
     return current;
   }
 
-  /** Whatever these edits leave is part of the cause. */
-  private void replaceSpecialSteps() throws InterruptedException {
+  /** Returns the recording with plain steps where they suffice. The others are part of the cause. */
+public Recording replaceSpecialSteps() throws InterruptedException {
+triedHashes.add(current.schedule().hashActions());
     adoptCandidate(Rewrites.removeRaces(current.schedule()), 1);
     for (Step step : current.schedule().getSteps()) {
       if (step.hasVerb(Verb.YIELDS)) {
@@ -157,7 +157,7 @@ public final class FaultReducer {
     adoptCandidate(FaultEdits.replaceScans(current.schedule(), listCitedKeys(current)), 1);
     if (current.schedule().getSteps().stream().anyMatch(FaultContext::hasLongValue)) {
       adoptCandidate(Renaming.renameValues(current.schedule(), write -> true), 1);
-    }
+    } return current;
   }
 
   private boolean adoptFirstCut() throws InterruptedException {
