@@ -15,7 +15,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Executes the actions on nodes and links, and decides which unavailability they explain. The
@@ -35,7 +34,6 @@ final class FaultInjector implements FaultState {
   /** By node. Its connection to each peer may be stale after a fault, and fail one statement. */
   private final int[] staleConnectionCounts;
 
-  private final long startNanos = System.nanoTime();
   private boolean hasNewConnection;
 
   FaultInjector(RoutingDriver driver, Sessions sessions) {
@@ -214,30 +212,13 @@ final class FaultInjector implements FaultState {
     return deployment.getNodeCount();
   }
 
-  @Override
-  public NodeState getNodeState(int node) {
+  private NodeState getNodeState(int node) {
     return deployment.getNodeState(node);
-  }
-
-  @Override
-  public boolean isStalled(int from, int to) {
-    Network network = deployment.getNetwork();
-    return network != null && network.isStalled(from, to);
   }
 
   @Override
   public long getMessageCount(int from, int to) {
     Network network = deployment.getNetwork();
     return network == null ? 0 : network.getMessageCount(from, to);
-  }
-
-  @Override
-  public boolean isRecovered(int node) {
-    return !unrecoveredNodes.get(node);
-  }
-
-  @Override
-  public long getElapsedMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
   }
 }

@@ -12,7 +12,6 @@ import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
-import isofarm.target.NodeState;
 import isofarm.target.SessionState;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -133,30 +132,10 @@ class FaultRoundTest {
       return nodeCount;
     }
 
-    @Override
-    public NodeState getNodeState(int node) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public boolean isStalled(int from, int to) {
-      throw new UnsupportedOperationException();
-    }
-
     /** Each step sends three messages from node 1 to node 2, and none on another link. */
     @Override
     public long getMessageCount(int from, int to) {
       return from == 1 && to == 2 ? 3L * releases.size() : 0;
-    }
-
-    @Override
-    public boolean isRecovered(int node) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public long getElapsedMillis() {
-      throw new UnsupportedOperationException();
     }
   }
 

@@ -184,8 +184,10 @@ public final class FaultContext {
     } else if (hasEnd && transaction.endIndex() < index) {
       return Position.AFTER_COMMIT;
     } else if (writes && last.hasVerb(Verb.COMMIT) && lastIndex < endIndex) {
-      boolean passesMessages = steps.get(index).action() instanceof Action.Stall stall && stall.afterMessageCount() > 0;
-return passesMessages || last.isBlocked() || !transaction.isCommitted() ? Position.INSIDE_COMMIT
+      boolean passesMessages =
+          steps.get(index).action() instanceof Action.Stall stall && stall.afterMessageCount() > 0;
+      return passesMessages || last.isBlocked() || !transaction.isCommitted()
+          ? Position.INSIDE_COMMIT
           : Position.AROUND_COMMIT;
     }
     return Position.DURING_TRANSACTION;

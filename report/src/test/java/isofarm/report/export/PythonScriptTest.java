@@ -2,6 +2,9 @@ package isofarm.report.export;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import isofarm.checker.Checker;
+import isofarm.config.ConsistencyModel;
+import isofarm.config.FaultType;
 import isofarm.config.Protocol;
 import isofarm.config.TargetSpec;
 import isofarm.execution.replay.LocalReplayer;
@@ -12,7 +15,9 @@ import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
 import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
 import isofarm.report.Cases;
 import isofarm.report.Programs;
 import isofarm.standin.StandinCommand;
@@ -180,6 +185,44 @@ class PythonScriptTest {
 
     assertThat(result.exitCode()).as(result.output()).isEqualTo(3);
     assertThat(result.output()).contains("without concurrency, GET got None");
+  }
+
+  @Test
+  void scriptStartsNodesAndStallsALink() throws Exception {
+    String engine =
+        "--engine replicated --node {node} --peer-port {port:peer} --peers {proxies:peer}";
+    List<String> faultyCommand = buildCommand(engine + " --bug partial-scan");
+    List<Step> steps =
+        new ArrayList<>(
+            Cases.parseSteps(
+                "1 BEGIN serializable\n1 PUT y 1\n1 COMMIT\n1 BEGIN serializable\n1 COMMIT"));
+    steps.add(4, new Step(1, new Request(Verb.SCAN, "a", "z"), new Reply.Rows(List.of()), 0));
+    steps.add(3, new Step(0, new Action.Stall(1, 2, 0), Reply.OK, 0));
+    Case template = Cases.createCase("a", LOST_UPDATE);
+    TargetSpec target =
+        TargetSpec.forCommand(faultyCommand).withNodesAndFaults(3, List.of(FaultType.PARTITION));
+    Counterexample counterexample =
+        new Counterexample(
+            steps,
+            Checker.checkSteps(steps, ConsistencyModel.STRICT_SERIALIZABLE).anomalies().get(0));
+    Path script =
+        Files.writeString(
+            directory.resolve("stall.py"),
+            ExportFormat.PYTHON.exportCase(
+                new Case(
+                    "a",
+                    "g1",
+                    template.origin().withTarget(target, "test"),
+                    counterexample,
+                    Label.WITNESSED,
+                    template.replays(),
+                    null,
+                    0,
+                    "")));
+
+    assertThat(script).content().contains("stall link 1->2", "Session 1, node 1");
+    Result faulty = runScript(script, faultyCommand);
+    assertThat(faulty.output()).contains("reproduced: stale-read");
   }
 
   @Test

@@ -52,30 +52,37 @@ public final class Publisher {
    */
   public Optional<MinimalCase> publishCase(Recording candidate, Recording own)
       throws InterruptedException {
-    Recording current = candidate; double rate = 1;
+    Recording current = candidate;
+    double rate = 1;
     while (true) {
-// With faults a removal often still fails, which would waste a whole series.
-RemovalCheck earlyCheck = null;
-if (current.schedule().hasFault()) {
- progress.enterStage(ShrinkProgress.Stage.CHECKING_MINIMALITY);
- RemovalCheck check = new RemovalCheck(context, current, rate);
- Optional<Trial> unrejected = check.findUnrejectedRemoval();
- Optional<Recording> smaller = unrejected.flatMap(Trial::findAcceptedHit);
- if (smaller.isPresent()) {
-   progress.saveCheckpoint(smaller.get());
-   current = smaller.get().schedule().hasFault() ? new FaultReducer(context, smaller.get(), unused -> {}).replaceSpecialSteps() : reduceRemoval(smaller.get());
-   continue;
- }
- earlyCheck = unrejected.isEmpty() ? check : null;
-}
+      // With faults a removal often still fails, which would waste a whole series.
+      RemovalCheck earlyCheck = null;
+      if (current.schedule().hasFault()) {
+        progress.enterStage(ShrinkProgress.Stage.CHECKING_MINIMALITY);
+        RemovalCheck check = new RemovalCheck(context, current, rate);
+        Optional<Trial> unrejected = check.findUnrejectedRemoval();
+        Optional<Recording> smaller = unrejected.flatMap(Trial::findAcceptedHit);
+        if (smaller.isPresent()) {
+          progress.saveCheckpoint(smaller.get());
+          current =
+              smaller.get().schedule().hasFault()
+                  ? new FaultReducer(context, smaller.get(), unused -> {}).replaceSpecialSteps()
+                  : reduceRemoval(smaller.get());
+          continue;
+        }
+        earlyCheck = unrejected.isEmpty() ? check : null;
+      }
       LabelSeries series = labelAndStabilize(current);
       if (!series.hasHit()) {
         return Optional.empty();
       }
       progress.enterStage(ShrinkProgress.Stage.CHECKING_MINIMALITY);
       rate = series.getUndisturbedRate();
-RemovalCheck check = new RemovalCheck(context, series.getTypicalRecording(), rate);
-Optional<Trial> unrejected = earlyCheck != null && earlyCheck.implies(check) ? Optional.empty() : check.findUnrejectedRemoval();
+      RemovalCheck check = new RemovalCheck(context, series.getTypicalRecording(), rate);
+      Optional<Trial> unrejected =
+          earlyCheck != null && earlyCheck.implies(check)
+              ? Optional.empty()
+              : check.findUnrejectedRemoval();
       if (unrejected.isEmpty()) {
         return Optional.of(createCase(series, check.getMinimality(), own));
       }

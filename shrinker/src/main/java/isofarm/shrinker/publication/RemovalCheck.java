@@ -39,9 +39,9 @@ final class RemovalCheck {
   private static final double LOWEST_FLOOR = 0.25;
 
   /** With faults, three hits in a row remove a background step, where the label's rate takes 18. */
-private static final double FAULT_UNSTABLE_RATE = 0.3;
+  private static final double FAULT_UNSTABLE_RATE = 0.3;
 
-/** The rate of a removal that exposes a race. Screening looks for it in every removal. */
+  /** The rate of a removal that exposes a race. Screening looks for it in every removal. */
   private static final double RACE_RATE = 0.5;
 
   private static final double SCREENING_ERROR_PROBABILITY = 0.01;
@@ -84,9 +84,12 @@ private static final double FAULT_UNSTABLE_RATE = 0.3;
   }
 
   /** Returns whether {@code other} has the same removals, and a bound that is no stricter. */
-boolean implies(RemovalCheck other) { return rate <= other.rate && recording.schedule().hashActions() == other.recording.schedule().hashActions(); }
+  boolean implies(RemovalCheck other) {
+    return rate <= other.rate
+        && recording.schedule().hashActions() == other.recording.schedule().hashActions();
+  }
 
-/** Returns a removal that fails on a reused process. This saves starts, and supports no claim. */
+  /** Returns a removal that fails on a reused process. This saves starts, and supports no claim. */
   Optional<Recording> screenRemovals() throws InterruptedException {
     SequentialTest test =
         SequentialTest.forAbsence(
@@ -151,7 +154,9 @@ boolean implies(RemovalCheck other) { return rate <= other.rate && recording.sch
     return unit.kind() == Unit.Kind.BACKGROUND && rate == 1 && !recording.isHang();
   }
 
-  private SequentialTest createStabilityTest() { return new SequentialTest(recording.schedule().hasFault() ? FAULT_UNSTABLE_RATE : LabelSeries.LABEL_TEST.lowRate(),
+  private SequentialTest createStabilityTest() {
+    return new SequentialTest(
+        recording.schedule().hasFault() ? FAULT_UNSTABLE_RATE : LabelSeries.LABEL_TEST.lowRate(),
         SHORT_FLOOR,
         LabelSeries.LABEL_TEST.falseHighProbability(),
         ERROR_PROBABILITY);

@@ -143,9 +143,11 @@ public final class FaultReducer {
     return current;
   }
 
-  /** Returns the recording with plain steps where they suffice. The others are part of the cause. */
-public Recording replaceSpecialSteps() throws InterruptedException {
-triedHashes.add(current.schedule().hashActions());
+  /**
+   * Returns the recording with plain steps where they suffice. The others are part of the cause.
+   */
+  public Recording replaceSpecialSteps() throws InterruptedException {
+    triedHashes.add(current.schedule().hashActions());
     adoptCandidate(Rewrites.removeRaces(current.schedule()), 1);
     for (Step step : current.schedule().getSteps()) {
       if (step.hasVerb(Verb.YIELDS)) {
@@ -157,7 +159,8 @@ triedHashes.add(current.schedule().hashActions());
     adoptCandidate(FaultEdits.replaceScans(current.schedule(), listCitedKeys(current)), 1);
     if (current.schedule().getSteps().stream().anyMatch(FaultContext::hasLongValue)) {
       adoptCandidate(Renaming.renameValues(current.schedule(), write -> true), 1);
-    } return current;
+    }
+    return current;
   }
 
   private boolean adoptFirstCut() throws InterruptedException {
