@@ -21,7 +21,7 @@ public final class PostgresqlDialect implements Dialect {
 
   /**
    * Serialization failure, deadlock, unique violation, lock timeout, cancelled statement, exhausted
-   * lock or conflict table, expired snapshot, and a value that is too large for the covering index.
+   * lock, conflict or prepared transaction table, expired snapshot, and a value that is too large for the covering index.
    */
   private static final Set<String> CONFLICT_STATES =
       Set.of("40001", "40P01", "23505", "55P03", "57014", "53200", "72000", "54000");
@@ -77,8 +77,7 @@ public final class PostgresqlDialect implements Dialect {
   public boolean supportsPrepare(Connection connection) throws SQLException {
     try (PreparedStatement query =
         connection.prepareStatement(
-            "SELECT 1 WHERE current_setting('max_prepared_transactions')::int"
-                + " >= current_setting('max_connections')::int")) {
+            "SELECT 1 WHERE current_setting('max_prepared_transactions')::int > 0")) {
       return query.executeQuery().next();
     }
   }
