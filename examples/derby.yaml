@@ -1,4 +1,4 @@
-# Apache Derby, embedded.
+# Apache Derby, embedded. Version 10.16 has a rare phantom at serializable.
 name: derby
 target:
   protocol: jdbc

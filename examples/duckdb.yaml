@@ -1,4 +1,4 @@
-# DuckDB, embedded.
+# DuckDB, embedded. Expect a lost update: an update of a concurrently deleted row commits.
 name: duckdb
 target:
   protocol: jdbc

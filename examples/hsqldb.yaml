@@ -1,4 +1,4 @@
-# HSQLDB with multiversion concurrency control, embedded.
+# HSQLDB with multiversion concurrency control, embedded. No anomaly is expected.
 name: hsqldb
 target:
   protocol: jdbc

@@ -1,4 +1,5 @@
-# PostgreSQL at serializable. No anomaly is expected.
+# PostgreSQL at serializable. Expect nothing in a minute. A longer campaign finds a write skew in 18.6
+# that needs over a thousand commits; see docs/performance/databases.md.
 name: postgresql
 target:
   protocol: postgresql

@@ -30,7 +30,7 @@ record SqlStatement(int session, String name, @Nullable String sql, String annot
     Timeline timeline = Timeline.layOutUnfolded(counterexample);
     List<SqlStatement> statements = new ArrayList<>();
     // In the order of their latest statements, so that a holder ends before its waiters.
-    Set<Integer> openSessions = new LinkedHashSet<>();
+    Map<Integer, String> rollbacks = new LinkedHashMap<>();
     for (Timeline.Event event : timeline.listEvents()) {
       Step step = counterexample.steps().get(event.stepNumber() - 1);
       // A step without a session is listed in the previous statement's.
@@ -43,25 +43,26 @@ record SqlStatement(int session, String name, @Nullable String sql, String annot
       if (sql != null && step.reply().equals(DEADLOCK_VICTIM)) {
         sql = VICTIM_PREFIX + sql;
       }
+      if (step.action() instanceof Action.Disconnect) {
+        // The adapter also rolls back a prepared transaction, which a disconnect alone would not.
+        sql = rollbacks.remove(session);
+      }
       statements.add(new SqlStatement(session, name, sql, timeline.describeEvent(event)));
       if (!step.isRequest()) {
         continue;
       }
       Verb verb = step.request().verb();
       boolean staysOpen = verb == Verb.BEGIN || verb.isOperation();
-      openSessions.remove(session);
+      rollbacks.remove(session);
       if (staysOpen && event.isFailure() && !step.reply().equals(Reply.CLOSED)) {
         // The adapter rolls back after an error without a step of its own.
         statements.add(
             new SqlStatement(session, name + "_rollback", "ROLLBACK", "after the error"));
-      } else if (staysOpen) {
-        openSessions.add(session);
-      }
+      } else if (Reply.isYield(step.reply())) {
+ rollbacks.put(session, "ROLLBACK PREPARED " + SqlSchema.formatTransactionId(session));
+ } else if (staysOpen && !step.reply().equals(Reply.CLOSED)) { rollbacks.put(session, "ROLLBACK"); }
     }
-    for (int session : openSessions) {
-      statements.add(
-          new SqlStatement(session, "s" + session + "_end", "ROLLBACK", "after the case"));
-    }
+    rollbacks.forEach((session, sql) -> statements.add(new SqlStatement(session, "s" + session + "_end", sql, "after the case")));
     return statements;
   }
 

@@ -1,5 +1,5 @@
 /**
- * Runs target-protocol requests as SQL over JDBC, on one two-column table.
+ * Runs target-protocol requests as SQL, on one table.
  *
  * <p>Everything in this package is common to all databases. What differs is in {@code dialect} (the
  * statements, the wait probe and the error codes) and {@code server} (the command lines).
