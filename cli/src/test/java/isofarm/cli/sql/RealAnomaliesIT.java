@@ -11,6 +11,10 @@ import isofarm.history.finding.Case;
 import isofarm.history.finding.Finding;
 import isofarm.history.format.CaseFormat;
 import isofarm.history.proof.Anomaly;
+import isofarm.history.step.Step;
+import isofarm.target.Instance;
+import isofarm.target.Target;
+import isofarm.target.Targets;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -102,6 +106,39 @@ class RealAnomaliesIT {
 
     assertThat(SqlCases.fuzzUntil(campaign, directory, found -> found.containsKey("duplicate-row")))
         .containsKey("duplicate-row");
+  }
+
+  /** The first read takes the snapshot, and is an anomaly of its own together with the delete. */
+  @Test
+  void rowThatStaysVisibleAfterOwnDeleteKeepsItsNameWhenShrunk() throws Exception {
+    Campaign campaign = SqlExample.MARIADB.requireCampaign();
+    List<Step> steps;
+    try (Target target = Targets.openTarget(campaign.target(), directory);
+        Instance instance = target.startInstance()) {
+      steps =
+          Schedules.runSchedule(
+              instance,
+              """
+          1 BEGIN repeatable-read
+          1 PUT k 1
+          1 COMMIT
+          1 BEGIN repeatable-read
+          1 GET k
+          2 BEGIN repeatable-read
+          2 DELETE k
+          2 COMMIT
+          1 DELETE k
+          1 GET k
+          1 COMMIT
+          """);
+    }
+    Finding finding =
+        SqlCases.createFinding(
+            campaign, steps, anomaly -> anomaly.anomaly().equals("read-after-delete"));
+
+    checkScriptReproduces(
+        SqlExample.MARIADB,
+        SqlCases.shrinkFinding(SqlExample.MARIADB, finding, directory.resolve("out")));
   }
 
   @Test

@@ -137,15 +137,24 @@ final class SqlCases {
     assertThat(row.get("anomaly").asText())
         .isIn(anomaly.equals("read-skew") ? G_SINGLE_NAMES : List.of(anomaly));
     assertThat(List.of(row.get("label").asText(), row.get("minimal").asText()))
-        .containsExactly("confirmed", "true");
+        .containsExactly(
+            finding.counterexample().failure().isConfirmable() ? "confirmed" : "witnessed", "true");
     return output.resolve(row.get("file").asText());
   }
 
   /** Returns {@code steps}, which must have an anomaly, as a case. */
   static Case createCase(Campaign campaign, List<Step> steps) {
-    RunOrigin origin = RunOrigin.forCampaign(campaign, 1, Json.MAPPER.createObjectNode(), "build");
-    Anomaly anomaly = Checker.checkSteps(steps, campaign.model()).anomalies().get(0);
     return Case.forPendingFinding(
-        "c1-0", "g1", new Finding(origin, new Counterexample(steps, anomaly)), "");
+        "c1-0", "g1", createFinding(campaign, steps, anomaly -> true), "");
+  }
+
+  static Finding createFinding(Campaign campaign, List<Step> steps, Predicate<Anomaly> isSelected) {
+    RunOrigin origin = RunOrigin.forCampaign(campaign, 1, Json.MAPPER.createObjectNode(), "build");
+    Anomaly anomaly =
+        Checker.checkSteps(steps, campaign.model()).anomalies().stream()
+            .filter(isSelected)
+            .findFirst()
+            .orElseThrow();
+    return new Finding(origin, new Counterexample(steps, anomaly));
   }
 }

@@ -2,14 +2,15 @@ package isofarm.report.export;
 
 import isofarm.config.sql.SqlSchema;
 import isofarm.history.finding.Counterexample;
+import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.report.timeline.Timeline;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,10 +60,15 @@ record SqlStatement(int session, String name, @Nullable String sql, String annot
         statements.add(
             new SqlStatement(session, name + "_rollback", "ROLLBACK", "after the error"));
       } else if (Reply.isYield(step.reply())) {
- rollbacks.put(session, "ROLLBACK PREPARED " + SqlSchema.formatTransactionId(session));
- } else if (staysOpen && !step.reply().equals(Reply.CLOSED)) { rollbacks.put(session, "ROLLBACK"); }
+        rollbacks.put(session, "ROLLBACK PREPARED " + SqlSchema.formatTransactionId(session));
+      } else if (staysOpen && !step.reply().equals(Reply.CLOSED)) {
+        rollbacks.put(session, "ROLLBACK");
+      }
     }
-    rollbacks.forEach((session, sql) -> statements.add(new SqlStatement(session, "s" + session + "_end", sql, "after the case")));
+    rollbacks.forEach(
+        (session, sql) ->
+            statements.add(
+                new SqlStatement(session, "s" + session + "_end", sql, "after the case")));
     return statements;
   }
 

@@ -11,7 +11,8 @@ package isofarm.target.sql.dialect;
  * @param wrapper the text around {@code $statement}, such as planner settings
  * @param requiredText a template without it gets no {@code wrapper}
  */
-public record AccessPath(String name, String match, String range, String hint, String wrapper, String requiredText) {
+public record AccessPath(
+    String name, String match, String range, String hint, String wrapper, String requiredText) {
   static final AccessPath DEFAULT = forExpression("default", "k");
 
   /** Finds one key by a range scan, which locks gaps. */
@@ -24,7 +25,8 @@ public record AccessPath(String name, String match, String range, String hint, S
         expression + " = $key",
         expression + " >= $start AND " + expression + " < $end",
         "",
-        "$statement", "");
+        "$statement",
+        "");
   }
 
   AccessPath withMatch(String newName, String newMatch) {
@@ -36,14 +38,19 @@ public record AccessPath(String name, String match, String range, String hint, S
   }
 
   AccessPath withWrapper(String newWrapper) {
-    return new AccessPath(name, match, range, hint, newWrapper, requiredText); }
+    return new AccessPath(name, match, range, hint, newWrapper, requiredText);
+  }
 
-AccessPath withRequiredText(String text) { return new AccessPath(name, match, range, hint, wrapper, text); }
+  AccessPath withRequiredText(String text) {
+    return new AccessPath(name, match, range, hint, wrapper, text);
+  }
 
   /** Substitutes this path into {@code template}. */
   public String applyPath(String template) {
     String statement =
         template.replace("$match", match).replace("$range", range).replace("$hint", hint);
-    return statement.equals(template) || !template.contains(requiredText) ? statement : wrapper.replace("$statement", statement);
+    return statement.equals(template) || !template.contains(requiredText)
+        ? statement
+        : wrapper.replace("$statement", statement);
   }
 }

@@ -119,7 +119,8 @@ final class PostgresqlCatalog {
             "gist-index",
             "point(hashtext(md5(k)), 0) ~= point(hashtext(md5($key::bytea)), 0) AND k || '' = $key"),
         // A parallel worker costs as much as 40 statements, so only a few variants start one.
-AccessPath.forExpression("parallel-scan", "k").withRequiredText(" JOIN ")
+        AccessPath.forExpression("parallel-scan", "k")
+            .withRequiredText(" JOIN ")
             .withWrapper(
                 formatSettings(
                     "on",

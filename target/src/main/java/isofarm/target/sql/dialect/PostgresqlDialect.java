@@ -21,7 +21,8 @@ public final class PostgresqlDialect implements Dialect {
 
   /**
    * Serialization failure, deadlock, unique violation, lock timeout, cancelled statement, exhausted
-   * lock, conflict or prepared transaction table, expired snapshot, and a value that is too large for the covering index.
+   * lock, conflict or prepared transaction table, expired snapshot, and a value that is too large
+   * for the covering index.
    */
   private static final Set<String> CONFLICT_STATES =
       Set.of("40001", "40P01", "23505", "55P03", "57014", "53200", "72000", "54000");

@@ -31,10 +31,10 @@ public final class PostgresqlCommands implements ServerCommands {
           "autovacuum=off",
           // Before version 18, a disabled plan type has a cost that triggers compilation.
           "jit=off",
-// Serializable transactions are summarized after ten commits for each possible process and
-// prepared transaction. Small limits bring that within reach.
-"max_prepared_transactions=10",
-"max_wal_senders=0",
+          // Serializable transactions are summarized after ten commits for each possible
+          // process and prepared transaction. Small limits bring that within reach.
+          "max_prepared_transactions=10",
+          "max_wal_senders=0",
           "update_process_title=off",
           "track_counts=off",
           "restart_after_crash=off",
@@ -118,7 +118,7 @@ public final class PostgresqlCommands implements ServerCommands {
     List<String> command =
         new ArrayList<>(
             List.of(programs.findProgram("postgres"), "-D", "{data_dir}", "-p", "{port}"));
-    
+
     SETTINGS.forEach(setting -> command.add("--" + setting));
     settings.forEach((name, value) -> command.add("--" + name + "=" + value));
     return command;
