@@ -3,6 +3,7 @@ package isofarm.target;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 
@@ -14,6 +15,8 @@ import java.util.function.LongSupplier;
 public final class InstanceLimit {
   /** The size of a node until an instance has been measured. */
   private static final long ASSUMED_NODE_BYTES = 512L << 20;
+
+  private static final long EVICTION_INTERVAL_MILLIS = 500;
 
   private static final class Permits extends Semaphore {
     private static final long serialVersionUID = 1;
@@ -95,12 +98,15 @@ public final class InstanceLimit {
     // A pool that adds an idle instance after this increment sees the waiter and evicts it itself.
     waiterCount.incrementAndGet();
     try {
-      for (InstancePool pool : pools) {
-        if (pool.evictIdleInstance()) {
-          break;
+      // A memory limit can fall, so that one eviction frees no permit.
+      long timeoutMillis = budgetBytes == 0 ? Long.MAX_VALUE : EVICTION_INTERVAL_MILLIS;
+      do {
+        for (InstancePool pool : pools) {
+          if (pool.evictIdleInstance()) {
+            break;
+          }
         }
-      }
-      permits.acquire();
+      } while (!permits.tryAcquire(timeoutMillis, TimeUnit.MILLISECONDS));
     } finally {
       waiterCount.decrementAndGet();
     }

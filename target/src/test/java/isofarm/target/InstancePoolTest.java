@@ -74,6 +74,23 @@ class InstancePoolTest {
   }
 
   @Test
+  void idleInstancesGiveWayAfterMemoryLimitFalls() throws Exception {
+    InstanceLimit limit = InstanceLimit.forMemory(1L << 30, 1);
+    Target target = createTarget(null).withInstanceLimit(limit);
+    try (InstancePool first = new InstancePool(target, 0);
+        InstancePool second = new InstancePool(target, 0)) {
+      first.releaseInstance(first.acquireFreshInstance());
+      second.releaseInstance(second.acquireFreshInstance());
+      limit.recordInstanceSize(() -> 1L << 30);
+
+      Instance instance = first.acquireFreshInstance();
+
+      assertThat(runningCount).hasValue(1);
+      first.discardInstance(instance);
+    }
+  }
+
+  @Test
   void onlyResetRequestsReuseAnInstance() throws Exception {
     try (InstancePool pool = new InstancePool(createTarget(null), 0)) {
       pool.releaseInstance(pool.acquireFreshInstance());
