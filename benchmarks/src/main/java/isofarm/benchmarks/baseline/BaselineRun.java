@@ -65,7 +65,7 @@ final class BaselineRun {
     }
     try (LoadClient reader = new LoadClient(history, 1, ports.get(0))) {
       for (List<List<String>> transaction : workload.listFinalReads()) {
-        reader.executeRequests(transaction);
+        reader.executeRequests(() -> transaction);
       }
     }
     return history;
@@ -95,7 +95,7 @@ final class BaselineRun {
           try (LoadClient client = new LoadClient(history, node, ports.get(node - 1))) {
             while (!isStopped) {
               sleepRandomTime(meanDelay);
-              client.executeRequests(generator.get());
+              client.executeRequests(generator);
             }
           }
           return true;

@@ -6,6 +6,7 @@ import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Supplier;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -25,14 +26,17 @@ final class LoadClient implements AutoCloseable {
     this.port = port;
   }
 
-  /** Sends {@code requests} in order, up to the first that fails. */
-  void executeRequests(List<List<String>> requests) throws InterruptedException {
+  /**
+   * Sends {@code requests} in order, up to the first that fails. They are generated only once
+   * connected, so that the active keys stay the same during an outage.
+   */
+  void executeRequests(Supplier<List<List<String>>> requests) throws InterruptedException {
     try {
       if (connection == null) {
         connection = new PlainRespClient(port);
         session = history.openSession(node);
       }
-      for (List<String> request : requests) {
+      for (List<String> request : requests.get()) {
         Reply reply = executeRequest(connection, request);
         if (Reply.isAborted(reply)) {
           return;
