@@ -248,7 +248,8 @@ public final class RaceTimer {
   }
 
   private void awaitReply(Session session) throws InterruptedException {
-    long latencyNanos = getLatencyNanos(session.request.verb());
+    long latencyNanos = getRaceLatencyNanos(session);
+
     long resolutionNanos = instance.getDriver().getPollResolution().toNanos();
     long remainingNanos = (hasLockWaits ? LOCK_WAIT_TIMEOUT_FACTOR : TIMEOUT_FACTOR) * latencyNanos;
     long deadlineNanos = System.nanoTime() + remainingNanos;
@@ -269,6 +270,12 @@ public final class RaceTimer {
     latenciesByVerb
         .computeIfAbsent(released.request.verb(), unused -> new RecentSamples<>())
         .addSample(System.nanoTime() - released.releaseNanos);
+  }
+
+  /** The median of a verb can be that of another kind of statement, such as a read-only commit. */
+  private long getRaceLatencyNanos(Session session) {
+    return Math.max(
+        getLatencyNanos(session.request.verb()), outerLatencies.findMedian().orElse(0L));
   }
 
   /** A verb that has only ever raced is assumed to take a few times as long as BEGIN. */

@@ -19,11 +19,10 @@ import java.util.stream.Stream;
  * experiments, each of which takes hundreds of repetitions.
  */
 final class RaceCause {
-  /**
-   * What a statement does in a race. Of several inner statements, the first in this order counts.
-   */
+  /** What a statement does in a race. */
   private enum Role {
     TASK,
+    BEGIN,
     ROLLBACK,
     COMMIT,
     WRITE,
@@ -36,9 +35,20 @@ final class RaceCause {
   static Cause formatCause(RaceBlock block, Failure failure) {
     List<Request> racing =
         block.listRacingSteps().stream().filter(Step::isRequest).map(Step::request).toList();
+    if (racing.isEmpty()) {
+      // The check of 1-minimality has reached a bug that needs no race.
+      return CauseFormatter.formatProvisionalCause(failure);
+    }
     Request outer = racing.get(0);
+    // Later inner statements mostly witness what the first one saw.
     Request inner =
-        racing.stream().skip(1).min(Comparator.comparing(RaceCause::getRole)).orElse(outer);
+        racing.stream()
+            .skip(1)
+            .min(
+                Comparator.comparing((Request request) -> getRole(request) != Role.TASK)
+                    .thenComparing(
+                        request -> outer.verb().isOperation() && request.verb() == Verb.BEGIN))
+            .orElse(outer);
     String key =
         Stream.of(outer, inner)
             .map(RaceCause::formatName)
@@ -65,6 +75,7 @@ final class RaceCause {
   private static Role getRole(Request request) {
     return switch (request.verb()) {
       case MAINTAIN -> Role.TASK;
+      case BEGIN -> Role.BEGIN;
       case ROLLBACK -> Role.ROLLBACK;
       case COMMIT -> Role.COMMIT;
       default -> request.verb().isWrite() ? Role.WRITE : Role.READ;

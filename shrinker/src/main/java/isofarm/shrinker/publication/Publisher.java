@@ -5,6 +5,7 @@ import isofarm.history.run.ReplayMode;
 import isofarm.shrinker.LabeledSchedule;
 import isofarm.shrinker.MinimalCase;
 import isofarm.shrinker.ShrinkProgress;
+import isofarm.shrinker.race.RaceReducer;
 import isofarm.shrinker.race.RepeatCountSearch;
 import isofarm.shrinker.reduction.DeltaDebugger;
 import isofarm.shrinker.reduction.FaultReducer;
@@ -117,7 +118,10 @@ public final class Publisher {
       return Optional.of(new FaultReducer(context, start, unused -> {}).simplifyRecording());
     }
     if (start.isRepeated()) {
-      return RepeatCountSearch.sizeForCase(context, start);
+      Optional<Recording> prepared = RaceReducer.prepareCase(context, start);
+      return prepared.isEmpty() || prepared.get().isRepeated()
+          ? prepared
+          : findCandidate(prepared.get());
     }
     if (isReuseTrusted) {
       Optional<Recording> candidate =

@@ -11,10 +11,14 @@ import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.Unit;
 import isofarm.shrinker.schedule.UnitTree;
+import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.trial.FailureMatcher;
+import isofarm.shrinker.trial.Trial;
 import isofarm.target.Feature;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Reduces a race block to the units and the inner statements that its failure needs. A candidate
@@ -26,6 +30,8 @@ public final class RaceReducer {
 
   /** A serial order gets more replays, because its wrong rejection reports a race that is none. */
   private static final int SERIAL_REPLAY_COUNT = 3;
+
+  private static final SequentialTest SINGLE_REPLAY_TEST = SequentialTest.forAbsence(0.9, 0.1);
 
   private final SearchContext context;
 
@@ -63,7 +69,43 @@ public final class RaceReducer {
     }
     reducer.removeUncitedUnits();
     reducer.narrowRace();
-    return reducer.findSerialFailure().or(() -> Optional.of(reducer.current));
+    return reducer.findSerialFailure(RaceBlock::expandSteps).or(() -> Optional.of(reducer.current));
+  }
+
+  /**
+   * Returns {@code block} without the units that a few replays show to be needless for any failure,
+   * and with the count of a case. A removal that is found later wastes a whole labeling series.
+   */
+  public static Optional<Recording> prepareCase(SearchContext context, Recording block)
+      throws InterruptedException {
+    RaceReducer reducer = new RaceReducer(context, block);
+    while (reducer.removeAnyUnit()) {
+      // The new failure can cite other units.
+    }
+    // A removal can have exposed another bug, which needs no race.
+    Optional<Recording> serial =
+        reducer.current.equals(block)
+            ? Optional.empty()
+            : reducer.findSerialFailure(RaceBlock::steps);
+    return serial.isPresent() ? serial : RepeatCountSearch.sizeForCase(context, reducer.current);
+  }
+
+  private boolean removeAnyUnit() throws InterruptedException {
+    FailureMatcher matcher =
+        new FailureMatcher(context.model(), current, FailureMatcher.Criterion.ANY);
+    Stream<Trial> trials =
+        UnitTree.listUnits(current).stream()
+            .map(
+                unit ->
+                    new Trial(
+                        current.schedule().removeUnits(List.of(unit)),
+                        matcher,
+                        SINGLE_REPLAY_TEST,
+                        0));
+    Optional<Recording> hit =
+        context.runner().rejectTrials(trials.iterator()).flatMap(Trial::findAcceptedHit);
+    current = hit.orElse(current);
+    return hit.isPresent();
   }
 
   /** A pause point of the target inside the race's window makes the failure deterministic. */
@@ -103,11 +145,23 @@ public final class RaceReducer {
             movesEnd
                 ? block.moveRace(block.findOuterIndex(), block.findRaceEnd() - size)
                 : block.moveRace(block.findOuterIndex() + size, block.findRaceEnd());
-        if (!adoptCandidate(narrowed.toSchedule()) || countInnerSteps() >= innerCount) {
+        Recording previous = current;
+        if (!adoptCandidate(narrowed.toSchedule())
+            || countInnerSteps() >= innerCount
+            || (outlastsRace(current) && !outlastsRace(previous))) {
+          current = previous;
           size /= 2;
         }
       }
     }
+  }
+
+  /**
+   * Such a recording owes its failure to a late thread, which is far rarer than a suspended one.
+   */
+  private static boolean outlastsRace(Recording recording) {
+    List<Step> racing = RepeatCountSearch.getBlock(recording).listRacingSteps();
+    return !racing.isEmpty() && racing.get(0).delay() >= racing.size();
   }
 
   private int countInnerSteps() {
@@ -118,13 +172,15 @@ public final class RaceReducer {
    * A bug that depends on chance, a timer or earlier commits also fails in repetitions without a
    * race.
    */
-  private Optional<Recording> findSerialFailure() throws InterruptedException {
+  private Optional<Recording> findSerialFailure(Function<RaceBlock, List<Step>> createSchedule)
+      throws InterruptedException {
     RaceBlock block = RepeatCountSearch.getBlock(current);
     if (block.listRacingSteps().isEmpty()) {
       return Optional.of(removeRepetitions(current));
     }
     for (List<Step> order : block.listSerialOrders()) {
-      Optional<Recording> hit = findHit(block.withSteps(order).expandSteps(), SERIAL_REPLAY_COUNT);
+      Optional<Recording> hit =
+          findHit(createSchedule.apply(block.withSteps(order)), SERIAL_REPLAY_COUNT);
       if (hit.isPresent()) {
         return hit;
       }

@@ -45,7 +45,7 @@ public final class RepeatCountSearch {
   /**
    * Returns a new recording of {@code block} that fails in nearly every replay, if it fails at all.
    */
-  public static Optional<Recording> sizeForCase(SearchContext context, Recording block)
+  static Optional<Recording> sizeForCase(SearchContext context, Recording block)
       throws InterruptedException {
     return sizeBlock(context, block, CASE_GOAL);
   }

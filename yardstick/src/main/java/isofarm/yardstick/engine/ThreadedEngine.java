@@ -38,7 +38,9 @@ public final class ThreadedEngine implements Engine {
 
     String copyValue(String value) {
       characters = value.toCharArray();
-      return new StringBuilder().append(characters).toString();
+      var copy = new StringBuilder();
+      copy.append(characters);
+      return copy.toString();
     }
   }
 
