@@ -22,7 +22,7 @@ Replicas that all abort at a high age can look like a limit. On engines without 
 
 ## Raced statements
 
-`race_share` is 0 by default, because a seed then no longer fixes the run. With every run raced, the mutants
+[races.md](races.md) replaced this mechanism. `race_share` was 0 by default, because a seed then no longer fixes the run. With every run raced, the mutants
 need 1,741 statements per sighting against 1,464, and the development bugs 1,289 against 1,312.
 No bug in the yardstick needs
 a race inside a statement that has no pause point, so the gain is unmeasured.
