@@ -1,6 +1,7 @@
 package isofarm.history.finding;
 
 import isofarm.history.proof.Failure;
+import isofarm.history.proof.Observation;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
@@ -10,6 +11,7 @@ import isofarm.history.step.Verb;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Where the faults of a schedule lie, relative to the transactions of a failure. */
@@ -23,6 +25,9 @@ public final class FaultContext {
   private static final int REDUCED_FAULT_COUNT = 2;
 
   public static final String MISSING_WRITE = "missing write";
+
+  /** Such a scan misses rows wherever the fault lies relative to their commits. */
+  public static final String INCOMPLETE_SCAN = "a scan during the fault";
 
   private static final int PAUSE_SEARCH_STEP_COUNT = 256;
 
@@ -75,10 +80,8 @@ public final class FaultContext {
     this.transactions = transactions;
     cited = failure.proof().listTransactions().stream().map(transactions::getTransaction).toList();
     lastReadIndex =
-        failure.proof().listEvidence().stream()
-            .filter(each -> each.verb().isRead())
-            .mapToInt(each -> transactions.getStatement(each).stepIndex())
-            .max()
+        findLastRead(transactions, failure)
+            .map(read -> transactions.getStatement(read).stepIndex())
             .orElse(0);
   }
 
@@ -121,11 +124,44 @@ public final class FaultContext {
   }
 
   /**
-   * Returns whether the missing write of {@code failure} may be visible once {@code faults} end.
+   * Describes the last cited read, if a write that it misses may be visible once {@code faults}
+   * end.
    */
-  public static boolean mayBeStaleRead(Failure failure, List<Fault> faults) {
-    return (nameSymptom(failure).equals(MISSING_WRITE) || !failure.proof().cycle().isEmpty())
-        && faults.stream().anyMatch(Fault::overlapsRead);
+  public static Optional<String> describeStaleRead(
+      Transactions transactions, Failure failure, List<Fault> faults) {
+    List<Fault> active = faults.stream().filter(Fault::overlapsRead).toList();
+    if (active.isEmpty()
+        || (failure.proof().cycle().isEmpty() && !nameSymptom(failure).equals(MISSING_WRITE))) {
+      return Optional.empty();
+    }
+    Observation read = findLastRead(transactions, failure).orElseThrow();
+    int node =
+        transactions.getFaults().getNode(transactions.getTransaction(read.transaction()).session());
+    if (read.verb() == Verb.SCAN && read.value() == null) {
+      return Optional.of(INCOMPLETE_SCAN);
+    } else if (active.stream()
+            .map(fault -> fault.action().listNodes())
+            .filter(ends -> ends.contains(node))
+            .flatMap(List::stream)
+            .distinct()
+            .count()
+        > 2) {
+      return Optional.of("a read on the isolated node");
+    }
+    // A commit that overlaps the fault is more likely lost than not yet visible.
+    return active.stream()
+            .anyMatch(
+                fault ->
+                    fault.position() == Position.AROUND_COMMIT
+                        || fault.position() == Position.INSIDE_COMMIT)
+        ? Optional.empty()
+        : Optional.of("a read during the fault");
+  }
+
+  private static Optional<Observation> findLastRead(Transactions transactions, Failure failure) {
+    return failure.proof().listEvidence().stream()
+        .filter(each -> each.verb().isRead())
+        .max(Comparator.comparingInt(each -> transactions.getStatement(each).stepIndex()));
   }
 
   private Fault describeFault(int index, int endIndex) {

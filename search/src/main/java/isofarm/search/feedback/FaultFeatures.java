@@ -12,6 +12,7 @@ import isofarm.history.step.Verb;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The features that make up the fingerprint key in a run with faults. Few of its sightings can be
@@ -31,11 +32,9 @@ final class FaultFeatures {
     String symptom = FaultContext.nameSymptom(anomaly);
     List<Fault> faults = FaultContext.listFaults(steps, transactions, anomaly);
     List<Observation> evidence = anomaly.proof().listEvidence();
-    boolean isStaleRead = FaultContext.mayBeStaleRead(anomaly, faults);
-    if (isStaleRead
-        && evidence.stream()
-            .anyMatch(cited -> cited.verb() == Verb.SCAN && cited.value() == null)) {
-      return List.of("scan during a fault");
+    Optional<String> staleRead = FaultContext.describeStaleRead(transactions, anomaly, faults);
+    if (staleRead.equals(Optional.of(FaultContext.INCOMPLETE_SCAN))) {
+      return List.of(FaultContext.INCOMPLETE_SCAN);
     }
     List<String> features = new ArrayList<>(List.of(symptom));
     faults.stream()
@@ -52,9 +51,7 @@ final class FaultFeatures {
               ? "kill and delete"
               : "kill");
     }
-    if (isStaleRead) {
-      features.add("read during the fault");
-    }
+    staleRead.ifPresent(features::add);
     return features;
   }
 }

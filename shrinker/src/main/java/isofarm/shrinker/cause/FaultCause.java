@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -51,12 +52,12 @@ final class FaultCause {
   private static List<String> listNeeds(Counterexample reduced) {
     List<Step> steps = reduced.steps();
     Failure failure = reduced.failure();
-    List<Fault> faults = FaultContext.listFaults(steps, Transactions.splitSteps(steps), failure);
+    Transactions transactions = Transactions.splitSteps(steps);
+    List<Fault> faults = FaultContext.listFaults(steps, transactions, failure);
+    Optional<String> staleRead = FaultContext.describeStaleRead(transactions, failure, faults);
     List<String> needs = new ArrayList<>();
     Set<String> names = new HashSet<>();
-    boolean scansDuringFault =
-        FaultContext.mayBeStaleRead(failure, faults)
-            && steps.stream().anyMatch(step -> step.hasVerb(Verb.SCAN));
+    boolean scansDuringFault = staleRead.equals(Optional.of(FaultContext.INCOMPLETE_SCAN));
     for (Fault fault : faults.stream().sorted(Comparator.comparing(Fault::position)).toList()) {
       String name =
           fault.action() instanceof Action.Stall
@@ -81,9 +82,7 @@ final class FaultCause {
         .distinct()
         .sorted()
         .forEach(needs::add);
-    if (FaultContext.mayBeStaleRead(failure, faults)) {
-      needs.add(scansDuringFault ? "a scan during the fault" : "a read during the fault");
-    }
+    staleRead.ifPresent(needs::add);
     if (steps.stream().anyMatch(step -> step.hasVerb(Verb.DELETE))) {
       needs.add("a delete");
     }

@@ -125,6 +125,9 @@ public final class FaultReducer {
 
   /** Returns the recording with few nodes and short names, as far as it still fails. */
   public Recording simplifyRecording() throws InterruptedException {
+    if (current.isHang()) {
+      return current;
+    }
     replaceSpecialSteps();
     boolean isMerged = true;
     while (isMerged) {
