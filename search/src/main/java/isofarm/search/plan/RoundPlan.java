@@ -42,11 +42,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A run made of rounds, each with its own settings and strategy. A round preloads its keys and runs
- * its transactions; a final read follows unless a later round takes over the keys.
+ * its transactions.
  */
 public final class RoundPlan implements Plan {
-  private static final int RETIRED_GROUP_LIMIT = 64;
-  private static final int ROUNDS_PER_FINAL_READ = 3;
+
   private static final int STEPS_PER_PCT_CHANGE_POINT = 6;
 
   private static final int CLEARING_ROUND_PERCENT = 60;
@@ -63,10 +62,7 @@ public final class RoundPlan implements Plan {
   private final PlanListener listener;
   private final CancellationProbe cancellationProbe = new CancellationProbe();
   private final Queue<Stage> pendingStages = new ArrayDeque<>();
-  private final List<KeyGroup> retiredGroups = new ArrayList<>();
-
-  /** The finished rounds whose keys have had no final read. */
-  private final List<RoundContext> unreadRounds = new ArrayList<>();
+  private final KeyGroupPool groups;
 
   /** The latest round, if all keys are to be deleted after it. */
   private @Nullable RoundContext clearingRound;
@@ -78,7 +74,6 @@ public final class RoundPlan implements Plan {
   private final DensePolicy densePolicy = new DensePolicy();
   private Epoch epoch = Epoch.FIRST;
   private @Nullable BuildUp buildUp;
-  private @Nullable KeyGroup hotGroup;
 
   public RoundPlan(
       Workload workload,
@@ -91,6 +86,7 @@ public final class RoundPlan implements Plan {
     this.strategyName = strategyName;
     this.listener = listener;
     random = workload.getRandom();
+    groups = new KeyGroupPool(workload, finalRead -> addSerialStage(finalRead, Injector.NONE));
     sizePolicy = new SizePolicy(limits.operationCount());
     buildUpPolicy = new BuildUpPolicy(workload, limits);
     addSerialStage(workload.drawAccessPaths(), Injector.NONE);
@@ -102,7 +98,7 @@ public final class RoundPlan implements Plan {
     if (pendingStages.isEmpty() && clearingRound != null && progress.hasOpenProgram()) {
       return null;
     } else if (pendingStages.isEmpty() && (progress.isEnding() || clearingRound != null)) {
-      retireUnreadRounds();
+      groups.retireUnreadRounds();
     }
     while (pendingStages.isEmpty() && !progress.isEnding()) {
       if (clearingRound != null) {
@@ -132,9 +128,7 @@ public final class RoundPlan implements Plan {
             BulkPrograms.createDeletion(round, workload.takeUnclearedGroups(), 100),
             RoundInjector.forPreload(round, random),
             true));
-    // A read of a deleted key proves less than a read of a new one.
-    retiredGroups.clear();
-    hotGroup = null;
+    groups.discardGroups();
     clearingRound = null;
   }
 
@@ -293,48 +287,12 @@ public final class RoundPlan implements Plan {
     return programs.stream().mapToInt(program -> program.statements().size()).sum();
   }
 
-  private KeyGroup selectHotGroup(Settings settings) {
-    KeyGroup group =
-        hotGroup != null && hotGroup.isReusable()
-            ? hotGroup
-            : workload.createKeyGroup(settings, true);
-    unreadRounds.removeIf(round -> round.getGroup() == group);
-    hotGroup = group;
-    return group;
-  }
-
   private KeyGroup selectGroup(Settings settings) {
     if (buildUp != null) {
-      retireUnreadRounds();
+      groups.retireUnreadRounds();
       return buildUp.selectGroup(settings);
-    } else if (epoch.hasHotKeys()) {
-      return selectHotGroup(settings);
     }
-
-    int reuse = settings.needsOwnKeys() ? 0 : settings.getValue(Parameter.KEY_REUSE);
-    int lastIndex = unreadRounds.size() - 1;
-    if (reuse == 1 && lastIndex >= 0 && unreadRounds.get(lastIndex).getGroup().isReusable()) {
-      return unreadRounds.remove(lastIndex).getGroup();
-    }
-    if (unreadRounds.size() >= ROUNDS_PER_FINAL_READ) {
-      retireUnreadRounds();
-    }
-    return reuse == 2 && !retiredGroups.isEmpty()
-        ? retiredGroups.remove(random.drawIndex(retiredGroups.size()))
-        : workload.createKeyGroup(settings, false);
-  }
-
-  private void retireUnreadRounds() {
-    addSerialStage(AuxiliaryPrograms.createFinalRead(unreadRounds), Injector.NONE);
-    for (RoundContext round : unreadRounds) {
-      if (round.getGroup().isReusable()) {
-        if (retiredGroups.size() == RETIRED_GROUP_LIMIT) {
-          retiredGroups.remove(random.drawIndex(RETIRED_GROUP_LIMIT));
-        }
-        retiredGroups.add(round.getGroup());
-      }
-    }
-    unreadRounds.clear();
+    return epoch.hasHotKeys() ? groups.selectHotGroup(settings) : groups.selectGroup(settings);
   }
 
   private void addMainStage(
@@ -368,7 +326,7 @@ public final class RoundPlan implements Plan {
 
               @Override
               public void acceptCompletion() {
-                unreadRounds.add(round);
+                groups.addFinishedRound(round);
               }
             },
             0));
