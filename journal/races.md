@@ -85,7 +85,9 @@ take about 300 times the repetitions between two failures. That is 10 to 30 s on
 where a repetition with `RESET` takes 7 ms. Ending a replay at its first failure would save about half, but the executor
 has no checker.
 
-Narrowing a race once kept a form that failed only if the resumed thread was late, and needed 780 repetitions. Such
+In two of five campaigns, reduction dropped the `clear` step that bug 17949 needs, because the first repetition on a fresh
+instance failed without it. One then spent four minutes on a case of 20,000 repetitions. The first repetition no longer races,
+and a candidate needs two hits. Narrowing a race once kept a form that failed only if the resumed thread was late, and needed 780 repetitions. Such
 candidates are now rejected. An unprivileged run showed that `Files.writeString` throws an unchecked exception when the kernel
 rate-limits `/proc/PID/autogroup`.
 

@@ -44,10 +44,14 @@ public final class BlockRunner implements AutoCloseable {
         BlockRunner runner = new BlockRunner(instance, source, source)) {
       Executor executor = runner.executor;
       boolean endsAtError = Traces.hasErrorReply(block.steps());
+      // The first repetition alone meets a new store. A race in it would make Clear look needless.
+      List<Step> serialSteps = RaceBlock.markRace(block.steps(), 0, 0);
       int index = 0;
       do {
         Replay replay =
-            runner.runRepetition(block.steps(), index == 0 ? observer : ReplayObserver.NONE);
+            index == 0
+                ? runner.runRepetition(serialSteps, observer)
+                : runner.runRepetition(block.steps(), ReplayObserver.NONE);
         traces.merge(
             Traces.hashTrace(replay.steps()) + replay.failures().hashCode(),
             new Repetitions.Trace(replay, 1),

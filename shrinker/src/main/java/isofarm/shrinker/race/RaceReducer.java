@@ -28,6 +28,9 @@ public final class RaceReducer {
 
   private static final int CANDIDATE_REPLAY_COUNT = 2;
 
+  /** Five hits are expected. A single one often comes from a candidate with a far lower rate. */
+  private static final int CANDIDATE_HIT_COUNT = 2;
+
   /** A serial order gets more replays, because its wrong rejection reports a race that is none. */
   private static final int SERIAL_REPLAY_COUNT = 3;
 
@@ -179,10 +182,11 @@ public final class RaceReducer {
       return Optional.of(removeRepetitions(current));
     }
     for (List<Step> order : block.listSerialOrders()) {
-      Optional<Recording> hit =
-          findHit(createSchedule.apply(block.withSteps(order)), SERIAL_REPLAY_COUNT);
-      if (hit.isPresent()) {
-        return hit;
+      HitSample sample = new HitSample(context, current);
+      sample.addReplays(
+          Schedule.fromSteps(createSchedule.apply(block.withSteps(order))), SERIAL_REPLAY_COUNT);
+      if (sample.getHitCount() > 0) {
+        return sample.findFirstHit();
       }
     }
     return Optional.empty();
@@ -194,19 +198,12 @@ public final class RaceReducer {
   }
 
   private boolean adoptCandidate(List<Step> candidate) throws InterruptedException {
-    Optional<Recording> hit = findHit(candidate, CANDIDATE_REPLAY_COUNT);
-    current = hit.orElse(current);
-
-    return hit.isPresent();
-  }
-
-  private Optional<Recording> findHit(List<Step> candidate, int replayCount)
-      throws InterruptedException {
-    Schedule schedule = Schedule.fromSteps(candidate);
-    FailureMatcher matcher =
-        new FailureMatcher(context.model(), current, FailureMatcher.Criterion.SIGNATURE);
-    return context.runner().collectFreshReplays(schedule, replayCount).stream()
-        .flatMap(replay -> matcher.matchReplay(schedule, replay).stream())
-        .findFirst();
+    HitSample sample = new HitSample(context, current);
+    sample.addReplays(Schedule.fromSteps(candidate), CANDIDATE_REPLAY_COUNT);
+    if (sample.getHitCount() < CANDIDATE_HIT_COUNT) {
+      return false;
+    }
+    current = sample.findFirstHit().orElseThrow();
+    return true;
   }
 }

@@ -1,14 +1,10 @@
 package isofarm.shrinker.race;
 
-import isofarm.execution.replay.Repetitions;
-import isofarm.execution.replay.Replay;
 import isofarm.history.step.Action;
 import isofarm.history.step.RaceBlock;
 import isofarm.shrinker.reduction.SearchContext;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
-import isofarm.shrinker.trial.FailureMatcher;
-import java.util.Objects;
 import java.util.Optional;
 
 /** Chooses the repeat count of a race block from its measured failure rate. */
@@ -66,33 +62,17 @@ public final class RepeatCountSearch {
 
   private static Optional<Recording> sizeBlock(SearchContext context, Recording block, Goal goal)
       throws InterruptedException {
-    FailureMatcher matcher =
-        new FailureMatcher(context.model(), block, FailureMatcher.Criterion.SIGNATURE);
     long repetitionLimit =
         goal.repetitionLimit() * Math.min(context.getEffortFactor(), MAXIMUM_EFFORT_FACTOR);
-    Optional<Recording> firstHit = Optional.empty();
-    long repetitionCount = 0;
-    int hitCount = 0;
-    int suspendedPercent = 0;
+    HitSample sample = new HitSample(context, block);
     for (Recording trial = setCount(block, FIRST_COUNT, 0);
-        hitCount < (block.isHang() ? 1 : goal.sampleHitCount())
-            && repetitionCount < repetitionLimit;
+        sample.getHitCount() < (block.isHang() ? 1 : goal.sampleHitCount())
+            && sample.getRepetitionCount() < repetitionLimit;
         trial = extendBlock(trial)) {
-      for (Replay replay : context.runner().collectFreshReplays(trial.schedule(), BATCH_SIZE)) {
-        Repetitions repetitions = Objects.requireNonNull(replay.repetitions());
-        repetitionCount += repetitions.count();
-        suspendedPercent = repetitions.raceCounts().computeSuspendedPercent();
-        for (Repetitions.Trace trace : replay.listTraces()) {
-          Optional<Recording> hit = matcher.matchReplay(trial.schedule(), trace.replay());
-          hitCount += hit.isPresent() ? trace.count() : 0;
-          firstHit = firstHit.or(() -> hit);
-        }
-      }
+      sample.addReplays(trial.schedule(), BATCH_SIZE);
     }
-    double count = goal.hitsPerReplay() * repetitionCount / hitCount;
-    return firstHit.isEmpty()
-        ? firstHit
-        : Optional.of(setCount(firstHit.get(), count, suspendedPercent));
+    double count = goal.hitsPerReplay() * sample.getRepetitionCount() / sample.getHitCount();
+    return sample.findFirstHit().map(hit -> setCount(hit, count, sample.getSuspendedPercent()));
   }
 
   /** Rounds {@code count} up to two significant digits. */

@@ -23,6 +23,11 @@ import org.jspecify.annotations.Nullable;
 public final class H2Engine implements Engine {
   private static final AtomicLong ROW_NUMBER = new AtomicLong();
 
+  static {
+    // A run can open more transactions than H2's default of 255.
+    System.setProperty("h2.maxOpenTransactions", "1023");
+  }
+
   private final boolean hasRaceMutant;
   private volatile TransactionStore store = openStore();
 
