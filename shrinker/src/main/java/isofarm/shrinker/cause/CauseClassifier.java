@@ -177,7 +177,8 @@ public final class CauseClassifier {
   private Optional<Explanation> analyzeOccurrence(
       Occurrence recorded, Oracle oracle, Replayer replayer, Effort firstEffort)
       throws InterruptedException {
-    for (Effort effort : List.of(firstEffort, Effort.FRESH_PROCESSES)) {
+    boolean sleeps = Schedule.fromSteps(recorded.trace().getSteps()).hasLongSleep();
+    for (Effort effort : List.of(sleeps ? Effort.SLEEPING : firstEffort, Effort.FRESH_PROCESSES)) {
       Optional<Explanation> result =
           new Analysis(recorded, oracle, replayer, effort, target, begin).findNeeds();
       if (result.isPresent()) {

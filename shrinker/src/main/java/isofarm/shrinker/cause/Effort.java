@@ -20,6 +20,9 @@ record Effort(ReplayMode mode, int hitCount, int missLimit, double errorProbabil
   /** Each hit costs a process start, and for a hang a statement timeout. */
   static final Effort FAILING_PROCESSES = new Effort(ReplayMode.ACCELERATED, 3, 24, 0.01);
 
+  /** Each replay costs a long sleep. */
+  static final Effort SLEEPING = new Effort(ReplayMode.ACCELERATED, 3, 6, 0.05);
+
   /** Returns the misses that rule out a candidate, if the unedited schedule has {@code rate}. */
   int countSignificantMisses(double rate) {
     // After a miss in the series, the estimate is lowered by its relative standard error.

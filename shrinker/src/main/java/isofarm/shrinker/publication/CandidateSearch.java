@@ -39,7 +39,9 @@ final class CandidateSearch {
       return Optional.empty();
     }
     List<Recording> variants = Simplifier.listSimplifications(reduction);
-    if (!start.schedule().isShort()) {
+    if (!start.schedule().isShort()
+        || (start.schedule().hasLongSleep() && reduction.getRate() == 1)) {
+      // Comparing the variants of a slow schedule would cost several times its label.
       // A counter that survives a reset can have been in the right phase by chance.
       return mode == ReplayMode.FRESH || reduction.isRepeatable(1)
           ? Optional.of(variants.get(0))

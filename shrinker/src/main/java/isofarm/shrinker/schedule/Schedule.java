@@ -29,6 +29,8 @@ public final class Schedule {
    */
   private static final int SHORT_STEP_COUNT = 120;
 
+  private static final int LONG_SLEEP_MILLIS = 60;
+
   private final List<Step> steps;
   private final int[] ids;
 
@@ -60,6 +62,14 @@ public final class Schedule {
 
   public boolean isShort() {
     return steps.size() <= SHORT_STEP_COUNT;
+  }
+
+  /** Returns whether one replay sleeps as long as a hundred plain ones take. */
+  public boolean hasLongSleep() {
+    return steps.stream()
+        .anyMatch(
+            step ->
+                step.action() instanceof Action.Sleep sleep && sleep.millis() > LONG_SLEEP_MILLIS);
   }
 
   public boolean hasFault() {
