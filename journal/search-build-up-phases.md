@@ -45,3 +45,14 @@ against fewer than 500, so it comes after it.
 
 What remains is the price of 1-minimality. A case of n distinct operations needs about 2n fresh starts, and one with a sleep
 pays for it in each of its serial replays.
+
+## Whole campaigns
+
+In the final series of 24 campaigns, one for each mutant, all were sighted and 17 were published within a minute. That series
+published no case of `idle-millis>100`, although an earlier campaign had. Stack samples showed why: classification, the
+comparison of variants and screening made about 250 serial replays, each with the sleep. A schedule with a sleep above 60 ms
+now gets fewer repetitions and no comparison. That about halved its time in process, and the next campaign published the mutant
+after 57 s on 4 cores. The other two timer mutants were not run again.
+
+Findings that stay unreduced show as provisional groups, up to four for one threshold or timer mutant. Two of the five reserved
+mutants of values, clients and order also had two groups.
