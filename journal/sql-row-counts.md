@@ -28,6 +28,7 @@ had read the key before shrinks to a lost update, so the case needs a blind writ
 | H2, checked as snapshot isolation; 1 in 6,000 transactions | T1 begins; others insert and then delete a key; T1 inserts it and commits | `OwnModels`, below |
 | PostgreSQL | `FOR KEY SHARE` scans failed in read-only transactions | the variant was replaced |
 | PostgreSQL | hangs: `VACUUM` waited for the buffer pin of a blocked statement, and a `DEFERRABLE` reader for a safe snapshot | a second probe reads `wait_event` |
+| MariaDB, serializable | a hang: after a deadlock among 32 scanners, the monitor's output no longer listed a waiter | `innodb_deadlock_report=off` |
 
 The second row violates first-committer-wins on keys, but SQL promises it on rows, and T1 never saw that row. A guard in the
 generator was rejected, because a blocked write executes after later steps and replays would not be covered. Dropping all

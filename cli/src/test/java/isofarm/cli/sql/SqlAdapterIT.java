@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import isofarm.execution.replay.ReplayObserver;
+import isofarm.execution.replay.ScheduleReplay;
 import isofarm.execution.replay.Traces;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
@@ -167,6 +169,25 @@ class SqlAdapterIT {
       List<Step> steps = Schedules.runSchedule(instance, Schedules.DEADLOCK);
       assertThat(Traces.areEqual(first, steps)).as("%s", steps).isTrue();
     }
+  }
+
+  @Test
+  void waiterStaysListedAfterDeadlockAmongManyLocks() throws InterruptedException {
+    List<String> lines = new ArrayList<>(List.of("1 BEGIN serializable"));
+    IntStream.range(0, 300).forEach(key -> lines.add("1 PUT k" + key + " 1"));
+    lines.add("1 COMMIT");
+    IntStream.rangeClosed(1, 32)
+        .forEach(
+            session ->
+                lines.addAll(List.of(session + " BEGIN serializable", session + " SCAN a z")));
+    lines.addAll(List.of("1 PUT k1 2", "2 PUT k2 2"));
+    IntStream.rangeClosed(3, 32).forEach(session -> lines.add(session + " COMMIT"));
+
+    assertThat(
+            ScheduleReplay.replaySchedule(
+                    instance, Schedules.parseSteps(String.join("\n", lines)), ReplayObserver.NONE)
+                .failure())
+        .isNull();
   }
 
   /** Update-then-insert either waits and updates, or fails on the duplicate key. */

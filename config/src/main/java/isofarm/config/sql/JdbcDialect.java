@@ -56,6 +56,11 @@ public record JdbcDialect(
       case "hsqldb" ->
           statements.merge(
               "create", "; SET DATABASE TRANSACTION ROLLBACK ON INTERRUPT TRUE", String::concat);
+      // H2 retries an insert of an uncommitted key in a busy loop, until its lock timeout.
+      case "h2" -> {
+        statements.put("connect", "SET LOCK_TIMEOUT 50");
+        abortErrors += "|^(HYT00|90131)";
+      }
       // DuckDB's errors have no SQLSTATE.
       case "duckdb" -> abortErrors += "|Conflict on \\w+|write-write conflict|[Dd]uplicate key";
       default -> {}

@@ -13,7 +13,8 @@ public final class MariadbCommands extends InnodbCommands {
 
   @Override
   List<String> listVendorOptions() {
-    return List.of("--innodb-log-file-size=8M", "--debug-no-sync");
+    // A long deadlock report would displace the waiters from the output that the probe reads.
+    return List.of("--innodb-deadlock-report=off", "--innodb-log-file-size=8M", "--debug-no-sync");
   }
 
   @Override
