@@ -54,6 +54,23 @@ class RaceIT {
     assertThat(Files.readAllLines(campaign.resolveSibling("cores.log"))).containsOnly("2");
   }
 
+  @Test
+  void clientsDisconnectDuringCommitsOnATargetWithBatches() throws Exception {
+    Path campaign =
+        IsofarmProcess.writeStandinCampaign(directory, "--engine serializable", "serializable");
+    Files.writeString(
+        directory.resolve("run.json"),
+        """
+        {"parameters": {"format": 2, "strategy": "portfolio", "session_count": 16, "races": "disconnects",
+          "operation_count": 40000, "time_limit": "PT1M", "weights": {"disconnect": [0, 1]}}}
+        """);
+
+    assertExitCode(0, "fuzz", campaign, "--seed=1", "--parameters=run.json", "--out=out");
+
+    JsonNode run = Json.MAPPER.readTree(directory.resolve("out/run.json").toFile());
+    assertThat(run.at("/statistics/unknown_count").asInt()).isPositive();
+  }
+
   private Path writeCampaign(String name, String behavior, String targetKey) throws IOException {
     Path build = Files.createDirectory(directory.resolve(name));
     Files.writeString(build.resolve("build.txt"), behavior);

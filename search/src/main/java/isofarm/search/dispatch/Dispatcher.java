@@ -13,12 +13,14 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +47,7 @@ public final class Dispatcher implements StatementSource {
 
   private final Plan plan;
   private final DispatchLimits limits;
+  private final Set<Integer> disconnectingSessions = new HashSet<>();
   private final SeededRandom random;
   private final SessionPool sessions;
   private final LifetimeLimit lifetimeLimit;
@@ -121,6 +124,7 @@ public final class Dispatcher implements StatementSource {
         && request.verb() == Verb.COMMIT
         && drawDisconnect(task, Verb.COMMIT)) {
       pendingActions.add(new Release(session.number, new Action.Disconnect()));
+      disconnectingSessions.add(session.number);
       lastReleased = null;
       return new Release(session.number, request, true);
     }
@@ -128,7 +132,12 @@ public final class Dispatcher implements StatementSource {
   }
 
   @Override
-  public void acceptReply(int sessionNumber, Reply reply) {
+  public void acceptReply(int sessionNumber, Reply received) {
+    // A wrapping source can answer the COMMIT before the disconnect that follows it.
+    Reply reply =
+        !disconnectingSessions.isEmpty() && disconnectingSessions.remove(sessionNumber)
+            ? Reply.CLOSED
+            : received;
     RunningProgram task = Objects.requireNonNull(tasksBySession.get(sessionNumber));
     outstandingCount--;
     Request request = task.getNextStatement().request();
