@@ -1,6 +1,5 @@
 package isofarm.search.fault;
 
-import isofarm.config.ConsistencyModel;
 import isofarm.config.FaultType;
 import isofarm.history.step.Action;
 import isofarm.history.step.Request;
@@ -21,6 +20,7 @@ final class FaultRound {
   private static final int REPEAT_PERCENT = 40;
   private static final int DIRECT_REPEAT_PERCENT = 25;
   private static final int DURING_RECOVERY_PERCENT = 25;
+  private static final int AUDIT_UPDATE_LIMIT = 48;
   private static final int FIRST_RETRY_MILLIS = 100;
   private static final int LAST_RETRY_MILLIS = 1_600;
 
@@ -200,24 +200,29 @@ final class FaultRound {
   }
 
   /**
-   * Reads {@code keys} on one node, and {@code sharedKeys} on the others. Unless the model promises
-   * real-time order, a replica may lag, so each reader first reads a write that follows the
-   * recovery.
+   * Reads {@code keys} on one node, and {@code sharedKeys} on the others. Where a replica may lag,
+   * a loss needs more proof: every node reads all keys after a write that follows the recovery, and
+   * then each key is updated.
    */
   private void addAudit(List<String> keys, List<String> sharedKeys) {
-    List<String> markerKeys = new ArrayList<>();
-    if (target.listNodes().size() > 1
-        && !target.campaign().model().implies(ConsistencyModel.STRONG_SNAPSHOT_ISOLATION)) {
-      List<Request> inserter = transactions.createInserter();
-      markerKeys.add(inserter.get(1).first());
-      script.addClient(drawNode(), inserter);
-      sharedKeys.forEach(key -> script.addClient(drawNode(), transactions.createUpdater(key)));
-    }
+    boolean mayLag = target.allowsStaleReads();
     int firstNode = drawNode();
     for (int node : target.listNodes()) {
+      List<String> markerKeys = new ArrayList<>();
+      if (mayLag) {
+        List<Request> inserter = transactions.createInserter();
+        markerKeys.add(inserter.get(1).first());
+        script.addClient(node, inserter);
+        script.addReplyWait();
+      }
       transactions
-          .createAudit(markerKeys, node == firstNode ? keys : sharedKeys)
+          .createAudit(markerKeys, mayLag || node == firstNode ? keys : sharedKeys)
           .forEach(reader -> addRetriedReader(node, reader));
+    }
+    if (mayLag && !sharedKeys.isEmpty()) {
+      keys.stream()
+          .limit(AUDIT_UPDATE_LIMIT)
+          .forEach(key -> script.addClient(drawNode(), transactions.createUpdater(key)));
     }
   }
 

@@ -173,9 +173,13 @@ final class Outage {
     for (int count = random.drawChance(80) ? STALLED_WRITER_COUNT : 0; count > 0; count--) {
       List<String> readKeys = createKeys(random.drawIndex(3) / 2);
       List<String> writtenKeys = createKeys(readKeys.isEmpty() ? random.drawInteger(1, 2) : 1);
+      // Without real-time order, only a write that follows a read of its key forms a cycle when it
+      // is lost.
+      List<String> firstKeys =
+          readKeys.isEmpty() && target.allowsStaleReads() ? writtenKeys : readKeys;
       writers.add(
           script.addClient(
-              random.drawElement(ends), transactions.openTransaction(readKeys, writtenKeys)));
+              random.drawElement(ends), transactions.openTransaction(firstKeys, writtenKeys)));
       rivals.add(
           RoundTransactions.appendRequest(
               transactions.openTransaction(writtenKeys, readKeys), Request.COMMIT));
