@@ -33,7 +33,10 @@ public final class Fingerprinter {
   /** Storing and cutting this many steps of history costs as much as reducing one step. */
   private static final int PREFIX_STEPS_PER_STEP = 512;
 
-  /** Every key and value has about this many bytes, so lower thresholds say nothing. */
+  /** Each reproduction of a crash or a hang costs a process start. */
+private static final int FATAL_STEP_COUNT = 64;
+
+/** Every key and value has about this many bytes, so lower thresholds say nothing. */
   private static final int FIRST_BYTE_THRESHOLD = 16;
 
   /** An operation and its transaction. */
@@ -80,8 +83,7 @@ public final class Fingerprinter {
     } else {
       addProof(failure.proof());
     }
-    int stepCount =
-        involvedIds.stream()
+    int stepCount = TargetFailure.FATAL_NAMES.contains(failure.anomaly()) ? FATAL_STEP_COUNT : involvedIds.stream()
             .mapToInt(id -> transactions.getTransaction(id).stepIndexes().size())
             .sum();
     int prefixLength = involvedIds.stream().mapToInt(Long::intValue).max().orElse(steps.size());
