@@ -34,9 +34,9 @@ public final class Fingerprinter {
   private static final int PREFIX_STEPS_PER_STEP = 512;
 
   /** Each reproduction of a crash or a hang costs a process start. */
-private static final int FATAL_STEP_COUNT = 64;
+  private static final int FATAL_STEP_COUNT = 64;
 
-/** Every key and value has about this many bytes, so lower thresholds say nothing. */
+  /** Every key and value has about this many bytes, so lower thresholds say nothing. */
   private static final int FIRST_BYTE_THRESHOLD = 16;
 
   /** An operation and its transaction. */
@@ -83,9 +83,12 @@ private static final int FATAL_STEP_COUNT = 64;
     } else {
       addProof(failure.proof());
     }
-    int stepCount = TargetFailure.FATAL_NAMES.contains(failure.anomaly()) ? FATAL_STEP_COUNT : involvedIds.stream()
-            .mapToInt(id -> transactions.getTransaction(id).stepIndexes().size())
-            .sum();
+    int stepCount =
+        TargetFailure.FATAL_NAMES.contains(failure.anomaly())
+            ? FATAL_STEP_COUNT
+            : involvedIds.stream()
+                .mapToInt(id -> transactions.getTransaction(id).stepIndexes().size())
+                .sum();
     int prefixLength = involvedIds.stream().mapToInt(Long::intValue).max().orElse(steps.size());
     return new Fingerprint(
         key, List.copyOf(features), stepCount + prefixLength / PREFIX_STEPS_PER_STEP);

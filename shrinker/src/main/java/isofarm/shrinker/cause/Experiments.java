@@ -6,6 +6,8 @@ import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
+import isofarm.shrinker.cause.phenomenon.Occurrence;
+import isofarm.shrinker.cause.phenomenon.Oracle;
 import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.statistics.SequentialTest.Decision;
 import java.util.HashMap;

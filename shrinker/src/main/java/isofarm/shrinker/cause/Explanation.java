@@ -1,6 +1,8 @@
 package isofarm.shrinker.cause;
 
 import isofarm.shrinker.cause.Need.Kind;
+import isofarm.shrinker.cause.edit.Minimizer;
+import isofarm.shrinker.cause.phenomenon.Occurrence;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;

@@ -5,6 +5,9 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
 import isofarm.history.step.Verb;
+import isofarm.shrinker.cause.edit.ScheduleEditor;
+import isofarm.shrinker.cause.phenomenon.Occurrence;
+import isofarm.shrinker.cause.phenomenon.Trace;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -1,10 +1,14 @@
-package isofarm.shrinker.cause;
+package isofarm.shrinker.cause.edit;
 
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
 import isofarm.history.step.Verb;
+import isofarm.shrinker.cause.phenomenon.Access;
+import isofarm.shrinker.cause.phenomenon.Occurrence;
+import isofarm.shrinker.cause.phenomenon.Phenomenon;
+import isofarm.shrinker.cause.phenomenon.Trace;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,11 +17,11 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Edits that test whether a phenomenon is only a special case of a more basic one. */
-record Grafts(Trace trace, Access write, Access peer) {
+public record Grafts(Trace trace, Access write, Access peer) {
   /** A schedule, and the phenomenon that it shows if the hypothesis is true. */
-  record Graft(List<Step> schedule, Phenomenon phenomenon) {}
+  public record Graft(List<Step> schedule, Phenomenon phenomenon) {}
 
-  static Optional<Graft> findGraft(Phenomenon phenomenon, Occurrence occurrence) {
+  public static Optional<Graft> findGraft(Phenomenon phenomenon, Occurrence occurrence) {
     List<Access> core = occurrence.core();
     return core.size() == 2
         ? new Grafts(occurrence.trace(), core.get(0), core.get(1)).chooseGraft(phenomenon)
@@ -27,7 +31,7 @@ record Grafts(Trace trace, Access write, Access peer) {
   /**
    * Returns each prefix of {@code trace} that ends with a change, followed by a reader of its keys.
    */
-  static List<List<Step>> listObservedPrefixes(Trace trace, Request begin) {
+  public static List<List<Step>> listObservedPrefixes(Trace trace, Request begin) {
     List<List<Step>> schedules = new ArrayList<>();
     Set<Request> reads = new LinkedHashSet<>();
     for (int index = 0; index < trace.countSteps(); index++) {

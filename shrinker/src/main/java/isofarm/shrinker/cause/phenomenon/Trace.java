@@ -1,4 +1,4 @@
-package isofarm.shrinker.cause;
+package isofarm.shrinker.cause.phenomenon;
 
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
@@ -18,13 +18,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Recorded steps, indexed by transaction and by key. */
-final class Trace {
+public final class Trace {
   private final List<Step> steps;
   private final Transactions transactions;
   private final Map<Integer, Integer> firstIdsBySession = new HashMap<>();
   private final NavigableMap<String, KeyHistory> histories = new TreeMap<>();
 
-  Trace(List<Step> steps) {
+  public Trace(List<Step> steps) {
     this.steps = steps;
     transactions = Transactions.splitSteps(steps);
     for (Step step : steps) {
@@ -42,28 +42,28 @@ final class Trace {
     }
   }
 
-  List<Step> getSteps() {
+  public List<Step> getSteps() {
     return steps;
   }
 
-  Step getStep(int index) {
+  public Step getStep(int index) {
     return steps.get(index);
   }
 
-  int countSteps() {
+  public int countSteps() {
     return steps.size();
   }
 
-  List<Transaction> listTransactions() {
+  public List<Transaction> listTransactions() {
     return transactions.listTransactions();
   }
 
-  @Nullable Transaction findTransaction(int stepIndex) {
+  public @Nullable Transaction findTransaction(int stepIndex) {
     return transactions.findTransactionOfStep(stepIndex);
   }
 
   /** Returns the index of the step that a RESUME continues, or else {@code stepIndex}. */
-  int getStatementStart(int stepIndex) {
+  public int getStatementStart(int stepIndex) {
     return transactions.getStatementStart(stepIndex);
   }
 
@@ -72,7 +72,7 @@ final class Trace {
   }
 
   /** Returns whether the step at {@code index} is the only access of its key. */
-  boolean hasPrivateKey(int index) {
+  public boolean hasPrivateKey(int index) {
     Step step = getStep(index);
     if (!step.isOperation() || step.hasVerb(Verb.SCAN)) {
       return false;
@@ -87,7 +87,7 @@ final class Trace {
   }
 
   /** Returns whether the step at {@code index} is a PUT whose value is empty or written twice. */
-  boolean hasAmbiguousValue(int index) {
+  public boolean hasAmbiguousValue(int index) {
     if (!getStep(index).hasVerb(Verb.PUT)) {
       return false;
     }
@@ -97,12 +97,12 @@ final class Trace {
             .anyMatch(other -> other.stepIndex() != index && put.second().equals(other.value()));
   }
 
-  boolean isPrivateRead(int index) {
+  public boolean isPrivateRead(int index) {
     return getStep(index).hasVerb(Verb.GET) && hasPrivateKey(index);
   }
 
   /** Returns whether the step at {@code index} paused, and another session ran meanwhile. */
-  boolean isPausedSwitch(int index) {
+  public boolean isPausedSwitch(int index) {
     return Reply.isYield(getStep(index).reply())
         && index + 1 < countSteps()
         && (getStep(index + 1).session() != getStep(index).session()
@@ -111,18 +111,18 @@ final class Trace {
   }
 
   /** Returns whether an earlier transaction ran on the session of {@code transaction}. */
-  boolean reusesSession(Transaction transaction) {
+  public boolean reusesSession(Transaction transaction) {
     return firstIdsBySession.getOrDefault(transaction.session(), 0) < transaction.id();
   }
 
   /** Returns whether no other step lies between the steps of {@code transaction}. */
-  static boolean isSerial(Transaction transaction) {
+  public static boolean isSerial(Transaction transaction) {
     int count = transaction.stepIndexes().size();
     return transaction.stepIndexes().getInt(count - 1) - transaction.id() < count;
   }
 
   /** Returns the value of {@link Access#commitIndex} for {@code transaction}. */
-  int findCommitIndex(Transaction transaction) {
+  public int findCommitIndex(Transaction transaction) {
     for (int index : transaction.stepIndexes()) {
       Step step = getStep(index);
       if (step.hasVerb(Verb.COMMIT)
@@ -135,7 +135,7 @@ final class Trace {
   }
 
   /** Returns a name that is no prefix of a key or a value of the trace. */
-  String findUnusedName() {
+  public String findUnusedName() {
     return IntStream.iterate(0, number -> number + 1)
         .mapToObj(number -> "u" + number + "u")
         .filter(
@@ -150,7 +150,7 @@ final class Trace {
   }
 
   /** Returns a PUT of a new value. Its terminator keeps it distinct from appended elements. */
-  Request createPut(String key) {
+  public Request createPut(String key) {
     return new Request(Verb.PUT, key, findUnusedName() + Request.ELEMENT_TERMINATOR);
   }
 

@@ -1,10 +1,11 @@
-package isofarm.shrinker.cause;
+package isofarm.shrinker.cause.edit;
 
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
 import isofarm.history.step.Verb;
+import isofarm.shrinker.cause.phenomenon.Trace;
 import isofarm.target.StatementForms;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -13,7 +14,7 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 
 /** Builds a schedule from a trace. Every index refers to the trace, whatever was edited before. */
-final class ScheduleEditor {
+public final class ScheduleEditor {
   private final Trace trace;
 
   /** The steps that replace each step of the trace. */
@@ -22,7 +23,7 @@ final class ScheduleEditor {
   private final List<Step> prefix = new ArrayList<>();
   private int highestSession;
 
-  ScheduleEditor(Trace trace) {
+  public ScheduleEditor(Trace trace) {
     this.trace = trace;
     for (Step step : trace.getSteps()) {
       slots.add(new ArrayList<>(List.of(step)));
@@ -30,20 +31,20 @@ final class ScheduleEditor {
     }
   }
 
-  static Step createStep(int session, Request request) {
+  public static Step createStep(int session, Request request) {
     return new Step(session, request, Reply.OK, 0);
   }
 
-  int allocateSession() {
+  public int allocateSession() {
     return ++highestSession;
   }
 
-  boolean isRemoved(int index) {
+  public boolean isRemoved(int index) {
     return slots.get(index).isEmpty();
   }
 
   /** Runs {@code transaction} without interruption before all other steps. */
-  void moveToStart(Transaction transaction) {
+  public void moveToStart(Transaction transaction) {
     removeTransaction(transaction);
     prefix.addAll(
         0,
@@ -59,7 +60,7 @@ final class ScheduleEditor {
     return new Step(step.session(), step.action(), step.reply(), 0);
   }
 
-  ScheduleEditor removeStep(int index) {
+  public ScheduleEditor removeStep(int index) {
     slots.get(index).clear();
     return this;
   }
@@ -74,7 +75,7 @@ final class ScheduleEditor {
     return removeStep(index);
   }
 
-  ScheduleEditor removeTransaction(Transaction transaction) {
+  public ScheduleEditor removeTransaction(Transaction transaction) {
     transaction.stepIndexes().forEach(this::removeStep);
     return this;
   }
@@ -85,7 +86,7 @@ final class ScheduleEditor {
   }
 
   /** Keeps the access path of an operation. */
-  ScheduleEditor replaceRequest(int index, Request request) {
+  public ScheduleEditor replaceRequest(int index, Request request) {
     Step old = trace.getStep(index);
     return setRequest(
         index,
@@ -106,7 +107,7 @@ final class ScheduleEditor {
     return this;
   }
 
-  ScheduleEditor insertAfter(int index, Step step) {
+  public ScheduleEditor insertAfter(int index, Step step) {
     slots.get(Math.min(index, slots.size() - 1)).add(step);
     return this;
   }
@@ -145,7 +146,7 @@ final class ScheduleEditor {
   }
 
   /** Returns the schedule, in which each blocked step expects its reply after the same step. */
-  List<Step> buildSchedule() {
+  public List<Step> buildSchedule() {
     int[] endOffsets = new int[slots.size()];
     for (int index = 0; index < slots.size(); index++) {
       endOffsets[index] =

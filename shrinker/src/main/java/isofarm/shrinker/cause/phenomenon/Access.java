@@ -1,4 +1,4 @@
-package isofarm.shrinker.cause;
+package isofarm.shrinker.cause.phenomenon;
 
 import isofarm.history.step.Transaction;
 import isofarm.history.step.Verb;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param commitIndex the index of the step that sent the transaction's COMMIT or ROLLBACK, or that
  *     the target aborted; the step count if the transaction stayed open
  */
-record Access(
+public record Access(
     Transaction transaction,
     Verb verb,
     String key,
@@ -23,24 +23,24 @@ record Access(
     int firstReplyIndex,
     int commitIndex) {
 
-  boolean isCommitted() {
+  public boolean isCommitted() {
     return transaction.isCommitted();
   }
 
-  boolean hasWaited() {
+  public boolean hasWaited() {
     return replyIndex > stepIndex;
   }
 
-  boolean isReadOnly() {
+  public boolean isReadOnly() {
     return transaction.operations().stream().allMatch(each -> each.request().verb().isRead());
   }
 
-  boolean sharesTransaction(Access other) {
+  public boolean sharesTransaction(Access other) {
     return transaction.id() == other.transaction.id();
   }
 
   /** Returns whether the commit was acknowledged before the step at {@code index} was released. */
-  boolean isCommittedBefore(int index) {
+  public boolean isCommittedBefore(int index) {
     return isCommitted() && transaction.endIndex() < index;
   }
 

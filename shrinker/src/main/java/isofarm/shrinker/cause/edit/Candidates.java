@@ -1,6 +1,8 @@
-package isofarm.shrinker.cause;
+package isofarm.shrinker.cause.edit;
 
 import isofarm.history.step.Step;
+import isofarm.shrinker.cause.phenomenon.Occurrence;
+import isofarm.shrinker.cause.phenomenon.Trace;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,9 +1,10 @@
-package isofarm.shrinker.cause;
+package isofarm.shrinker.cause.edit;
 
 import isofarm.history.step.Action;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
 import isofarm.history.step.Verb;
+import isofarm.shrinker.cause.phenomenon.Trace;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;

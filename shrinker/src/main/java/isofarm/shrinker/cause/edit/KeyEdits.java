@@ -1,8 +1,11 @@
-package isofarm.shrinker.cause;
+package isofarm.shrinker.cause.edit;
 
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
+import isofarm.shrinker.cause.phenomenon.Access;
+import isofarm.shrinker.cause.phenomenon.Occurrence;
+import isofarm.shrinker.cause.phenomenon.Trace;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -11,11 +14,11 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Schedules with other keys, or with other initial contents. */
-final class KeyEdits {
+public final class KeyEdits {
   private KeyEdits() {}
 
   /** Returns the steps with short keys that start with {@code prefix} and have the same order. */
-  static List<Step> renameKeys(Trace trace, String prefix) {
+  public static List<Step> renameKeys(Trace trace, String prefix) {
     NavigableSet<String> keys = new TreeSet<>();
     for (Step step : trace.getSteps()) {
       if (step.isOperation()) {
@@ -43,7 +46,7 @@ final class KeyEdits {
    * Returns the schedule after a transaction that creates each key which a scan of the core did not
    * return and a concurrent transaction inserted; or nothing if there is no such key.
    */
-  static Optional<List<Step>> preloadPhantoms(Occurrence occurrence, Request begin) {
+  public static Optional<List<Step>> preloadPhantoms(Occurrence occurrence, Request begin) {
     List<Access> core = occurrence.core();
     List<Access> scans =
         core.stream()
@@ -56,7 +59,7 @@ final class KeyEdits {
   }
 
   /** Returns the schedule after a transaction that writes {@code keys}. */
-  static List<Step> preloadKeys(Trace trace, Request begin, Stream<String> keys) {
+  public static List<Step> preloadKeys(Trace trace, Request begin, Stream<String> keys) {
     return new ScheduleEditor(trace)
         .insertTransaction(-1, begin, keys.distinct().map(trace::createPut).toList())
         .buildSchedule();

@@ -1,4 +1,4 @@
-package isofarm.shrinker.cause;
+package isofarm.shrinker.cause.phenomenon;
 
 import isofarm.config.ConsistencyModel;
 import isofarm.history.step.TransactionMode;
@@ -8,7 +8,7 @@ import isofarm.history.step.TransactionMode;
  * phenomenon underlies anomalies of many names and cycles of many lengths. It is not a proof.
  * Causes are declared before their consequences.
  */
-enum Phenomenon {
+public enum Phenomenon {
   UNBLOCKED_OVERWRITE(
       Family.MISSED_CONFLICT,
       "missed write lock",
@@ -54,7 +54,7 @@ enum Phenomenon {
       "A transaction reads one write of a commit and misses another");
 
   /** The phenomena that one faulty mechanism can produce. */
-  enum Family {
+  public enum Family {
     MISSED_CONFLICT,
     DIRTY_READ,
     OWN_WRITE,
@@ -62,9 +62,9 @@ enum Phenomenon {
     CYCLE
   }
 
-  final Family family;
-  final String title;
-  final String sentence;
+  public final Family family;
+  public final String title;
+  public final String sentence;
 
   Phenomenon(Family family, String title, String sentence) {
     this.family = family;
@@ -85,7 +85,7 @@ enum Phenomenon {
   }
 
   /** Returns whether each statement is correct by itself, and only a later commit can be wrong. */
-  boolean isValidatedAtCommit() {
+  public boolean isValidatedAtCommit() {
     return compareTo(UNVALIDATED_READ) >= 0;
   }
 }

@@ -1,4 +1,4 @@
-package isofarm.shrinker.cause;
+package isofarm.shrinker.cause.phenomenon;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  * The dependencies of committed transactions. Unlike the checker, it assumes that writes which are
  * not concurrent take effect in real-time order, so a cycle needs no read that proves that order.
  */
-final class ConflictGraph {
+public final class ConflictGraph {
   /** The two accesses of one edge, by the identifiers of its source and its destination. */
   private final Map<Integer, Map<Integer, List<Access>>> edges = new TreeMap<>();
 
@@ -68,7 +68,7 @@ final class ConflictGraph {
         .min(Comparator.comparingInt(List::size));
   }
 
-  static long countAntiDependencies(List<Access> cycle) {
+  public static long countAntiDependencies(List<Access> cycle) {
     return IntStream.range(0, cycle.size() / 2)
         .filter(edge -> cycle.get(2 * edge).verb().isRead())
         .count();

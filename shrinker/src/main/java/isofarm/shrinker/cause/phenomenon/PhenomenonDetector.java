@@ -1,4 +1,4 @@
-package isofarm.shrinker.cause;
+package isofarm.shrinker.cause.phenomenon;
 
 import isofarm.history.step.Reply;
 import isofarm.history.step.TransactionMode;
@@ -10,9 +10,9 @@ import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /** Finds a {@link Phenomenon} in a trace. */
-record PhenomenonDetector(SnapshotTime snapshotTime) {
+public record PhenomenonDetector(SnapshotTime snapshotTime) {
   /** When a build takes the snapshot of a transaction. The protocol permits each. */
-  enum SnapshotTime {
+  public enum SnapshotTime {
     BEGIN,
     FIRST_REQUEST,
     FIRST_REPLY
@@ -21,12 +21,12 @@ record PhenomenonDetector(SnapshotTime snapshotTime) {
   private static final Comparator<Access> GRANT_ORDER =
       Comparator.comparingInt(Access::replyIndex).thenComparingInt(Access::stepIndex);
 
-  Oracle createOracle(Phenomenon phenomenon) {
+  public Oracle createOracle(Phenomenon phenomenon) {
     return replay -> findOccurrence(phenomenon, new Trace(replay.steps()));
   }
 
   /** Returns the occurrence of {@code phenomenon} whose accesses complete first. */
-  Optional<Occurrence> findOccurrence(Phenomenon phenomenon, Trace trace) {
+  public Optional<Occurrence> findOccurrence(Phenomenon phenomenon, Trace trace) {
     Stream<List<Access>> cores =
         switch (phenomenon) {
           case CYCLE -> new ConflictGraph(trace).findShortestCycle().stream();

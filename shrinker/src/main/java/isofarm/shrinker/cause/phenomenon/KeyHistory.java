@@ -1,4 +1,4 @@
-package isofarm.shrinker.cause;
+package isofarm.shrinker.cause.phenomenon;
 
 import isofarm.history.step.Outcome;
 import isofarm.history.step.Request;

@@ -1,8 +1,10 @@
-package isofarm.shrinker.cause;
+package isofarm.shrinker.cause.edit;
 
 import isofarm.history.step.Action;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
+import isofarm.shrinker.cause.Experiments;
+import isofarm.shrinker.cause.phenomenon.Occurrence;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 
 /** Applies edits until none of them keeps the occurrence. */
-final class Minimizer {
+public final class Minimizer {
   /** A longer trace needs a volume of operations, whose exact size does not affect its cause. */
   private static final int MAXIMUM_STEP_COUNT = 200;
 
@@ -20,7 +22,7 @@ final class Minimizer {
   private static final int STEP_BUDGET = 15_000;
 
   /** Replays a candidate as often as the required evidence takes. */
-  interface CandidateTest {
+  public interface CandidateTest {
     Optional<Occurrence> testCandidate(List<Step> schedule) throws InterruptedException;
   }
 
@@ -32,18 +34,18 @@ final class Minimizer {
   private int remainingStepCount = STEP_BUDGET;
 
   /** {@code begin} is the BEGIN of a plain transaction. */
-  Minimizer(Occurrence initial, CandidateTest test, Request begin) {
+  public Minimizer(Occurrence initial, CandidateTest test, Request begin) {
     this.begin = begin;
     this.test = test;
     current = initial;
   }
 
-  static boolean isLong(Occurrence occurrence) {
+  public static boolean isLong(Occurrence occurrence) {
     return occurrence.trace().countSteps() > MAXIMUM_STEP_COUNT;
   }
 
   /** Applies every edit; without {@code replacesReads}, the remaining reads stay as they are. */
-  Occurrence applyEdits(boolean replacesReads) throws InterruptedException {
+  public Occurrence applyEdits(boolean replacesReads) throws InterruptedException {
     List<ObjIntConsumer<Candidates>> edits =
         List.of(
             OperationEdits::replaceRead,

@@ -1,4 +1,4 @@
-package isofarm.shrinker.cause;
+package isofarm.shrinker.cause.edit;
 
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
@@ -6,6 +6,8 @@ import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
 import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
+import isofarm.shrinker.cause.phenomenon.Occurrence;
+import isofarm.shrinker.cause.phenomenon.Trace;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;

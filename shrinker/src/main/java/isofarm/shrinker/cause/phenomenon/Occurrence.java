@@ -1,4 +1,4 @@
-package isofarm.shrinker.cause;
+package isofarm.shrinker.cause.phenomenon;
 
 import isofarm.history.step.Transaction;
 import java.util.List;
@@ -9,17 +9,17 @@ import java.util.List;
  * @param core the accesses that constitute the phenomenon; empty for a failure. For a cycle these
  *     are the source and the destination of each edge in turn
  */
-record Occurrence(Trace trace, List<Access> core) {
+public record Occurrence(Trace trace, List<Access> core) {
   /** Returns the index at which the last access of the core completed. */
-  int findEndIndex() {
+  public int findEndIndex() {
     return core.stream().mapToInt(Access::replyIndex).max().orElse(0);
   }
 
-  boolean isCoreStep(int stepIndex) {
+  public boolean isCoreStep(int stepIndex) {
     return core.stream().anyMatch(access -> access.stepIndex() == stepIndex);
   }
 
-  boolean isCoreTransaction(Transaction transaction) {
+  public boolean isCoreTransaction(Transaction transaction) {
     return core.stream().anyMatch(access -> access.transaction().id() == transaction.id());
   }
 }

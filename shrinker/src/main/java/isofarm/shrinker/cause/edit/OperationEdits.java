@@ -1,4 +1,4 @@
-package isofarm.shrinker.cause;
+package isofarm.shrinker.cause.edit;
 
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
@@ -6,18 +6,21 @@ import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
 import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
+import isofarm.shrinker.cause.phenomenon.Access;
+import isofarm.shrinker.cause.phenomenon.Occurrence;
+import isofarm.shrinker.cause.phenomenon.Trace;
 import isofarm.target.StatementForms;
 import java.util.List;
 import java.util.Optional;
 
 /** Candidates in which one operation is plainer. */
-final class OperationEdits {
+public final class OperationEdits {
   /** Longer than any number that the workload writes without padding. */
   private static final int SHORT_VALUE_LENGTH = 12;
 
   private OperationEdits() {}
 
-  static boolean hasLongValue(Request request) {
+  public static boolean hasLongValue(Request request) {
     return request.verb().isWrite() && request.second().length() > SHORT_VALUE_LENGTH;
   }
 
@@ -77,7 +80,7 @@ final class OperationEdits {
     }
   }
 
-  static boolean hasAccessPath(Step step) {
+  public static boolean hasAccessPath(Step step) {
     return step.isOperation() && StatementForms.decodePath(step.request().form()) != 0;
   }
 
@@ -85,7 +88,7 @@ final class OperationEdits {
    * Replaces a ROLLBACK by a COMMIT and deletes, if its transaction overlaps none of the core and
    * so acts only through the stored data.
    */
-  static Optional<List<Step>> replaceRollback(Occurrence occurrence, Request begin) {
+  public static Optional<List<Step>> replaceRollback(Occurrence occurrence, Request begin) {
     Trace trace = occurrence.trace();
     for (Transaction undone : trace.listTransactions()) {
       int index = undone.stepIndexes().getInt(undone.stepIndexes().size() - 1);

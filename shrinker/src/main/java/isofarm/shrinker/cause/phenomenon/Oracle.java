@@ -1,4 +1,4 @@
-package isofarm.shrinker.cause;
+package isofarm.shrinker.cause.phenomenon;
 
 import isofarm.config.ConsistencyModel;
 import isofarm.execution.replay.Replay;
@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /** Decides whether a replay shows the phenomenon or the failure under study. */
-interface Oracle {
+public interface Oracle {
   Optional<Occurrence> findOccurrence(Replay replay);
 
   /**

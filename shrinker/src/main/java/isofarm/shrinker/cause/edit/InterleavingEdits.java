@@ -1,6 +1,6 @@
-package isofarm.shrinker.cause;
+package isofarm.shrinker.cause.edit;
 
-import static isofarm.shrinker.cause.ScheduleEditor.createStep;
+import static isofarm.shrinker.cause.edit.ScheduleEditor.createStep;
 
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
@@ -8,6 +8,7 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
 import isofarm.history.step.Verb;
+import isofarm.shrinker.cause.phenomenon.Trace;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.stream.IntStream;
