@@ -74,26 +74,21 @@ class CauseClassifierTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"3 PUT account 1; 3 COMMIT;", "3 PUT other 1; 3 COMMIT;"})
-  void stepsThatOnlySetACommitCountDoNotSeparateGroups(String prefix) throws Exception {
+  @ValueSource(strings = {"PUT", "APPEND"})
+  void stepsThatOnlyProduceAParticularValueDoNotSeparateGroups(String verb) throws Exception {
     InMemoryBuild build = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
-    Replayer onEveryThirdWriter =
+    Request collision = new Request(Verb.valueOf(verb), "x", "70,");
+    Replayer onCollision =
         new SynchronousReplayer(
             (schedule, mode) -> {
-              long writerCount =
-                  schedule.stream()
-                      .filter(step -> step.hasVerb(Verb.PUT))
-                      .map(Step::session)
-                      .distinct()
-                      .count();
-              return (writerCount % 3 == 0 ? build : build.withoutBugs())
-                  .replaySchedule(schedule, mode)
-                  .join();
+              boolean collides =
+                  schedule.stream().anyMatch(step -> step.action().equals(collision));
+              return (collides ? build : build.withoutBugs()).replaySchedule(schedule, mode).join();
             });
-    Counterexample reduced = build.recordFinding(prefix + Scripts.LOST_UPDATE).counterexample();
+    String script = "1 GET x; 2 GET x; 2 " + verb + " x 70,; 2 COMMIT; 1 PUT x 80; 1 COMMIT";
 
-    assertThat(classifyCase(reduced, build, onEveryThirdWriter).title())
-        .isEqualTo("lost update; needs a particular number of earlier commits");
+    assertThat(classifyCase(build.recordFinding(script).counterexample(), build, onCollision).key())
+        .isEqualTo("missed-conflict+equal-values");
   }
 
   @ParameterizedTest

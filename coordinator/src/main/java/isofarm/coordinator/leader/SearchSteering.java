@@ -9,10 +9,8 @@ import isofarm.history.run.KnownGroup;
 import isofarm.history.run.RunFeedback;
 import isofarm.history.run.RunParameters;
 import isofarm.search.SearchGuide;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -47,14 +45,13 @@ public final class SearchSteering {
   /** Returns the parameters of a campaign's next new seed. */
   synchronized RunParameters chooseParameters(String campaignId) {
     Steering steering = campaigns.computeIfAbsent(campaignId, this::createSteering);
-    List<KnownGroup> groups = new ArrayList<>(steering.fatalGroups.values());
-    groups.addAll(state.readLocal(view -> view.listKnownGroups(campaignId)));
-    return steering.guide.chooseParameters(steering.nextSeed++, groups);
+
+    return steering.guide.chooseParameters(steering.nextSeed++, steering.fatalGroups.values());
   }
 
   /**
-   * Learns from an offered crash or hang. Those end their runs, so avoiding them gains the most,
-   * but few are reduced, because each reproduction costs an instance.
+   * Learns from an offered crash or hang. Those end their runs, so they are avoided. Avoiding
+   * anomalies gained nothing; see journal/search-feedback.md.
    */
   synchronized void acceptSighting(String campaignId, Fingerprint fingerprint) {
     Steering steering = campaigns.get(campaignId);

@@ -12,8 +12,7 @@ import java.util.TreeMap;
 
 /**
  * Chooses swarm weights under which known bugs do not occur, as in Hughes et al., "Find More Bugs
- * with QuickCheck!" (AST 2016). Sightings of such a run are more often new, their reduction has no
- * known bug to slip to, and no known crash ends the run.
+ * with QuickCheck!" (AST 2016). The leader avoids crashes and hangs, because they end runs.
  */
 public final class BugAvoidance {
   /** Below 1, because a round's keys may hold the trigger from an earlier round. */

@@ -23,7 +23,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 
 /** Finds what one occurrence needs, and keeps its simplifications from reaching another bug. */
 final class Analysis {
@@ -207,13 +206,6 @@ final class Analysis {
     }
   }
 
-  /** Returns whether an unrelated commit before the first step prevents the occurrence. */
-  private boolean dependsOnCommitCount() throws InterruptedException {
-    // A key at one end of the key space may be adjacent to a scanned range.
-    return !isHit(KeyEdits.preloadKeys(current.trace(), begin, Stream.of("0")))
-        && !isHit(KeyEdits.preloadKeys(current.trace(), begin, Stream.of("zzzzz")));
-  }
-
   private Explanation createExplanation(boolean dependsOnKeys) throws InterruptedException {
     List<Need> needs = new ArrayList<>(NeedExtractor.listNeeds(current));
     if (!areReadsMinimal) {
@@ -226,10 +218,10 @@ final class Analysis {
       needs.add(new Need(Kind.USED_PROCESS));
     } else if (isIntermittent()) {
       needs.add(new Need(Kind.CHANCE));
-    } else if (!Minimizer.isLong(current) && dependsOnCommitCount()) {
-      // Whichever steps set the count are necessary too, but differ between findings.
-      needs.removeIf(need -> need.kind() == Kind.MANY_OPERATIONS);
-      needs.add(new Need(Kind.MANY_OPERATIONS, "", "a particular number of earlier commits"));
+    } else if (!Minimizer.isLong(current) && !isHit(KeyEdits.renameValues(current.trace()))) {
+      // As in a collision of checksums, whose steps and keys differ between findings.
+      needs.removeIf(need -> need.kind() == Kind.EQUAL_VALUES);
+      needs.add(new Need(Kind.EQUAL_VALUES));
     } else if (dependsOnKeys) {
       needs.add(
           new Need(

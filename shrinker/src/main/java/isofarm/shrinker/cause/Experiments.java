@@ -6,6 +6,7 @@ import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
+import isofarm.shrinker.cause.edit.Minimizer;
 import isofarm.shrinker.cause.phenomenon.Occurrence;
 import isofarm.shrinker.cause.phenomenon.Oracle;
 import isofarm.shrinker.statistics.SequentialTest;
@@ -35,16 +36,11 @@ final class Experiments {
     this.oracle = oracle;
   }
 
-  /** Returns the session and the action of each step, which identify a schedule. */
-  static List<Map.Entry<Integer, Action>> listReleases(List<Step> schedule) {
-    return schedule.stream().map(step -> Map.entry(step.session(), step.action())).toList();
-  }
-
   /**
    * Replays {@code schedule} until a hit, or {@code missLimit} misses with those of earlier calls.
    */
   Optional<Occurrence> findHit(List<Step> schedule, int missLimit) throws InterruptedException {
-    var releases = listReleases(schedule);
+    var releases = Minimizer.listReleases(schedule);
     while (missCounts.getOrDefault(releases, 0) < missLimit) {
       Optional<Occurrence> hit = replaySchedule(schedule);
       if (hit.isPresent()) {

@@ -35,7 +35,7 @@ record Need(Kind kind, String qualifier, String phrase) {
     MANY_OPERATIONS(Rank.STATE, "many operations of other transactions"),
 
     EMPTY_VALUE(Rank.STATE, "an empty value"),
-    EQUAL_VALUES(Rank.STATE, "two writes of one value"),
+    EQUAL_VALUES(Rank.STATE, "equal or particular values"),
     LONG_VALUE(Rank.STATE, "a long value"),
     TASK(Rank.EVENT, "a maintenance task"),
     SLEEP(Rank.EVENT, "elapsed time"),

@@ -11,7 +11,6 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 
 /** Schedules with other keys, or with other initial contents. */
 public final class KeyEdits {
@@ -53,16 +52,34 @@ public final class KeyEdits {
             .filter(scan -> scan.verb() == Verb.SCAN && scan.value() == null)
             .filter(scan -> core.stream().anyMatch(write -> isConcurrentInsert(write, scan)))
             .toList();
-    return scans.isEmpty()
+    List<Request> puts =
+        scans.stream().map(Access::key).distinct().map(occurrence.trace()::createPut).toList();
+    return puts.isEmpty()
         ? Optional.empty()
-        : Optional.of(preloadKeys(occurrence.trace(), begin, scans.stream().map(Access::key)));
+        : Optional.of(
+            new ScheduleEditor(occurrence.trace())
+                .insertTransaction(-1, begin, puts)
+                .buildSchedule());
   }
 
-  /** Returns the schedule after a transaction that writes {@code keys}. */
-  public static List<Step> preloadKeys(Trace trace, Request begin, Stream<String> keys) {
-    return new ScheduleEditor(trace)
-        .insertTransaction(-1, begin, keys.distinct().map(trace::createPut).toList())
-        .buildSchedule();
+  /** Returns the steps with distinct new values. A value that is empty or long keeps its length. */
+  public static List<Step> renameValues(Trace trace) {
+    ScheduleEditor editor = new ScheduleEditor(trace);
+    for (int index = 0; index < trace.countSteps(); index++) {
+      Step step = trace.getStep(index);
+      if (step.isOperation()
+          && step.request().verb().isWrite()
+          && !step.request().second().isEmpty()) {
+        Request old = step.request();
+        String name = "v" + index + "v";
+        String value =
+            OperationEdits.hasLongValue(old)
+                ? name + old.second().substring(name.length())
+                : name + Request.ELEMENT_TERMINATOR;
+        editor.setRequest(index, new Request(old.verb(), old.first(), value, old.form()));
+      }
+    }
+    return editor.buildSchedule();
   }
 
   private static boolean isConcurrentInsert(Access write, Access scan) {

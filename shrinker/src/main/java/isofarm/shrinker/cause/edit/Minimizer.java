@@ -3,7 +3,6 @@ package isofarm.shrinker.cause.edit;
 import isofarm.history.step.Action;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
-import isofarm.shrinker.cause.Experiments;
 import isofarm.shrinker.cause.phenomenon.Occurrence;
 import java.util.HashSet;
 import java.util.List;
@@ -97,7 +96,12 @@ public final class Minimizer {
 
   /** Returns false if {@code schedule} was already marked. */
   private boolean markTested(List<Step> schedule) {
-    return testedSchedules.add(Experiments.listReleases(schedule));
+    return testedSchedules.add(listReleases(schedule));
+  }
+
+  /** Returns the session and the action of each step, which identify a schedule. */
+  public static List<Map.Entry<Integer, Action>> listReleases(List<Step> schedule) {
+    return schedule.stream().map(step -> Map.entry(step.session(), step.action())).toList();
   }
 
   private boolean isSimpler(Occurrence hit) {
