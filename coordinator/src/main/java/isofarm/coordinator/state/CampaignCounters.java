@@ -14,6 +14,9 @@ final class CampaignCounters {
   private static final int MIN_FAILED_RUN_COUNT = 20;
   private static final int MIN_COMMITS_PER_RUN = 5;
 
+/** Below 1, because a run can be preempted before it fails. */
+private static final double MIN_FAILED_RUN_SHARE = 0.9;
+
   String build = "";
   RunStatistics statistics = RunStatistics.ZERO;
   long seedCount;
@@ -32,7 +35,7 @@ final class CampaignCounters {
    */
   boolean failsInEveryRun() {
     return seedCount >= MIN_FAILED_RUN_COUNT
-        && targetFailureCount == seedCount
+        && targetFailureCount >= MIN_FAILED_RUN_SHARE * seedCount
         && statistics.committedCount() < MIN_COMMITS_PER_RUN * seedCount;
   }
 
