@@ -69,8 +69,46 @@ gave 286 for 258.
 
 ## Hash collisions
 
-On 80 cores, four stand-in bugs gave 10 groups. Six were `pair-rare`, a collision of checksums over a key and a commit counter.
-Whatever step happened to set the counter is necessary by experiment, so each finding had other needs. The commit "Give a bug
+On 80 cores, four stand-in bugs gave 10 groups. Six were `pair-rare`, a collision of checksums over a key and its values.
+Whatever step happened to produce those values is necessary by experiment, so each finding had other needs. The commit "Give a bug
 that needs rare keys one group" ranked "none of 24 renamings reproduces it" above those needs. It joined two such collisions in a
 test, but also moved `last-shard-unchecked` out of its group, depending on the renamings. Any threshold splits the bugs whose
 share of keys lies near it, and this one would have been fitted to two stand-in bugs, so the next commit removed it.
+
+The next attempt, "Classify a finding by the first damage that a new reader sees", tested whether an unrelated earlier commit
+prevents the phenomenon. It rested on the wrong belief that the checksum covers a counter, and left 9 groups on 32 cores. Now the values are
+renamed, and a phenomenon that does not survive that needs "equal or particular values", whatever else it needs.
+
+## Bugs that damage state
+
+Groups of one bug, in samples of 5 to 80 findings.
+
+| change | bug | before | after |
+| --- | --- | --- | --- |
+| After each prefix of the minimal schedule, a new transaction reads the written keys. The first wrong read names the group, if its needs are among the finding's | H2, a commit affects open writes | 3 | 1 |
+| | 489 in-process mutants | 514 | 511 |
+| A rolled back insert that overlaps no core transaction is tried as an insert and a delete | JE, a scan stops at a tombstone | 2 | 1 |
+| If reads wait for writers, writes must too, even if the probe shows otherwise. A plain bug had passed for the design | JE, an uncontended write takes no lock, in a build of six | 2 | 1, and 1 for its effect on compression |
+| A waiter that is aborted at its blocker's commit is no deadlock victim; a write is tried as a read of the same key | 489 in-process mutants | 519 | 511 |
+
+Not measured alone:
+
+- A publication classifies its finding again if the simplified schedule disagrees. It starts because a cause looks new, so it selects for errors.
+- A reduction may not make a cited read wait. Removing a deadlock's last statement had turned one locking bug into another.
+- PostgreSQL 12.3's bug had 3 groups. A scan of an absent key now stays a need only if the bug has no other, and an append is also tried as the default form of `PUT`.
+
+Failed: ignoring deletes of absent keys, as probably harmless, only renamed one group.
+
+## What could not be removed
+
+The classifier was meant to shrink, and grew by a tenth. Rules were switched off in turn. Without the graft that replaces a
+delete, the 489 mutants had 519 groups instead of 511. With four other rules off together, two H2 scan mutants split, in the way that
+the graft which delays a commit prevents. The remaining ones changed nothing in these samples, but the samples lacked the
+locking mutants and the real JE bug for which they were written.
+
+## Bugs that 1-minimality hides
+
+`locking-development-7` publishes 3 or 4 bugs. A case of a missed read lock on an existing key contains the write that creates the
+key. Removing it leaves a read of an absent key, which another bug of the build does not lock, so the case is not 1-minimal.
+Likewise, where reads return the value from before their wait, removing the step that ends a transaction leaves a dirty read. H2's
+miss is a scan that sees uncommitted rows after an own write, beside one that sees them without. Each such bug is found when it is alone.

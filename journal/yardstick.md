@@ -50,3 +50,8 @@ the 8 misses.
 With the generator of format 2, one campaign on `je-clean` proved a real anomaly, once in 8.8 million statements. A transaction
 deletes the absent key `b` and the present key `c`; another inserts `b` without waiting and commits; the first then scans `b`. It was
 not reproduced without the adapter, and the adapter does not avoid it, so a JE build can have this one extra group.
+
+## Attribution
+
+Scoring took longer than the campaign, because `replay` proves each absence with 40 starts. The yardstick now starts the server
+itself and attaches to it, two or three times for each case and bug.

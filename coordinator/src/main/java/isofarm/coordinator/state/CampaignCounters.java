@@ -14,8 +14,8 @@ final class CampaignCounters {
   private static final int MIN_FAILED_RUN_COUNT = 20;
   private static final int MIN_COMMITS_PER_RUN = 5;
 
-/** Below 1, because a run can be preempted before it fails. */
-private static final double MIN_FAILED_RUN_SHARE = 0.9;
+  /** Below 1, because a run can be preempted before it fails. */
+  private static final double MIN_FAILED_RUN_SHARE = 0.9;
 
   String build = "";
   RunStatistics statistics = RunStatistics.ZERO;
