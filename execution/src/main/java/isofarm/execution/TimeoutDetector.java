@@ -4,6 +4,7 @@ import isofarm.history.step.Reply;
 import isofarm.history.step.Verb;
 import isofarm.target.Driver;
 import isofarm.target.TargetFailureException;
+import isofarm.target.routing.RoutingDriver;
 import java.util.Map;
 import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
@@ -99,7 +100,10 @@ final class TimeoutDetector implements QuiescenceDetector {
 
   /** Sends the barrier's PINGs, and returns true as soon as any statement has replied. */
   private boolean pingUntilReply() throws InterruptedException {
-    int pingLimit = barrier.getPingCount();
+    // In a cluster, PING overtakes every statement that waits for another node.
+    boolean isCluster =
+        driver instanceof RoutingDriver routing && routing.getDeployment().getNodeCount() > 1;
+    int pingLimit = isCluster ? 0 : barrier.getPingCount();
     for (int pingCount = 0; pingLimit > 0 && pingCount <= pingLimit; pingCount++) {
       if (sessions.pollReplies(0)) {
         barrier.recordReply(pingCount);
