@@ -85,13 +85,50 @@ take about 300 times the repetitions between two failures. That is 10 to 30 s on
 where a repetition with `RESET` takes 7 ms. Ending a replay at its first failure would save about half, but the executor
 has no checker.
 
-In two of five campaigns, reduction dropped the `clear` step that bug 17949 needs, because the first repetition on a fresh
+In two of six campaigns, reduction dropped the `clear` step that bug 17949 needs, presumably because the first repetition on a fresh
 instance failed without it. One then spent four minutes on a case of 20,000 repetitions. The first repetition no longer races,
 and a candidate needs two hits. Narrowing a race once kept a form that failed only if the resumed thread was late, and needed 780 repetitions. Such
 candidates are now rejected. An unprivileged run showed that `Files.writeString` throws an unchecked exception when the kernel
 rate-limits `/proc/PID/autogroup`.
 
 A group is the pair of racing statement kinds. JE's race gave three groups, and two races between the same kinds share one.
+
+## Campaigns
+
+Each row is one default `isofarm run` on 8 cores, ended at its first case or after 95 s. The baseline is `strategy: jepsen`
+with `cores: 4`, ended after 65 s. Times are seconds; a sighting is a stored finding.
+
+| bug | sighted | published | baseline sighted |
+| --- | --- | --- | --- |
+| `threaded-unlocked-validation` | 3 | 11 | 1 |
+| `threaded-early-timestamp` | 8 | 19 | no |
+| `threaded-unlocked-flush` | 11 | 43 | no |
+| `threaded-shared-buffer` | 18 | 54 | 2 |
+| `threaded-unlocked-scan`, `threaded-unregistered-snapshot` | no | no | no |
+| `h2-race-root-update` | 4 | 18 | 0 |
+| `je-race-lock-grant`, `je-race-log-write` | 11, 18 | no | 0, 1 |
+| `h2-race-transaction-id`; reserved `h2-race-committing-bit` | unknown | not by 34; 46 | 0; 1 |
+| reserved `threaded-double-table-creation` | 2 | 14 | 0 |
+| reserved `threaded-early-memtable-switch` | 8 | 19 | no |
+| reserved `threaded-unlocked-cache-fill` | 22 | 69 | no |
+| reserved `je-race-lock-release` | 12 | 68 | 0 |
+
+Two H2 campaigns ended at an unrelated case, the adapter's former limit of 255 open transactions, and were not repeated. The JE
+sightings may be JE's own race. Both reserved mutants ran for 10 s when mutants were selected, before the split.
+
+Parallel load wins where any two statements collide in a tiny window, and it had ten times the core time. Suspension wins where
+the window must hold whole statements, a task or an empty store. Turning a sighting of parallel load into a block would combine them.
+
+Bug 17949 was sighted after 6, 17, 41 and 102 s; the third of these may be a sighting of the write skew that needs many other
+commits. That one was also the only case on 14.12 in 5 minutes. With `race_share: 1`, 14.12 had no sighting in 5.2 million statements.
+
+| millions of statements in 45 s, alternately | default | `race_share: 0` |
+| --- | --- | --- |
+| `threaded-clean` | 7.0, 7.3, 7.2 | 8.7, 7.2, 6.9 |
+| the serializable stand-in | 13.8, 15.1, 14.2 | 16.0, 16.0, 14.6 |
+
+Other bugs lose the tenth of the fuzzing time that race runs take; their time to a case was not measured. The first of the stand-in
+runs exited 3: with batches, a `COMMIT` was answered before its disconnect, and the closed session was reused. `RaceIT` now covers that.
 
 ## Races in unmodified engines
 

@@ -55,6 +55,7 @@ final class RaceTransactions {
   private final boolean isVaried;
 
   private final Set<String> usedKeys = new TreeSet<>();
+  private Verb finalReadVerb = Verb.GET;
   private int valueCount;
 
   RaceTransactions(TargetInfo target, Request begin, SeededRandom random) {
@@ -87,6 +88,12 @@ final class RaceTransactions {
     while (drawVariation(FURTHER_OPERATION_PERCENT)) {
       body.add(drawOperation(random.drawElement(KEYS), random.drawIndex(2) == 0));
     }
+    finalReadVerb =
+        body.stream()
+            .map(Request::verb)
+            .filter(verb -> verb.isRead() && verb != Verb.GET)
+            .findFirst()
+            .orElse(finalReadVerb);
     body.replaceAll(this::drawForm);
     random.shuffleElements(body);
     if (!drawVariation(SHUFFLED_PERCENT)) {
@@ -100,10 +107,16 @@ final class RaceTransactions {
     return wrapBody(usedKeys.stream().map(this::createWrite).toList(), Request.COMMIT);
   }
 
-  /** Returns a transaction that reads each key of the cycle. */
+  /**
+   * Returns a transaction that reads each key of the cycle. It uses the cycle's read verb, because
+   * a passing run needs evidence that each verb reads committed writes.
+   */
   List<Request> createFinalRead() {
+    if (finalReadVerb == Verb.SCAN) {
+      return wrapBody(List.of(new Request(Verb.SCAN, KEYS.get(0), SCAN_END)), Request.COMMIT);
+    }
     return wrapBody(
-        usedKeys.stream().map(key -> new Request(Verb.GET, key, "")).toList(), Request.COMMIT);
+        usedKeys.stream().map(key -> new Request(finalReadVerb, key, "")).toList(), Request.COMMIT);
   }
 
   private Request drawForm(Request operation) {
