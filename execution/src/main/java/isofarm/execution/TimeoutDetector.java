@@ -24,6 +24,9 @@ final class TimeoutDetector implements QuiescenceDetector {
   private final AdaptiveTimeout timeout;
   private final PingBarrier barrier = new PingBarrier();
 
+  /** In a cluster, PING overtakes every statement that waits for another node. */
+  private final boolean isCluster;
+
   /** The index of the latest step after which a blocked statement could have been woken. */
   private int lastWakingStepIndex = -1;
 
@@ -38,6 +41,8 @@ final class TimeoutDetector implements QuiescenceDetector {
     this.driver = driver;
     this.sessions = sessions;
     this.source = source;
+    isCluster =
+        driver instanceof RoutingDriver routing && routing.getDeployment().getNodeCount() > 1;
     resolutionNanos = driver.getPollResolution().toNanos();
   }
 
@@ -100,9 +105,7 @@ final class TimeoutDetector implements QuiescenceDetector {
 
   /** Sends the barrier's PINGs, and returns true as soon as any statement has replied. */
   private boolean pingUntilReply() throws InterruptedException {
-    // In a cluster, PING overtakes every statement that waits for another node.
-    boolean isCluster =
-        driver instanceof RoutingDriver routing && routing.getDeployment().getNodeCount() > 1;
+
     int pingLimit = isCluster ? 0 : barrier.getPingCount();
     for (int pingCount = 0; pingLimit > 0 && pingCount <= pingLimit; pingCount++) {
       if (sessions.pollReplies(0)) {
@@ -117,7 +120,8 @@ final class TimeoutDetector implements QuiescenceDetector {
   }
 
   private boolean isBarrierTrusted() {
-    return barrier.isTrusted()
+    return !isCluster
+        && barrier.isTrusted()
         && sessions.getOutstanding().stream()
             .noneMatch(session -> source.isReplyDue(session.number));
   }
