@@ -86,3 +86,30 @@ add rollbacks. A shim that exited on one five-operation pattern crashed inside a
 
 Reduction replays plan the recorded steps up to the first that may need a repair. If a repair or a crash falls inside a batch
 anyway, the replay is repeated singly, as are the next 32. Their gain was not measured.
+
+## Against version 0.1
+
+The final figures are in `docs/performance/one-core.md`. An earlier series of three alternating campaigns of 95 s, at 647da78d, gave
+these medians in thousands of statements a second:
+
+| target | version 0.1 | 647da78d |
+| --- | --- | --- |
+| serializable | 21.2 | 54.5 |
+| snapshot | 20.0 | 54.0 |
+| locking | 13.3 | 10.8 |
+| locking with `waits` alone | 17.5 | 15.8 |
+| locking with no feature | 9.5 | 13.4 |
+
+The locking engine gained only after the waits moved into the batch's reply and the false wake order was fixed; the two were not
+measured apart. Version 0.1 itself was 12-38% slower in the final series, so the host's load matters more than most changes above.
+Against its 13.3, the locking engine's final rate is 1.8 times, not 3.0. Five 8-core machines that ran `isofarm run` for 120 s on
+the snapshot engine sent 35,000 to 53,000 statements a second for each core, warm-up included.
+
+RocksDB in memory reached 16-40% of a single-threaded in-process loop over the same statements, in five runs.
+
+Two results are unexplained:
+
+- With `waits` alone, and so without batches, the final series has 0.7 times the old rate. One side-by-side profile of 60 s
+  showed 17,900 against 16,800, and no new hot method. The workload and the checker have also grown since version 0.1.
+- One campaign on the correct snapshot engine failed the benchmark, which expects exit code 0 and a completed seed. Its log was not
+  kept. The host withheld 80 CPU-seconds during it. The 229 million statements on the five machines then gave exit code 0 each time.

@@ -39,7 +39,7 @@ concurrent call crashed the process within a few thousand statements, which `doc
 
 ## RocksDB
 
-Flushes and compactions are 2.6% of the statements and 89% of a plain in-process loop's time on a disk, or 61-73% in memory.
+Flushes and compactions are 2.6% of the statements and 89% of a plain in-process loop's time on a disk, or 51-77% in memory.
 Each compaction rewrites the whole store, since keys are scattered. No transport changes that, and fewer tasks would reach fewer
 bugs, so the examples only keep the store in memory and turn compression off.
 
