@@ -18,14 +18,16 @@ public final class TransactionModes {
   public static final String MIXED_LEVELS = "mixed-levels";
 
   private final TransactionMode defaultMode;
-  private final boolean mixesDeletes;
+  private final boolean mixesWrites;
 
   /** The levels below the campaign's that the target has not refused. */
   private final List<TransactionMode> weakerModes = new ArrayList<>();
 
   public TransactionModes(Campaign campaign) {
     defaultMode = new TransactionMode(campaign.isolation().toString(), false, null);
-    mixesDeletes = !PromisedModels.ignoresConcurrentDeletes(campaign.target());
+    mixesWrites =
+        campaign.isolation() != IsolationLevel.SERIALIZABLE
+            || !PromisedModels.ignoresConcurrentDeletes(campaign.target());
     if (campaign.search().disabledFeatures().contains(MIXED_LEVELS)) {
       return;
     }
@@ -66,8 +68,7 @@ public final class TransactionModes {
       mode = round.random.drawElement(weakerModes);
       // Many shims append by a read and a write, which read committed does not make atomic.
       if (mode.ownModel() == ConsistencyModel.READ_COMMITTED
-          && program.hasVerb(
-              verb -> verb == Verb.APPEND || (verb == Verb.DELETE && !mixesDeletes))) {
+          && program.hasVerb(verb -> verb == Verb.APPEND || (verb.isWrite() && !mixesWrites))) {
         mode = defaultMode;
       }
     }
