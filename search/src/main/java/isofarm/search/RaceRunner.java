@@ -206,7 +206,7 @@ final class RaceRunner {
     reportFailures(
         block.withSteps(failed.steps()).toSchedule(),
         failures,
-        "race:" + block.listRacingSteps().get(0).request().verb() + ":");
+        Fingerprint.RACE_PREFIX + block.listRacingSteps().get(0).request().verb() + ":");
   }
 
   /**

@@ -104,6 +104,11 @@ public final class OfferAdmission {
     if (storedCount == 0) {
       offers.unloggedKeys.add(key);
     }
+    if (storedCount > 0
+        && key.startsWith(Fingerprint.RACE_PREFIX)
+        && hasScheduledSample(admission.knownGroups())) {
+      return OfferReply.Decision.DUPLICATE;
+    }
     if (storedCount + reservedCount < SampleAdmission.GUARANTEED_COUNT
         || (storedCount > 0
             && offers.samples.admitSighting(
@@ -112,6 +117,14 @@ public final class OfferAdmission {
       return OfferReply.Decision.UPLOAD;
     }
     return storedCount == 0 ? OfferReply.Decision.ASK_AGAIN : OfferReply.Decision.DUPLICATE;
+  }
+
+  /** An ordinary bug floods races too, so they then get one finding for each key. */
+  private static boolean hasScheduledSample(List<KnownGroup> groups) {
+    return groups.stream()
+        .filter(group -> !group.causeKey().equals(KnownGroup.NOT_REPRODUCED_KEY))
+        .flatMap(group -> group.featureCounts().keySet().stream())
+        .anyMatch(feature -> !feature.startsWith(Fingerprint.RACE_PREFIX));
   }
 
   private CampaignOffers getOffers(String campaignId) {

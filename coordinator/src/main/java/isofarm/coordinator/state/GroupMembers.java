@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import isofarm.api.report.FindingState;
 import isofarm.api.work.Verdict;
+import isofarm.history.finding.Fingerprint;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -93,7 +94,12 @@ final class GroupMembers {
                 .computeIfAbsent(finding.upload.fingerprint().key(), unused -> new TreeMap<>())
                 .merge(groupId, 1, Integer::sum));
     for (FindingRecord finding : findings) {
-      Map<String, Integer> counts = countsByKey.get(finding.upload.fingerprint().key());
+      String key = finding.upload.fingerprint().key();
+      Map<String, Integer> counts =
+          countsByKey.get(
+              countsByKey.containsKey(key)
+                  ? key
+                  : key.replaceFirst(Fingerprint.RACE_PREFIX + "\\w+:", ""));
       groupIds.computeIfAbsent(
           finding,
           unused ->

@@ -319,6 +319,17 @@ class SchedulingTest {
     assertThat(farm.getReport(campaignId).pending()).hasSize(1);
   }
 
+  @Test
+  void raceFindingIsOptionalOnceAScheduledFindingHasACause() {
+    farm.addFinding(campaignId, Fingerprint.RACE_PREFIX + "COMMIT:key");
+    assertThat(farm.getSummary(campaignId).unfinishedTaskCount()).isEqualTo(1);
+
+    farm.publishCase(campaignId, "key", "g");
+
+    assertThat(farm.getSummary(campaignId).unfinishedTaskCount()).isZero();
+    assertThat(farm.getReport(campaignId).groups()).hasSize(1);
+  }
+
   private Task leasePublishTask() {
     farm.addReducedFinding(campaignId, "v", "g");
     return farm.leaseTask("a");

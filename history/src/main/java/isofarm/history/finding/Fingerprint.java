@@ -11,7 +11,14 @@ import java.util.List;
  *     share of the history before them. It predicts the cost of a reduction; 0 if unknown
  */
 public record Fingerprint(String key, List<String> features, int stepCount) {
+  /** With a verb and a colon, precedes the key and each feature of a sighting in a race. */
+  public static final String RACE_PREFIX = "race:";
+
   public Fingerprint(String key, List<String> features) {
     this(key, features, 0);
+  }
+
+  public boolean hasRacePrefix() {
+    return key.startsWith(RACE_PREFIX);
   }
 }
