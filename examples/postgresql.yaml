@@ -1,4 +1,4 @@
-# PostgreSQL at serializable. Expect nothing in a minute. A longer campaign finds a write skew in 18.6
+# PostgreSQL at serializable. A long campaign finds a write skew in 18.6
 # that needs over a thousand commits; see docs/performance/databases.md.
 name: postgresql
 target:

@@ -24,7 +24,7 @@ had read the key before shrinks to a lost update, so the case needs a blind writ
 
 | target | what | fix |
 | --- | --- | --- |
-| PostgreSQL, serializable | a mixed-in transaction at repeatable read showed the duplicate row | only read committed is mixed in. It does not delete, since a serializable upsert would not notice that delete (reasoned, not observed) |
+| PostgreSQL, serializable | a mixed-in transaction at repeatable read showed the duplicate row | only read committed is mixed in. At first it only lacked deletes, which was not enough (hunt.md); now it does not write |
 | H2, checked as snapshot isolation; 1 in 6,000 transactions | T1 begins; others insert and then delete a key; T1 inserts it and commits | `OwnModels`, below |
 | PostgreSQL | `FOR KEY SHARE` scans failed in read-only transactions | the variant was replaced |
 | PostgreSQL | hangs: `VACUUM` waited for the buffer pin of a blocked statement, and a `DEFERRABLE` reader for a safe snapshot | a second probe reads `wait_event` |

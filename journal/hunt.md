@@ -1,0 +1,40 @@
+# Campaigns on current releases
+
+Each of eight databases got 24 cores for 19 minutes (7.6 core-hours; the goal was 8), split over the levels that it promises,
+after shorter trials. Where a known anomaly would flood a level, a campaign ran without its trigger: PostgreSQL's repeatable
+read and half of DuckDB's time had no deletes. docs/performance/databases.md lists the real bugs.
+
+## Reproductions without isofarm
+
+Each ran as a plain Java program. A and B are two connections.
+
+| database | steps | result |
+| --- | --- | --- |
+| PostgreSQL 18.6 and 12.3, default configuration, serializable | A and B: `SELECT sum(v) FROM t`. A: update row 1, commit; then n serializable inserts into another table. B: update row 2, commit | n = 1,000: error 40001. n = 1,500: both commit |
+| Derby, serializable | row b exists. A: scan a to z, insert c. B: insert d, commit. A: scan | A sees d. Without A's insert, B waits |
+| JE, serializable | A: get c, put d. B: put c, commit. A: get c | not found, then found |
+| MariaDB with `innodb_snapshot_isolation`, `INDEX (k, v(64))` | A: read. B: insert y, or delete x. A, with `IGNORE INDEX (PRIMARY)`: `LOCK IN SHARE MODE` of y, or delete x | y is visible, or 0 rows. Through the primary key, error 1020 |
+| H2, repeatable read | rows 1 to 3. A: read, delete row 1, `SELECT ... ORDER BY k DESC` | 3, 2, 1 |
+| H2, repeatable read and above | A: a prepared query of key 2. B: insert 1 and 2. A: query 1, roll back, query 1, query 2 | A sees 2 but not 1. With a commit it sees both |
+| H2, read committed, a secondary index | A: delete a row. B: delete it too, and wait. A: commit, insert it again, commit. B: roll back, select | error 90143 with `FOR UPDATE`; without, a busy loop until the lock timeout. It depends on timing: 3 of 6 attempts |
+
+PostgreSQL's 1-minimal cases have exactly ten transactions for each possible process and prepared transaction, which points to
+the summarization of old serializable transactions. We did not confirm that in the source. Lowering those limits shortened the
+case from 2,360 to 1,360 transactions.
+
+## The other findings
+
+| finding | explanation |
+| --- | --- |
+| 4 hangs of MariaDB | The adapter's fault; see sql-row-counts.md. The three that were replayed hang before the fix and not after it |
+| PostgreSQL at serializable: two rows for one key, 3 sightings | The generator's fault. A read-committed update hid a later delete from a serializable upsert, and PostgreSQL promises nothing across levels. Weaker transactions there no longer write |
+| about 60 hangs of H2 at read committed | One that was examined was the busy loop above |
+| H2: 5 hangs at stronger levels, 1 `internal` at read committed | Not explained. The hangs that were read are plain reads, like the busy loop |
+| PostgreSQL at repeatable read: 1 hang of an append after 206,625 operations | Not explained; its history was not kept. It may be a wait that the probe does not list |
+| JE at serializable: up to 10 groups | The 10 cases that were read show one of its two gap-lock bugs. Groups without a case were not examined |
+
+## Gaps seen
+
+- `shrink` did not reduce H2's error 90143 from 2,795 operations in 150 s. Keeping only the transactions on the failing scan's key range
+  reproduced it, and gave 14 steps within a minute.
+- One bug of MariaDB's secondary indexes gives several groups, by verb.
