@@ -73,3 +73,25 @@ definition would name a stall by the opposite direction.
 - The fix of a lost commit is often that the commit now blocks until the fault ends it. The absence rule counted that
   as divergence, so such a case could never be fixed. Statements that overlap a fault are now exempt, and the serial run repeats the
   faults before its final read.
+- The PING barrier for targets without `waits` pinged every node for each statement, and cannot work when a statement waits for
+  another node. Without it, 18,741 statements on three nodes took 16.8, 18.3 and 19.7 s instead of 19.3, 19.4 and 21.3 s.
+
+## Real databases
+
+`isofarm run` with `faults: [kill, pause]`, and partitions for the clusters:
+
+| target | cores | minutes | kills | pauses | stalls | result |
+| --- | ---: | ---: | ---: | ---: | ---: | --- |
+| RocksDB | 2 | 60 | 11,953 | 3,026 | | nothing |
+| PostgreSQL, an earlier build of isofarm | 3 | 33 | 11,319 | 2,803 | | a false `hang`, three times |
+| PostgreSQL | 5 | 25 | 21,232 | 5,378 | | nothing |
+| H2 with `WRITE_DELAY=0` | 2 | 33 | 2,591 | 684 | | 45 sightings, 39 of them `lost-commit`; no case |
+| MariaDB, MySQL | 1 | 2 | 202, 55 | 42, 11 | | nothing |
+| etcd, MongoDB | 2 | 7 | 128, 29 | 15, 7 | 250, 110 | nothing |
+
+The false hang needed no fault: VACUUM waited for a buffer pin, which the wait probe did not list yet. With the present probe its
+schedule ran 20 times without it. Eight System V segments remained after both PostgreSQL campaigns; the cause is not known.
+
+H2's loss first looked like a missing setting. A plain JDBC loop without isofarm, which commits, halts its JVM and reopens the
+file, also lost acknowledged commits, in 10 of 825 restarts. Both findings that were read came after more than 35 restarts of
+one file, and neither replayed, so the bug stays a pending finding. The six sightings of other types were not examined.
