@@ -69,3 +69,20 @@ One run each, on 8 cores for 2 minutes; the changes of a row were measured toget
 The first change moves publications into the drain: JE's grew from about 60 s to 161 s while it still had 10 groups. Applying it to a lone first case
 too failed the simulation with two workers, so that one needs no reserve. The last change can leave a bug that needs a timer or
 thousands of commits pending in a short campaign that also has a common bug.
+
+## Races of ordinary bugs
+
+Once a tenth of the runs raced by default, 13 of 36 campaigns with several bugs reached the drain limit. An ordinary bug shows in
+races too. Those findings have their own keys and features, so they ranked as the most novel. Each took 20 to 200 s, and some gave
+false groups that need a race. Now, once another finding has a cause, races get one finding for each key, at the priority of a retry.
+
+| build | drain before, three runs | after, one run | groups before | after |
+|---|---|---|---|---|
+| `lsm-development-5` | 180, 180, 180 s | 25 s | 7, 7, 5 | 5 |
+| `locking-development-7` | 180, 180, 180 s | 13 s | 3, 3, 3 | 3 |
+| `h2-reserved-4` | 180, 180, 119 s | 25 s | 8, 8, 7 | 8 |
+
+The cost: in a short campaign with an ordinary bug, a real race can stay pending. A cheap first replay without the race would
+separate the two; it was not built.
+
+One preempted run used to keep a build that crashes in every run from stopping early. Nine of ten runs now suffice.
