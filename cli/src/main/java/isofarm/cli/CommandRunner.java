@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
@@ -80,7 +81,8 @@ public final class CommandRunner {
         failure instanceof InvalidInputException || failure instanceof ApiException;
     if (isInvalidInput || failure instanceof InconclusiveException) {
       System.err.println("isofarm: " + failure.getMessage());
-    } else if (failure instanceof InterruptedException) {
+    } else if (failure instanceof InterruptedException
+        || failure instanceof CancellationException) {
       System.err.println("isofarm: interrupted");
     } else if (failure instanceof AccessDeniedException denied) {
       System.err.println("isofarm: " + denied.getFile() + ": permission denied");
