@@ -61,3 +61,8 @@ four times: with its bug, with none, with all, and with all others. That found:
 
 A bug can make a leader contradict an entry that a follower has applied. Real systems crash there. This replica discards
 its log and catches up, so that one bug does not end every run.
+
+## Start time
+
+The class archive was first trained on `serializable` alone. With `replicated` too, three nodes need 350-460 ms of CPU
+time to start instead of 520-710 (six alternating starts each); `serializable` needs 60-100 instead of 80-110.
