@@ -113,3 +113,4 @@ Two results are unexplained:
   showed 17,900 against 16,800, and no new hot method. The workload and the checker have also grown since version 0.1.
 - One campaign on the correct snapshot engine failed the benchmark, which expects exit code 0 and a completed seed. Its log was not
   kept. The host withheld 80 CPU-seconds during it. The 229 million statements on the five machines then gave exit code 0 each time.
+  So did 51 more campaigns of 130 s at efdb99f7, each with its replicas and worker on one core (114 million statements).
