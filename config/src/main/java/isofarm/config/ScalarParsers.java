@@ -33,7 +33,7 @@ final class ScalarParsers {
           "batch",
           "mixed-levels",
           "access-paths",
-          "extra-sessions");
+          ExtraSessions.FEATURE_NAME);
 
   private ScalarParsers() {}
 

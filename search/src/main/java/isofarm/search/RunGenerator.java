@@ -3,6 +3,7 @@ package isofarm.search;
 import isofarm.base.EnumNames;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
+import isofarm.config.ExtraSessions;
 import isofarm.config.Protocol;
 import isofarm.execution.ContentionGuard;
 import isofarm.execution.Lookahead;
@@ -81,7 +82,7 @@ final class RunGenerator implements PlanListener {
                 strategy,
                 new PlanLimits(
                     parameters.operationCount(),
-                    PlanLimits.countExtraSessions(campaign),
+                    ExtraSessions.countSessions(campaign),
                     parameters.sleepMillis()),
                 this)
             : new ContinuousPlan(workload, sampler, strategy, limits);

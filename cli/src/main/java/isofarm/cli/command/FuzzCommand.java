@@ -62,7 +62,7 @@ public final class FuzzCommand implements Callable<Integer> {
         campaign.target(), parameters.races().countCores(campaign.target()));
     try (Target target = Targets.openTemporaryTarget(campaign.target())) {
       try (Instance instance = target.startInstance()) {
-        Preflight.checkInstance(instance, campaign);
+        campaign = Preflight.checkInstance(instance, campaign);
       }
       return executeRun(target, campaign, parameters);
     }

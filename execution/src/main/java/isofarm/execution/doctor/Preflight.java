@@ -30,12 +30,14 @@ public final class Preflight {
   /**
    * Checks a fresh instance of {@code pool} and discards it. The caller must hold no instance.
    *
+   * @return the campaign for runs, without extra sessions if the target cannot serve them
    * @throws InvalidInputException with the cause, if the target does not suit {@code campaign}
    */
-  public static void checkTarget(InstancePool pool, Campaign campaign) throws InterruptedException {
+  public static Campaign checkTarget(InstancePool pool, Campaign campaign)
+      throws InterruptedException {
     Instance instance = pool.acquireFreshInstance();
     try {
-      checkInstance(instance, campaign);
+      return checkInstance(instance, campaign);
     } finally {
       pool.discardInstance(instance);
     }
@@ -45,7 +47,7 @@ public final class Preflight {
    * Checks like {@link #checkTarget}. The caller closes {@code instance}, which has keys
    * afterwards.
    */
-  public static void checkInstance(Instance instance, Campaign campaign)
+  public static Campaign checkInstance(Instance instance, Campaign campaign)
       throws InterruptedException {
     ScriptClient client = new ScriptClient(instance, campaign.isolation());
     try {
@@ -62,8 +64,12 @@ public final class Preflight {
       if (campaign.target().protocol().isSql()) {
         checkConnectionLimit(client, campaign.search().sessions().maximum());
       }
+      return campaign.search().clientCommand().isEmpty()
+          ? SessionLimitProbe.restrictCampaign(client, campaign)
+          : campaign;
     } catch (TargetFailureException e) {
       LOGGER.debug("the target failed during the set-up check", e);
+      return campaign;
     }
   }
 

@@ -1,11 +1,13 @@
 package isofarm.execution.doctor;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import isofarm.base.InvalidInputException;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
+import isofarm.config.ExtraSessions;
 import isofarm.config.IsolationLevel;
 import isofarm.config.TargetSpec;
 import isofarm.history.step.Reply;
@@ -22,14 +24,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -45,10 +50,10 @@ class PreflightTest {
           ConsistencyModel.SERIALIZABLE);
 
   /** Applies each write at once, and passes each reply through {@code fault}. */
-  private static final class MapDriver implements Driver {
+  private static class MapDriver implements Driver {
     private final NavigableMap<String, String> rows;
     private final BiFunction<Request, Reply, Reply> fault;
-    private final Map<Integer, Reply> replies = new HashMap<>();
+    final Map<Integer, Reply> replies = new HashMap<>();
 
     MapDriver(Comparator<String> order, BiFunction<Request, Reply, Reply> fault) {
       rows = new TreeMap<>(order);
@@ -76,9 +81,10 @@ class PreflightTest {
 
     @Override
     public boolean pollReplies(long timeoutNanos, ReplyConsumer consumer) {
+      boolean hasReply = !replies.isEmpty();
       replies.forEach(consumer::acceptReply);
       replies.clear();
-      return true;
+      return hasReply;
     }
 
     @Override
@@ -156,6 +162,61 @@ class PreflightTest {
     assertThatThrownBy(() -> Preflight.checkInstance(instance, CAMPAIGN))
         .isInstanceOf(InvalidInputException.class)
         .hasMessageContaining("does not support isolation level serializable");
+  }
+
+  /** Sessions beyond {@code sessionLimit} get {@code refusal}, or no reply if it is empty. */
+  private static Instance createLimitedInstance(
+      int sessionLimit, Supplier<Optional<Reply>> refusal) {
+    Set<Integer> sessions = new HashSet<>();
+    return new Instance(
+        new MapDriver(Comparator.naturalOrder(), (request, reply) -> reply) {
+          @Override
+          public void sendRequest(int session, Request request) {
+            sessions.add(session);
+            if (sessions.size() > sessionLimit) {
+              refusal.get().ifPresent(reply -> replies.put(session, reply));
+            } else {
+              super.sendRequest(session, request);
+            }
+          }
+
+          @Override
+          public void closeSession(int session) {
+            sessions.remove(session);
+          }
+        });
+  }
+
+  static Stream<Supplier<Optional<Reply>>> listRefusals() {
+    return Stream.of(
+        Optional::empty,
+        () -> Optional.of(Reply.CLOSED),
+        () -> Optional.of(new Reply.Failure("ERR too many connections")),
+        () -> {
+          throw TargetFailureException.forRefusedConnection();
+        });
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRefusals")
+  void sessionLimitDisablesExtraSessions(Supplier<Optional<Reply>> refusal)
+      throws InterruptedException {
+    Campaign restricted = Preflight.checkInstance(createLimitedInstance(64, refusal), CAMPAIGN);
+
+    assertThat(ExtraSessions.countSessions(restricted)).isZero();
+    assertThat(Preflight.checkInstance(createLimitedInstance(512, refusal), CAMPAIGN))
+        .isEqualTo(CAMPAIGN);
+  }
+
+  @Test
+  void randomDisconnectsKeepExtraSessions() throws InterruptedException {
+    SplittableRandom random = new SplittableRandom(1);
+    Driver driver =
+        new MapDriver(
+            Comparator.naturalOrder(),
+            (request, reply) -> random.nextInt(10) == 0 ? Reply.CLOSED : reply);
+
+    assertThat(Preflight.checkInstance(new Instance(driver), CAMPAIGN)).isEqualTo(CAMPAIGN);
   }
 
   static Stream<BiFunction<Request, Reply, Reply>> listBugs() {

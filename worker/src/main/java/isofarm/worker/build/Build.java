@@ -1,11 +1,13 @@
 package isofarm.worker.build;
 
 import isofarm.api.campaign.CampaignDefinition;
+import isofarm.config.Campaign;
 import isofarm.execution.doctor.Preflight;
 import isofarm.shrinker.cause.CauseClassifier;
 import isofarm.target.InstancePool;
 import isofarm.target.Target;
 import isofarm.target.TargetInfo;
+import java.util.Objects;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +20,7 @@ public final class Build {
   private volatile @Nullable TargetInfo info;
   private @Nullable CauseClassifier classifier;
   private final ReentrantLock setupLock = new ReentrantLock();
-  private boolean isSetupChecked;
+  private volatile @Nullable Campaign checkedCampaign;
 
   Build(CampaignDefinition definition, Target target) {
     this.definition = definition;
@@ -37,13 +39,17 @@ public final class Build {
   void checkSetup(InstancePool pool) throws InterruptedException {
     setupLock.lockInterruptibly();
     try {
-      if (!isSetupChecked) {
-        Preflight.checkTarget(pool, definition.campaign());
-        isSetupChecked = true;
+      if (checkedCampaign == null) {
+        checkedCampaign = Preflight.checkTarget(pool, definition.campaign());
       }
     } finally {
       setupLock.unlock();
     }
+  }
+
+  /** Returns the campaign as {@link #checkSetup} has restricted it. */
+  Campaign getCheckedCampaign() {
+    return Objects.requireNonNull(checkedCampaign, "checkSetup has not completed");
   }
 
   /** Returns null until an instance has reported it. */

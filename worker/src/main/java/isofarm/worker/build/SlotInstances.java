@@ -64,6 +64,11 @@ public final class SlotInstances implements AutoCloseable {
     return pool.acquireFreshInstance();
   }
 
+  /** Returns the campaign for a run on an instance from {@link #acquireInstanceForRun}. */
+  public Campaign getCheckedCampaign() {
+    return build.getCheckedCampaign();
+  }
+
   public void returnInstance(Instance instance, boolean isReusable) {
     build.setInfo(instance.getInfo());
     if (isReusable) {

@@ -71,7 +71,12 @@ public record TaskRunner(
       FuzzRun run = new FuzzRun(this, task, held, campaign, instance);
       RunResult result =
           SeedRunner.runSeed(
-              instance, instances.getStartTime(), campaign, task.seed(), task.parameters(), run);
+              instance,
+              instances.getStartTime(),
+              instances.getCheckedCampaign(),
+              task.seed(),
+              task.parameters(),
+              run);
       // A race run has lowered the priority of its instance.
       isReusable = result.failure() == null && !task.parameters().races().racesStatements();
       return run.createResult(result);
