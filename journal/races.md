@@ -139,3 +139,10 @@ runs exited 3: with batches, a `COMMIT` was answered before its disconnect, and 
 
 The yardstick therefore runs both engines one statement at a time, except with a mutant that removes a lock. A case on such a
 mutant can belong to the engine's own race.
+
+## Interrupted system calls
+
+A ptrace stop makes `epoll_wait`, and a socket read with a timeout, fail with `EINTR` even without a signal handler. A
+serializable shim that exits on any `epoll_wait` error got a false `crash` after 38 statements of a race run. On x86-64 the
+tracer now replaces that result with `ERESTARTNOHAND`, so the kernel repeats the call unless a handler runs. The call's
+timeout starts again. Other architectures have other registers and restart rules, and are unchanged.

@@ -1,6 +1,7 @@
 package isofarm.target.thread;
 
 import com.sun.jna.Native;
+import com.sun.jna.Platform;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,12 +12,22 @@ import org.jspecify.annotations.Nullable;
  * preemption could. The thread that suspended it must resume it; if that one dies, the kernel does.
  */
 public final class SuspendedThread {
+  private static final int PTRACE_PEEKUSER = 3;
+  private static final int PTRACE_POKEUSER = 6;
   private static final int PTRACE_DETACH = 17;
   private static final int PTRACE_SEIZE = 0x4206;
   private static final int PTRACE_INTERRUPT = 0x4207;
   private static final int WAIT_ALL = 0x40000000;
   private static final int EINTR = 4;
   private static final int STOPPED_STATUS = 0x7f;
+
+  /** Makes the kernel restart a system call, or fail it with EINTR if a signal handler runs. */
+  private static final int ERESTARTNOHAND = 514;
+
+  // Offsets in user_regs_struct, and a system call number, on x86-64.
+  private static final int RAX_OFFSET = 80;
+  private static final int ORIG_RAX_OFFSET = 120;
+  private static final int SYS_CLOSE = 3;
 
   private final int threadId;
 
@@ -39,9 +50,25 @@ public final class SuspendedThread {
     Libc.ptrace(PTRACE_INTERRUPT, threadId, 0, 0);
     int status = awaitStatus(threadId);
     boolean isInterrupt = status >> 16 != 0;
+    if (isInterrupt && Platform.ARCH.equals("x86-64")) {
+      restartInterruptedCall(threadId);
+    }
     return (status & 0xff) == STOPPED_STATUS
         ? new SuspendedThread(threadId, isInterrupt ? 0 : status >> 8)
         : null;
+  }
+
+  /**
+   * A stop fails epoll_wait and reads with a timeout with EINTR, which a target without signal
+   * handlers does not expect. An interrupted close has released its descriptor already.
+   */
+  private static void restartInterruptedCall(int threadId) {
+    if (Libc.ptrace(PTRACE_PEEKUSER, threadId, RAX_OFFSET, 0) == -EINTR) {
+      long callNumber = Libc.ptrace(PTRACE_PEEKUSER, threadId, ORIG_RAX_OFFSET, 0);
+      if (callNumber >= 0 && callNumber != SYS_CLOSE) {
+        Libc.ptrace(PTRACE_POKEUSER, threadId, RAX_OFFSET, -ERESTARTNOHAND);
+      }
+    }
   }
 
   private static int awaitStatus(int threadId) {
