@@ -67,3 +67,10 @@ keys on purpose. It needs an ordered set of all keys on the hot path, and was no
 The exported Python script has no checker. It exits 0 only after 20 runs without a crash, an error reply or a value that
 no live transaction wrote, in most of which the same transactions, run serially under another key prefix, give exactly
 the replies of a map. One run would miss a crash in 30% of the conflicts 7 times in 10; 20 miss it once in 1,250.
+
+## Keys that are unreadable after a restart
+
+A shim that, after a restart, aborted or disconnected at every access to an older key passed a campaign with 16 to 21 kills:
+the recovery probe and each fault round use new keys, and the audit ends silently after five retries. In a run with a kill, a
+`GET` is therefore effective only if its key was committed before a kill. Such a target now gets exit code 3. It gets no
+case, because an exhausted audit is also normal where the workload's open transactions hold locks.
