@@ -101,6 +101,7 @@ public final class InMemoryDriver implements Driver {
     // A reduced schedule can disconnect a session that has sent nothing.
     if (sessions.containsKey(session)) {
       sessions.remove(session).closeSession();
+      replies.remove(session);
     }
   }
 
