@@ -221,4 +221,28 @@ class RecoveryOracleTest {
           .isPresent();
     }
   }
+
+  @Test
+  void verifierAcceptsLostBlindDelete() {
+    Request begin = new Request(Verb.BEGIN, "serializable", "");
+    List<Step> steps =
+        List.of(
+            new Step(1, begin, Reply.OK, 0),
+            new Step(1, new Request(Verb.PUT, "x", "1"), Reply.OK, 0),
+            new Step(1, Request.COMMIT, Reply.OK, 0),
+            new Step(2, begin, Reply.OK, 0),
+            new Step(2, new Request(Verb.DELETE, "x", ""), Reply.OK, 0),
+            new Step(2, Request.COMMIT, Reply.OK, 0),
+            new Step(0, new Action.Kill(1), Reply.OK, 0),
+            new Step(0, new Action.Start(1), Reply.OK, 0),
+            new Step(3, begin, Reply.OK, 0),
+            new Step(3, new Request(Verb.GET, "x", ""), new Reply.Value("1"), 0),
+            new Step(3, Request.COMMIT, Reply.OK, 0));
+    ConsistencyModel model = ConsistencyModel.STRICT_SERIALIZABLE;
+
+    List<Anomaly> anomalies = Checker.checkSteps(steps, model).anomalies();
+
+    assertThat(anomalies).extracting(Anomaly::anomaly).containsExactly("lost-commit");
+    assertThat(ProofVerifier.verifyProof(steps, model, anomalies.get(0))).isEmpty();
+  }
 }

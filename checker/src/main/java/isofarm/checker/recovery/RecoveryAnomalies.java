@@ -153,8 +153,12 @@ public final class RecoveryAnomalies {
   /** Among several nodes the reader's may lag, unless it has a write that began after the kill. */
   private Optional<Anomaly> proveLostCommit(int write, int read) {
     String name = "lost-commit";
+    ConsistencyModel weakestModel =
+        needsRealTimeOrder(write, read)
+            ? ConsistencyModel.STRONG_SNAPSHOT_ISOLATION
+            : ConsistencyModel.READ_COMMITTED;
     if (!faults.hasSeveralNodes()) {
-      return Optional.of(createAnomaly(name, ConsistencyModel.READ_COMMITTED, write, read));
+      return Optional.of(createAnomaly(name, weakestModel, write, read));
     }
     return streamObservedWrites(read)
         .filter(
@@ -163,15 +167,12 @@ public final class RecoveryAnomalies {
                     && later.read() <= read
                     && faults.hasKillBetween(getEnd(write), getStart(later.write())))
         .findFirst()
-        .map(
-            later ->
-                createAnomaly(
-                    name,
-                    ConsistencyModel.READ_COMMITTED,
-                    write,
-                    read,
-                    later.write(),
-                    later.read()));
+        .map(later -> createAnomaly(name, weakestModel, write, read, later.write(), later.read()));
+  }
+
+  private boolean needsRealTimeOrder(int write, int read) {
+    return !missesWrite(
+        requireNonNull(versionsByKey.get(history.getKey(read))), read, write, false);
   }
 
   private Optional<Anomaly> provePartialCommit(int write, int read) {
@@ -194,7 +195,7 @@ public final class RecoveryAnomalies {
   }
 
   private ConsistencyModel findWeakestModel(int write, int read, ObservedWrite other) {
-    if (!missesWrite(requireNonNull(versionsByKey.get(history.getKey(read))), read, write, false)) {
+    if (needsRealTimeOrder(write, read)) {
       return ConsistencyModel.STRONG_SNAPSHOT_ISOLATION;
     } else if (followsRestart(read, write) && other.read() < read) {
       return ConsistencyModel.READ_COMMITTED;
