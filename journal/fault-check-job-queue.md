@@ -81,3 +81,59 @@ Not covered: more than one machine, power loss, crashes and hangs of the target,
 `CLEAN_RUN_COUNT` is 3 again. The read skew that 7e04c38 filtered out is shrunk again, beside the one that replaced it. Neither
 keeps its name: plain 1-minimality gave a lost update of 4 operations and a phantom of 3. The test had therefore begun to fail,
 and now requires a read skew's case to have the class G-single. Other anomalies must keep their names.
+
+## The check after races, batches and target faults
+
+Priorities, the reducer and the classifier had changed, and batches, default race runs, backdate jobs and target faults were
+new. This review too was done separately from those changes. Runs 22 to 34 used 7b7066c, at most three at a time on an
+8-core machine. No rule or timeout was changed.
+
+*Six bugs* are here the three bugs with `publish-before-install`, `delete-erases-stamp` and `locking-read-latest`. Two variants
+of the harness were temporary, and are not in the repository:
+
+- *Bundles:* a correct build precedes each broken one under the same name, so that backdate jobs run. In run 29 all seven
+  named the right pair of builds.
+- *Durable:* the `durable` engine with `faults: [kill]` under `strict-serializable`, and three slots a worker. The audit's
+  plain client also kills and restarts the target.
+
+| Run | Seed | Replicas | Cores | Target and settings | Findings | Cases | Time | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 22 | 1 | 3 | 4 | three bugs | 475 | 15 | 161 s | 0 |
+| 23 | 23 | 3 | 4 | three bugs, drift 3 | 588 | 16 | 182 s | 0 |
+| 24 | 24 | 5 | 4 | three bugs | 575 | 20 | 198 s | 0 |
+| 25 | 25 | 3 | 4 | six bugs, 20 s | 756 | 21 | 187 s | 0 |
+| 26 | 26 | 5 | 4 | six bugs, drift 3 | 859 | 26 | 224 s | 0 |
+| 27 | 27 | 3 | 4 | three bugs, drift 10, two slots a worker, `max_instances: 3` | 955 | 23 | 235 s | 0 |
+| 28 | 21 | 3 | 8 | durable, 10 s: `delete-only-unflushed`, `rollback-replayed`, `checkpoint-drops-open-writes` | 633 | 11 | **drain timeout** | **18**: items 5, 8 and 9 |
+| 29 | 22 | 3 | 8 | bundles, three bugs | 787 | 14 | 227 s | 0 |
+| 30 | 30 | 5 | 8 | durable, 20 s: `compaction-drops-tombstones`, `transaction-id-reuse`, `torn-tail-kept` | 771 | 10 | **drain timeout** | **5** in a partial check: items 5 and 10 |
+| 31 | 31 | 5 | 4 | three bugs, two rounds, further kills | 1,369 | 29 | 362 s | 0 |
+| 32 | 32 | 5 | 4 | bundles, six bugs, drift 3 | 646 | 19 | 221 s | 0 |
+| 33 | 33 | 3 | 4 | six bugs, 30 s, runs of 50,000 operations | 1,336 | 34 | 258 s | 0 |
+| 34 | 7 | 3 | 4 | four bugs, 20 s, drift 10, unknown commits 1, dropped connections 0.1, background gc 50 ms | 905 | 24 | 350 s | **1**: item 6 |
+| 35 | 21 | 3 | 8 | as run 28, after the fix of item 5 | | | stopped in its drain | 0 in a partial check |
+
+Two earlier trials of the variants gave no verdict: one was stopped, and the other reused an idempotency key.
+A partial check covers the final state and the cases of the finished campaigns, without the workers' logs or the checkpoints.
+
+5. **P1 and P5, runs 28 and 30; fixed.** The checker named `read-committed` as the weakest model of every `lost-commit`, but
+   the loss of a blind delete is proved only under a real-time model. The verifier rejected that proof. The coordinator
+   therefore refused the findings, and their sightings were lost, which also broke a rule of P4. The shrinker counted such a
+   replay as a miss, so 5 of 16 audited cases kept a read before their delete and were not 1-minimal. With the fix, the one
+   case that was shrunk again went from 4 operations to 3. Run 35 had no refused finding, and its 3 audited cases were
+   1-minimal.
+6. **P5, run 34; open.** A campaign finished with a race's finding that was never leased. It is reported as pending. Since
+   2e5aa98 a drain does not wait for such a finding once another has a cause, but the rule requires a case of every finding's
+   cause. A bug that only races show can thus stay without a case beside an ordinary one. No other run had a race's finding;
+   `ClusterFaultIT` can fail if it gets one.
+7. **The drain timeouts.** The upload load adds hundreds of copies of a finding, and each reduction with a kill needs fresh
+   instances: run 28 reduced 1 to 2 a second. Restarted on its disks, it finished 193 s after the timeout of 4 minutes, and
+   that complete record was checked. Run 30 was not finished.
+8. **A rule, run 28, twice; open.** A publication was leased without `has_checkpoint`, because the reduced schedule (3
+   operations) was smaller than the last acknowledged checkpoint (4 or more). No progress was lost; the rule lacks this case.
+9. **The audit, run 28.** 11 of 2,105 checkpoints did not replay. The temporary client omitted the steps of killed sessions,
+   which shifted the proofs' indexes. With those steps recorded, 9 hold. The other 2 are unexplained: they have raced steps,
+   which the client releases one after another.
+10. **Run 30.** Two findings were `not-reproduced`. The timeout came before the harness would have resumed their campaign.
+
+Not covered: a complete durable run that passes, replicated targets, cases of races, retests, several machines and power loss.
