@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A race between the threads of a server, from its sighting to its fix. */
 class RaceIT {
+  private static final int SEED_LIMIT = 20;
   private static final Path SERVER = ROOT.resolve("cli/src/test/resources/verdict_server.py");
 
   @TempDir Path directory;
@@ -27,8 +28,8 @@ class RaceIT {
     Path fixed = writeCampaign("fixed", "", "");
 
     assertExitCode(0, "fuzz", fixed, "--seed=0", "--operations=3000", "--out=clean");
-    assertExitCode(1, "fuzz", broken, "--seed=0", "--operations=20000", "--out=run");
-    assertExitCode(1, "shrink", findFile("run", ".finding"), "--campaign", broken, "--out=out");
+    Path finding = fuzzUntilSighting(broken);
+    assertExitCode(1, "shrink", finding, "--campaign", broken, "--out=out");
 
     Path caseFile = findFile("out/cases", ".json");
     JsonNode stored = Json.MAPPER.readTree(caseFile.toFile());
@@ -69,6 +70,19 @@ class RaceIT {
 
     JsonNode run = Json.MAPPER.readTree(directory.resolve("out/run.json").toFile());
     assertThat(run.at("/statistics/unknown_count").asInt()).isPositive();
+  }
+
+  /** Which rounds a seed draws decides whether it can hit the race; about half of the seeds do. */
+  private Path fuzzUntilSighting(Path campaign) throws Exception {
+    for (int seed = 1; seed <= SEED_LIMIT; seed++) {
+      Result result =
+          runIsofarm(directory, "fuzz", campaign, "--seed=" + seed, "--operations=20000", "--out=run");
+      if (result.exitCode() != 0) {
+        assertThat(result.exitCode()).as(result.toString()).isEqualTo(1);
+        return findFile("run", ".finding");
+      }
+    }
+    throw new AssertionError("no sighting in " + SEED_LIMIT + " seeds");
   }
 
   private Path writeCampaign(String name, String behavior, String targetKey) throws IOException {

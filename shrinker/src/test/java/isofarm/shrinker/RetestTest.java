@@ -1,5 +1,6 @@
 package isofarm.shrinker;
 
+import isofarm.history.run.ReplayMode;
 import static isofarm.shrinker.Scripts.LOST_UPDATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -158,6 +159,18 @@ class RetestTest {
     assertThat(Retest.retestCase(storedCase, broken, oldBuild).verdict())
         .isIn(CaseVerdict.INCONCLUSIVE, CaseVerdict.STILL_FAILING);
     assertThat(replayOnce(broken).outcome()).as(name).isNotEqualTo(Outcome.ABSENT);
+  }
+
+  @Test
+  void bugThatOnlyBatchesShowIsNotAbsent() throws Exception {
+    Replayer fixed = oldBuild.withoutBugs();
+    Replayer build =
+        new SynchronousReplayer(
+            (schedule, mode) ->
+                (mode == ReplayMode.FRESH ? fixed : oldBuild).replaySchedule(schedule, mode).join());
+
+    assertThat(Retest.retestCase(storedCase, build, oldBuild).verdict())
+        .isEqualTo(RetestResult.Verdict.INCONCLUSIVE);
   }
 
   @Test

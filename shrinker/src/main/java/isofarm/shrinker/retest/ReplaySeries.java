@@ -1,5 +1,7 @@
 package isofarm.shrinker.retest;
 
+import isofarm.shrinker.trial.Trial;
+import isofarm.history.run.ReplayMode;
 import static isofarm.shrinker.retest.SerialRun.isSettled;
 
 import isofarm.config.ConsistencyModel;
@@ -57,6 +59,8 @@ public final class ReplaySeries {
   /** Gives up on a transaction that has not committed in 20 serial runs. */
   private static final SequentialTest SERIAL_TEST =
       SequentialTest.forAbsence(HIGHEST_FLOOR, ERROR_PROBABILITY);
+
+  private static final SequentialTest SINGLE_REPLAY_TEST = SequentialTest.forAbsence(0.5, 0.5);
 
   private final ConsistencyModel model;
   private final Recording stored;
@@ -136,6 +140,9 @@ public final class ReplaySeries {
   private @Nullable String findDoubt(int firstRunCount) throws InterruptedException {
     addRuns(firstRunCount);
     String doubt = addAbsentRuns(1);
+    if (doubt == null && !hasFailed() && failsWhenAccelerated()) {
+      return "the failure occurs only with batches or on a reused instance";
+    }
     SerialRun serial = new SerialRun(stored.schedule());
     for (int attemptCount = 1; doubt == null && !hasFailed(); attemptCount++) {
       Replay replay = runner.collectFreshReplays(serial.getSchedule(), 1).get(0);
@@ -151,6 +158,13 @@ public final class ReplaySeries {
       doubt = SERIAL_TEST.decide(0, attemptCount) == Decision.LOW ? serialDoubt : null;
     }
     return doubt;
+  }
+
+  /** Fuzzing sends batches, and fresh replays do not, so they alone miss a bug in that path. */
+  private boolean failsWhenAccelerated() throws InterruptedException {
+    FailureMatcher matcher = new FailureMatcher(model, stored, Criterion.SIGNATURE);
+    Trial trial = new Trial(stored.schedule(), matcher, SINGLE_REPLAY_TEST, 1);
+    return runner.runTrial(trial, ReplayMode.ACCELERATED).isPresent();
   }
 
   /**
