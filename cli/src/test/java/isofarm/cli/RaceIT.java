@@ -76,7 +76,8 @@ class RaceIT {
   private Path fuzzUntilSighting(Path campaign) throws Exception {
     for (int seed = 1; seed <= SEED_LIMIT; seed++) {
       Result result =
-          runIsofarm(directory, "fuzz", campaign, "--seed=" + seed, "--operations=20000", "--out=run");
+          runIsofarm(
+              directory, "fuzz", campaign, "--seed=" + seed, "--operations=20000", "--out=run");
       if (result.exitCode() != 0) {
         assertThat(result.exitCode()).as(result.toString()).isEqualTo(1);
         return findFile("run", ".finding");

@@ -47,8 +47,12 @@ class RunFaultIT {
   }
 
   @AfterEach
-  void stopRun() {
-    run.close();
+  void stopRun() throws Exception {
+    // After SIGKILL, the replicas would still be writing while the directory is deleted.
+    try (IsofarmProcess stopped = run) {
+      stopped.getHandle().destroy();
+      stopped.waitForExit();
+    }
   }
 
   private List<FindingSummary> listFindings() throws InterruptedException {

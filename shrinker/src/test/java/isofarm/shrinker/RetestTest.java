@@ -1,6 +1,5 @@
 package isofarm.shrinker;
 
-import isofarm.history.run.ReplayMode;
 import static isofarm.shrinker.Scripts.LOST_UPDATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import isofarm.history.finding.Finding;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
@@ -167,10 +167,12 @@ class RetestTest {
     Replayer build =
         new SynchronousReplayer(
             (schedule, mode) ->
-                (mode == ReplayMode.FRESH ? fixed : oldBuild).replaySchedule(schedule, mode).join());
+                (mode == ReplayMode.FRESH ? fixed : oldBuild)
+                    .replaySchedule(schedule, mode)
+                    .join());
 
     assertThat(Retest.retestCase(storedCase, build, oldBuild).verdict())
-        .isEqualTo(RetestResult.Verdict.INCONCLUSIVE);
+        .isEqualTo(CaseVerdict.INCONCLUSIVE);
   }
 
   @Test

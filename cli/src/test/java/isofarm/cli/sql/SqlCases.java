@@ -38,9 +38,11 @@ final class SqlCases {
   /** The name under which {@link #fuzzUntil} returns a read skew that can become a lost update. */
   static final String READ_SKEW_WITH_WRITE_CONFLICT = "read-skew-with-write-conflict";
 
-  /** 1-minimality can leave the cycle of a read skew with one key, which changes its name. */
-  private static final List<String> G_SINGLE_NAMES =
-      List.of("read-skew", "lost-update", "non-repeatable-read", "phantom");
+  /** 1-minimality can leave a cycle with one key, or a scan without its row, which renames it. */
+  private static final Map<String, List<String>> NAMES_AFTER_SHRINKING =
+      Map.of(
+          "read-skew", List.of("read-skew", "lost-update", "non-repeatable-read", "phantom"),
+          "write-skew", List.of("write-skew", "phantom-write-skew"));
 
   private static final int OPERATIONS_PER_RUN = 4_000;
 
@@ -135,7 +137,7 @@ final class SqlCases {
     JsonNode row = Json.MAPPER.readTree(output.resolve("report.json").toFile()).get("cases").get(0);
     String anomaly = finding.counterexample().failure().anomaly();
     assertThat(row.get("anomaly").asText())
-        .isIn(anomaly.equals("read-skew") ? G_SINGLE_NAMES : List.of(anomaly));
+        .isIn(NAMES_AFTER_SHRINKING.getOrDefault(anomaly, List.of(anomaly)));
     assertThat(List.of(row.get("label").asText(), row.get("minimal").asText()))
         .containsExactly(
             finding.counterexample().failure().isConfirmable() ? "confirmed" : "witnessed", "true");

@@ -1,7 +1,5 @@
 package isofarm.shrinker.retest;
 
-import isofarm.shrinker.trial.Trial;
-import isofarm.history.run.ReplayMode;
 import static isofarm.shrinker.retest.SerialRun.isSettled;
 
 import isofarm.config.ConsistencyModel;
@@ -14,6 +12,7 @@ import isofarm.history.finding.ReplayCounts;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
 import isofarm.history.step.Transactions;
@@ -29,6 +28,7 @@ import isofarm.shrinker.statistics.SequentialTest.Decision;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.shrinker.trial.Failures;
+import isofarm.shrinker.trial.Trial;
 import isofarm.shrinker.trial.TrialRunner;
 import java.util.ArrayList;
 import java.util.BitSet;
