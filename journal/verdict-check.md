@@ -64,3 +64,19 @@ the 8 most recent others too.
 - A retest exercises only its case. A build whose scans fail passes a case without scans.
 - At read committed, a `DELETE` without effect passes, since that model permits stale reads.
 - SQL campaigns send no `DELETE` below serializable, so none finds PostgreSQL's duplicate row at repeatable read.
+
+## After batches, races and faults
+
+A second review, by a model that wrote none of that code, proved four wrong verdicts. Each came from a new capability that
+worked on our own targets and assumed something about every other one.
+
+| target | verdict | change |
+| --- | --- | --- |
+| a correct shim that accepts 64 connections | a false hang, crash or error reply in 8 of 8 runs, since a run could open 332 | the set-up check probes the capacity |
+| a correct shim that does not retry `EINTR` | a false crash, because suspending a thread interrupts `epoll_wait` | the call is restarted, on x86-64 only |
+| older keys are unreadable after a restart | exit code 0 | reads from before a kill are required evidence, so it is 3. If only some keys are unreadable, it still passes |
+| a bug only in the batch path | `run` exited 1, and `replay` of its finding said `absent` | one accelerated replay can veto absence: 6 of 6 findings now give 3. It does not count as a reproduction, so such a bug gets no case |
+
+`RaceIT` expected seed 0 to hit a window of about 0.2 ms in 20,000 operations. On the final build it
+missed in 15 of 15 runs, while seeds 1 and 3 hit and seed 2 missed. The test now tries seeds in turn. That so wide a
+window can survive 41,000 statements is a weakness of the race search.
