@@ -41,16 +41,16 @@ public final class SuspendedThread {
 
   /**
    * Suspends one of {@link ThreadActivity#listActiveThreads}. Returns null if it has exited, or if
-   * the system does not permit tracing it.
+   * the system does not permit tracing it, or has no known registers for restarting a system call.
    */
   public static @Nullable SuspendedThread suspendThread(int threadId) {
-    if (Libc.ptrace(PTRACE_SEIZE, threadId, 0, 0) != 0) {
+    if (!Platform.ARCH.equals("x86-64") || Libc.ptrace(PTRACE_SEIZE, threadId, 0, 0) != 0) {
       return null;
     }
     Libc.ptrace(PTRACE_INTERRUPT, threadId, 0, 0);
     int status = awaitStatus(threadId);
     boolean isInterrupt = status >> 16 != 0;
-    if (isInterrupt && Platform.ARCH.equals("x86-64")) {
+    if (isInterrupt) {
       restartInterruptedCall(threadId);
     }
     return (status & 0xff) == STOPPED_STATUS
