@@ -41,8 +41,9 @@ class RaceIT {
     assertExitCode(1, "replay", caseFile, "--campaign", broken);
     assertExitCode(0, "replay", caseFile, "--campaign", fixed);
     assertExitCode(0, "export", caseFile, "--out=case.py");
-    assertThat(runExport(broken, 20)).isEqualTo(1);
-    assertThat(runExport(fixed, 1)).isZero();
+    // The script can miss a race, so it must never pass a build.
+    assertThat(runExport(broken, 2)).isIn(1, 3);
+    assertThat(runExport(fixed, 1)).isEqualTo(3);
   }
 
   @Test

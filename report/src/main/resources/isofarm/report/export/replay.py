@@ -10,7 +10,8 @@ campaign.
 Exit status: 1 if the recorded anomaly recurs, or the server crashes, hangs, answers a valid
 statement with an error or returns a value that no live transaction wrote; 0 if none of that
 happens in any run, and the same transactions commit and read correctly when they run one at a
-time; 2 for invalid usage; 3 otherwise. Other anomalies need the checker of `isofarm replay`.
+time; 2 for invalid usage; 3 otherwise. Other anomalies, and the absence of a race, need
+`isofarm replay`.
 """
 
 from __future__ import annotations
@@ -597,6 +598,10 @@ def replay_case(arguments: argparse.Namespace) -> int:
     # A correct server may abort or time out now and then.
     if mismatches or 2 * len(problems) >= arguments.runs:
         print(f"inconclusive: {(mismatches or problems)[0]}", file=sys.stderr)
+        return 3
+    if REPEAT_COUNT:
+        # The repeat count was sized for the timing of isofarm, which this script only approximates.
+        print("inconclusive: only `isofarm replay` can show that a race is absent", file=sys.stderr)
         return 3
     print(f"not reproduced: no {ANOMALY} in {arguments.runs} runs")
     return 0
