@@ -84,3 +84,6 @@ window can survive 41,000 statements is a weakness of the race search.
 With the other seeds, the exported Python script of the race case exited 0 on the broken build in 2 of 3 runs of that test,
 although `replay` reproduced the race. The cause of its misses is unknown. Its hit rate is never measured, so it now exits 3
 instead, and the test no longer requires that it reproduces the race.
+
+Four of five further runs of the test were stopped after more than two minutes, three of them in the minimality check. With
+a window five times as wide, which the test now uses, two of two finished in about a minute.
