@@ -301,6 +301,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
+          <forkCount>0.125C</forkCount>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
         </configuration>
       </plugin>
@@ -309,6 +310,8 @@
         <version>3.6.1</version>
         <configuration>
           <forkCount>0.2C</forkCount>
+          <!-- A fixed order in which the longest classes start early. -->
+          <runOrder>reversealphabetical</runOrder>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <systemPropertyVariables>
             <isofarm.root>${maven.multiModuleProjectDirectory}</isofarm.root>
