@@ -1,13 +1,13 @@
 package isofarm.cli.campaign;
 
 import isofarm.api.CoordinatorClient;
+import isofarm.cli.TemporaryDirectory;
 import isofarm.config.TargetSpec;
 import isofarm.target.bundle.BundlePacker;
 import isofarm.target.bundle.BundleUnpacker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Ships a campaign's build to the cluster. */
@@ -25,8 +25,8 @@ public final class BundleUpload {
     if (target.bundle() == null) {
       return null;
     }
-    Path scratch = Files.createTempDirectory("isofarm-bundle");
-    try {
+    try (TemporaryDirectory directory = new TemporaryDirectory("isofarm-bundle")) {
+      Path scratch = directory.getPath();
       Path content = Path.of(target.bundle());
       if (!Files.isDirectory(content)) {
         content = scratch.resolve("content");
@@ -39,8 +39,6 @@ public final class BundleUpload {
       String hash = BundlePacker.hashArchive(archive);
       client.uploadBundle(hash, archive);
       return hash;
-    } finally {
-      FileUtils.deleteDirectory(scratch.toFile());
     }
   }
 }

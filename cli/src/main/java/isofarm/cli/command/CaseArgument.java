@@ -49,8 +49,7 @@ final class CaseArgument {
     }
     Path archive = bundleDirectory.resolve("bundle.tar.zst");
     client.downloadBundle(definition.bundleHash(), archive);
-    Path content = bundleDirectory.resolve("content");
-    BundleUnpacker.unpackArchive(archive, content);
+    Path content = BundleUnpacker.unpackDownload(archive, definition.bundleHash());
     return definition.campaign().target().withUnpackedBundle(content);
   }
 

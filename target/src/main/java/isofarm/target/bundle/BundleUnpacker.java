@@ -53,6 +53,17 @@ public final class BundleUnpacker {
     }
   }
 
+  /** Unpacks a downloaded archive into the sibling directory that it returns. */
+  public static Path unpackDownload(Path archive, String expectedHash) throws IOException {
+    String actualHash = BundlePacker.hashArchive(archive);
+    if (!actualHash.equals(expectedHash)) {
+      throw new IOException("bundle " + expectedHash + " arrived with hash " + actualHash);
+    }
+    Path content = archive.resolveSibling("content");
+    unpackArchive(archive, content);
+    return content;
+  }
+
   /**
    * Unpacks into {@code directory}, which must be empty or absent. The file name gives the format.
    */

@@ -1,7 +1,6 @@
 package isofarm.worker.build;
 
 import isofarm.base.DurableFiles;
-import isofarm.target.bundle.BundlePacker;
 import isofarm.target.bundle.BundleUnpacker;
 import isofarm.worker.outbox.CoordinatorLink;
 import java.io.File;
@@ -55,12 +54,7 @@ final class BundleCache {
           client.downloadBundle(hash, archive);
           return archive;
         });
-    String actualHash = BundlePacker.hashArchive(archive);
-    if (!actualHash.equals(hash)) {
-      throw new IOException("bundle " + hash + " arrived with hash " + actualHash);
-    }
-    Path content = partial.resolve("content");
-    BundleUnpacker.unpackArchive(archive, content);
+    Path content = BundleUnpacker.unpackDownload(archive, hash);
     try (Stream<Path> paths = Files.walk(content)) {
       for (Path path : paths.toList()) {
         DurableFiles.syncPath(path);
