@@ -42,3 +42,16 @@ The same measurement, 45-60 s each under the same load, with 210-260 steps per r
 
 The divergences that were printed are mostly at statements that had been blocked for 8 to 70 steps, which points to several
 waiters waking at once. The client cannot order those. Shrunk cases rarely have two waiters, and were confirmed at 20 of 20.
+
+## MariaDB lists a waiter before its deadlock check
+
+`deadlockAlwaysAbortsTheSameVictim` failed once under load: the statement that closed the cycle was recorded as blocked.
+MariaDB enqueues a waiting lock, which the monitor prints as `LOCK WAIT`, and checks for a deadlock only later, in
+`lock_wait`. The monitor names no holders, so a probe in between showed two waiters and no cycle.
+
+`Innodb_row_lock_current_waits` is incremented after that check. If the monitor lists all of two or more outstanding
+statements, the probe now reads the counter, and then the monitor again, since a victim stays counted until its thread runs.
+
+With ten servers and four to eight busy loops on three cores, 4 of 20,500 replays of that schedule differed before the
+change, and 0 of 30,600 after it. A third of them had the earlier waiter as the victim. MySQL (3,700 replays), PostgreSQL
+(1,100) and H2 (970) never differed.

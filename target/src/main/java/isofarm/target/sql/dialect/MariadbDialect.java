@@ -15,13 +15,38 @@ public final class MariadbDialect extends InnodbDialect {
   private static final Pattern WAITER =
       Pattern.compile("\nLOCK WAIT [^\n]*\nMariaDB thread id (\\d+),");
 
+  /** The number of waits that have passed their deadlock check. */
+  private static final String CHECKED_COUNT_QUERY =
+      "SHOW STATUS LIKE 'Innodb_row_lock_current_waits'";
+
   /**
-   * Parses the InnoDB monitor, which names no holders. The lock tables of information_schema are a
-   * cache that is refreshed only after 100 ms without a read, so polling them never sees a change.
+   * A statement is listed as waiting before its thread checks for a deadlock. So two or more
+   * sessions are all reported as waiting only if each has passed that check, and the monitor still
+   * lists them afterwards: a check can abort another waiter.
    */
   @Override
   public List<LockWait> probeWaits(Connection connection, List<Long> sessionIds)
       throws SQLException {
+    List<LockWait> waits = queryWaits(connection);
+    if (sessionIds.size() < 2
+        || !waits.stream().map(LockWait::waiterId).toList().containsAll(sessionIds)) {
+      return waits;
+    }
+    return queryCheckedCount(connection) < sessionIds.size() ? List.of() : queryWaits(connection);
+  }
+
+  private static long queryCheckedCount(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery(CHECKED_COUNT_QUERY)) {
+      return rows.next() ? rows.getLong("Value") : 0;
+    }
+  }
+
+  /**
+   * Parses the InnoDB monitor, which names no holders. The lock tables of information_schema are a
+   * cache that is refreshed only after 100 ms without a read, so polling them never sees a change.
+   */
+  private static List<LockWait> queryWaits(Connection connection) throws SQLException {
     try (Statement statement = connection.createStatement();
         ResultSet rows = statement.executeQuery("SHOW ENGINE INNODB STATUS")) {
       String status = rows.next() ? rows.getString("Status") : "";
