@@ -310,19 +310,14 @@ final class Backlog {
     unreduced.stream()
         .filter(finding -> getJob(finding).missCount > 1)
         .forEach(finding -> retriedKeys.add(finding.upload.fingerprint().key()));
-    // An ordinary bug shows in races too, where a reduction costs 100 times as much.
-    boolean defersRaces =
-        findings.stream()
-            .anyMatch(each -> isClassified(each) && !each.upload.fingerprint().hasRacePrefix());
     for (FindingRecord finding : unreduced) {
       JobRecord job = getJob(finding);
       String key = finding.upload.fingerprint().key();
       Priority priority = Priority.RETRY;
-      boolean isDeferred = defersRaces && finding.upload.fingerprint().hasRacePrefix();
-      if (!isDeferred && job.missCount == 0) {
+      if (job.missCount == 0) {
         priority =
             servedKeys.add(key) && !retriedKeys.contains(key) ? firstPriority : Priority.SAMPLE;
-      } else if (!isDeferred && (retriedKeys.add(key) || retryCount < REQUIRED_RETRY_COUNT)) {
+      } else if (retriedKeys.add(key) || retryCount < REQUIRED_RETRY_COUNT) {
         priority = Priority.FIRST_RETRY;
         retryCount++;
       }

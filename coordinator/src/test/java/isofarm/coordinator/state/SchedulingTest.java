@@ -320,14 +320,11 @@ class SchedulingTest {
   }
 
   @Test
-  void raceFindingIsOptionalOnceAScheduledFindingHasACause() {
-    farm.addFinding(campaignId, Fingerprint.RACE_PREFIX + "COMMIT:key");
-    assertThat(farm.getSummary(campaignId).unfinishedTaskCount()).isEqualTo(1);
-
+  void drainWaitsForARaceFindingAlthoughAnotherFindingHasACase() {
     farm.publishCase(campaignId, "key", "g");
+    farm.addFinding(campaignId, Fingerprint.RACE_PREFIX + "COMMIT:key");
 
-    assertThat(farm.getSummary(campaignId).unfinishedTaskCount()).isZero();
-    assertThat(farm.getReport(campaignId).groups()).hasSize(1);
+    assertThat(farm.getSummary(campaignId).unfinishedTaskCount()).isEqualTo(1);
   }
 
   private Task leasePublishTask() {

@@ -17,8 +17,4 @@ public record Fingerprint(String key, List<String> features, int stepCount) {
   public Fingerprint(String key, List<String> features) {
     this(key, features, 0);
   }
-
-  public boolean hasRacePrefix() {
-    return key.startsWith(RACE_PREFIX);
-  }
 }

@@ -8,6 +8,7 @@ import isofarm.shrinker.reduction.Reduction;
 import isofarm.shrinker.reduction.SearchContext;
 import isofarm.shrinker.reduction.Stabilizer;
 import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Rewrites;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.Unit;
 import isofarm.shrinker.schedule.UnitTree;
@@ -15,6 +16,8 @@ import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.Trial;
 import isofarm.target.Feature;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -52,6 +55,10 @@ public final class RaceReducer {
    */
   public static Optional<Recording> reduceBlock(SearchContext context, Recording finding)
       throws InterruptedException {
+    Optional<Recording> plain = findPlainSchedule(context, finding);
+    if (plain.isPresent()) {
+      return plain;
+    }
     // On one core repetitions are faster, and they fail more often unless they need parallelism.
     RaceBlock block = RepeatCountSearch.getBlock(finding);
     List<Step> confined =
@@ -91,6 +98,34 @@ public final class RaceReducer {
             ? Optional.empty()
             : reducer.findSerialFailure(RaceBlock::steps);
     return serial.isPresent() ? serial : RepeatCountSearch.sizeForCase(context, reducer.current);
+  }
+
+  /**
+   * Returns a serial order of {@code finding} that fails nearly always on a reused process. Most
+   * findings of races show an ordinary bug, for which a timer supplied a task or an abort.
+   */
+  private static Optional<Recording> findPlainSchedule(SearchContext context, Recording finding)
+      throws InterruptedException {
+    List<Schedule> orders =
+        RepeatCountSearch.getBlock(finding).listSerialOrders().stream()
+            .map(Schedule::fromSteps)
+            .toList();
+    List<Schedule> aborting = orders.stream().map(Rewrites::makeAbortsExplicit).toList();
+    Stream<Schedule> maintained =
+        Stabilizer.listMaintenanceEdits(context.target()).stream()
+            .flatMap(edit -> aborting.stream().map(edit));
+    FailureMatcher matcher =
+        new FailureMatcher(context.model(), finding, FailureMatcher.Criterion.SIGNATURE);
+    LongSet hashes = new LongOpenHashSet();
+    Stream<Trial> trials =
+        Stream.of(orders.stream(), aborting.stream(), maintained)
+            .flatMap(Function.identity())
+            .filter(schedule -> hashes.add(schedule.hashActions()))
+            .map(schedule -> new Trial(schedule, matcher, Reduction.DETERMINISM_TEST, 1));
+    return context
+        .runner()
+        .searchTrials(trials.iterator(), ReplayMode.ACCELERATED)
+        .flatMap(Trial::findAcceptedHit);
   }
 
   private boolean removeAnyUnit() throws InterruptedException {

@@ -13,15 +13,17 @@ public final class RepeatCountSearch {
    * How a rate is measured and used.
    *
    * @param sampleHitCount the failed repetitions from which the rate is estimated
+   * @param firstHitLimit the repetitions without a failure after which effort 0 gives up
    * @param repetitionLimit the repetitions after which the measurement ends at effort 0
    * @param hitsPerReplay the failed repetitions that a replay of the result expects
    */
-  private record Goal(int sampleHitCount, long repetitionLimit, double hitsPerReplay) {}
+  private record Goal(
+      int sampleHitCount, long firstHitLimit, long repetitionLimit, double hitsPerReplay) {}
 
   /** A replay fails 999 times in 1,000, and 97 times in 100 if the rate is half the estimate. */
-  private static final Goal CASE_GOAL = new Goal(12, 30_000, 7);
+  private static final Goal CASE_GOAL = new Goal(12, 30_000, 30_000, 7);
 
-  private static final Goal REDUCTION_GOAL = new Goal(3, 12_000, 2.5);
+  private static final Goal REDUCTION_GOAL = new Goal(3, 1200, 12_000, 2.5);
 
   /** The first repetitions measure the outer statement, and a new process answers them slowly. */
   private static final int MINIMUM_COUNT = 20;
@@ -67,7 +69,10 @@ public final class RepeatCountSearch {
     HitSample sample = new HitSample(context, block);
     for (Recording trial = setCount(block, FIRST_COUNT, 0);
         sample.getHitCount() < (block.isHang() ? 1 : goal.sampleHitCount())
-            && sample.getRepetitionCount() < repetitionLimit;
+            && sample.getRepetitionCount()
+                < (context.effort() == 0 && sample.getHitCount() == 0
+                    ? goal.firstHitLimit()
+                    : repetitionLimit);
         trial = extendBlock(trial)) {
       sample.addReplays(trial.schedule(), BATCH_SIZE);
     }

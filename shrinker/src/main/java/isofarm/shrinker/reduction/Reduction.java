@@ -34,7 +34,7 @@ public final class Reduction {
       new SequentialTest(0.5, 0.95, 0.001, 0.02);
 
   /** Accepts at three hits in a row, and rejects at a first miss. */
-  private static final SequentialTest DETERMINISM_TEST = new SequentialTest(0.5, 0.99, 0.15, 0.1);
+  public static final SequentialTest DETERMINISM_TEST = new SequentialTest(0.5, 0.99, 0.15, 0.1);
 
   private static final int MANY_TRANSACTIONS = 12;
 

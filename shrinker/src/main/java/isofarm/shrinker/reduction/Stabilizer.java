@@ -60,7 +60,7 @@ public final class Stabilizer {
   }
 
   /** Returns edits that run maintenance tasks at every context switch, cheapest first. */
-  static List<UnaryOperator<Schedule>> listMaintenanceEdits(TargetInfo target) {
+  public static List<UnaryOperator<Schedule>> listMaintenanceEdits(TargetInfo target) {
     List<UnaryOperator<Schedule>> edits = new ArrayList<>();
     // One task can undo what another exposes, so each is also tried alone.
     for (String task : target.tasks()) {
