@@ -33,7 +33,7 @@ final class AnomalyCollector implements ViolationSink {
   private final History history;
   private final ConsistencyModel model;
 
-  /** The transactions that made the read of a violation, or a lost update. */
+  /** The transactions that made the read of a violation, or are on a short cycle. */
   private final BitSet invalidReaders = new BitSet();
 
   /** Keyed by name and edge types. Linking a record's hashCode takes longer than a small check. */
@@ -69,7 +69,7 @@ final class AnomalyCollector implements ViolationSink {
   }
 
   @Override
-  public void acceptLostUpdate(Dependency first, Dependency second) {
+  public void acceptShortCycle(Dependency first, Dependency second) {
 
     invalidReaders.set(first.from());
     invalidReaders.set(second.from());

@@ -16,7 +16,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 
 /** Checks a history against a consistency model. */
@@ -144,21 +146,34 @@ public final class Checker {
         anomalies, satisfiedModels, checker.listOmissions(anomalies.isEmpty()));
   }
 
-  /**
-   * Returns the members of {@code candidates} under which the dependency graph of {@code steps} has
-   * no anomaly. It builds no proof, and runs no exact check.
-   */
+  /** Returns the members of {@code candidates} under which {@code steps} have no anomaly. */
   public static Set<ConsistencyModel> findSatisfiedModels(
       List<Step> steps, Set<ConsistencyModel> candidates) {
     History history = StepTabulator.tabulateSteps(steps);
-    ConsistencyModel weakest = ConsistencyModel.READ_COMMITTED;
-    Inference inference =
-        new Inference(
-            history,
-            ModelRules.forModel(weakest),
-            key -> true,
-            new AnomalyCollector(history, weakest, 1));
-    return ModelSurvey.findSatisfiedModels(new DerivedAnomalies(history, inference, 0), candidates);
+    Set<ConsistencyModel> satisfied = EnumSet.noneOf(ConsistencyModel.class);
+    NavigableSet<ConsistencyModel> undecided = new TreeSet<>(candidates);
+    while (!undecided.isEmpty()) {
+      ConsistencyModel strongest = undecided.last();
+      List<Anomaly> anomalies = findAnomalies(history, strongest);
+      if (anomalies.isEmpty()) {
+        undecided.stream().filter(strongest::implies).forEach(satisfied::add);
+      }
+      undecided.removeIf(
+          other ->
+              other == strongest
+                  || satisfied.contains(other)
+                  || anomalies.stream()
+                      .map(Anomaly::weakestViolatedModel)
+                      .anyMatch(other::implies));
+    }
+    return satisfied;
+  }
+
+  /** Returns one anomaly of each signature. */
+  static List<Anomaly> findAnomalies(History history, ConsistencyModel model) {
+    Checker checker = new Checker(history, model, key -> true, 1, 0);
+    checker.collectDerivedAnomaliesIfAny();
+    return checker.completeCheck(false);
   }
 
   private void collectDerivedAnomalies(Set<ConsistencyModel> satisfiedModels) {

@@ -10,7 +10,7 @@ import java.util.EnumSet;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** Decides several models on one dependency graph, without building proofs. */
+/** Decides several models on one dependency graph, as far as that shows their anomalies. */
 final class ModelSurvey {
   private ModelSurvey() {}
 
@@ -37,8 +37,14 @@ final class ModelSurvey {
     }
     inference.addOrderEdges(rules);
     // A saturation starts by sorting the graph, which finds the cycles without derived edges too.
-    return derived.mayForceOrders(model)
-        ? derived.hasAnomaly(model, new BitSet())
-        : CycleSearch.hasCycle(inference.getGraph(), rules);
+    boolean hasCycle =
+        derived.mayForceOrders(model)
+            ? derived.hasAnomaly(model, new BitSet())
+            : CycleSearch.hasCycle(inference.getGraph(), rules);
+    // What mixed keys and undecided reads prove depends on the model, so the graph lacks it.
+    boolean isGraphIncomplete =
+        inference.getMixingRule().hasMixedKey() || !inference.getUndecidedReads().isEmpty();
+    return hasCycle
+        || (isGraphIncomplete && !Checker.findAnomalies(derived.history(), model).isEmpty());
   }
 }

@@ -3,7 +3,6 @@ package isofarm.checker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.checker.SimulatedRun.Workload;
-import isofarm.checker.exact.ExactCheck;
 import isofarm.checker.verifier.ProofVerifier;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Anomaly;
@@ -30,13 +29,16 @@ class OracleTest {
       for (int seed = 0; seed < HISTORY_COUNT; seed++) {
         SimulatedRun run = new SimulatedRun(seed, workload);
         List<Anomaly> anomalies = Checker.checkSteps(run.steps, model).anomalies();
-        // The survey of models omits the exact check, and the second check of mixed levels.
-        if (anomalies.isEmpty()
-            || (workload != Workload.MIXED_LEVELS
-                && anomalies.stream().anyMatch(each -> !each.anomaly().equals(ExactCheck.NAME)))) {
-          assertThat(Checker.findSatisfiedModels(run.steps, Set.of(model)).isEmpty())
-              .as("seed %d violates %s", seed, model)
-              .isNotEqualTo(anomalies.isEmpty());
+        assertThat(Checker.findSatisfiedModels(run.steps, Set.of(model)).isEmpty())
+            .as("seed %d violates %s", seed, model)
+            .isNotEqualTo(anomalies.isEmpty());
+        if (!anomalies.isEmpty()) {
+          CheckResult survey =
+              Checker.checkHistory(
+                  StepTabulator.tabulateSteps(run.steps), ConsistencyModel.READ_COMMITTED, 1);
+          assertThat(ConsistencyModel.listStrongest(survey.satisfiedModels()))
+              .as("the strongest models that seed %d satisfies", seed)
+              .doesNotContain(model);
         }
         if (Oracle.isValid(run, model)) {
           assertThat(anomalies).as("seed %d under %s", seed, model).isEmpty();

@@ -192,14 +192,31 @@ class RecoveryOracleTest {
   }
 
   @Test
-  void staleReadAmongSeveralNodesIsLostOnlyIfTheReaderSawALaterWrite() {
+  void shardMayLagBehindAnotherAcrossAKill() {
+    for (String reads : List.of("3:r:x", "3:r:x 3:r:y:2", "3:r:y:2 3:r:x")) {
+      List<Step> steps = joinByKill("1:w:x:1 1:c", 2, "2:w:y:2 2:c " + reads + " 3:c");
+      assertThat(listVerifiedNames(steps, ConsistencyModel.READ_COMMITTED)).isEmpty();
+      assertThat(listVerifiedNames(steps, ConsistencyModel.SERIALIZABLE)).isEmpty();
+    }
+  }
+
+  @Test
+  void appendAmongSeveralNodesIsLostIfItsListHasALaterOneOfItsNode() {
     ConsistencyModel model = ConsistencyModel.READ_COMMITTED;
-    assertThat(listVerifiedNames(joinByKill("1:w:x:1 1:c", 2, "2:r:x 2:c"), model)).isEmpty();
-    assertThat(
-            listVerifiedNames(joinByKill("1:w:x:1 1:c", 2, "2:w:y:2 2:c 3:r:x 3:r:y:2 3:c"), model))
-        .isEmpty();
-    assertThat(
-            listVerifiedNames(joinByKill("1:w:x:1 1:c", 2, "2:w:y:2 2:c 3:r:y:2 3:r:x 3:c"), model))
+    List<Step> steps = joinByKill("1:a:x:1 1:c", 2, "2:a:x:2 2:c 3:r:x:2, 3:c");
+    steps.add(4, new Step(2, new Action.Connect(1), Reply.OK, 0));
+    assertThat(listVerifiedNames(steps, model)).containsExactly("lost-commit");
+
+    Anomaly anomaly = Checker.checkSteps(steps, model).anomalies().get(0);
+    steps.set(4, new Step(2, new Action.Connect(2), Reply.OK, 0));
+    assertThat(listVerifiedNames(steps, model)).isEmpty();
+    assertThat(ProofVerifier.verifyProof(steps, model, anomaly)).isPresent();
+  }
+
+  @Test
+  void deletesBeforeTheWriteAndAfterTheReadExplainNoLostCommit() {
+    List<Step> steps = joinByKill("1:d:x 1:c 1:w:x:1 1:c", 1, "2:r:x 2:c 3:d:x 3:u");
+    assertThat(listVerifiedNames(steps, ConsistencyModel.READ_COMMITTED))
         .containsExactly("lost-commit");
   }
 

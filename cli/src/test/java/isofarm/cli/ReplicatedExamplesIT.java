@@ -78,15 +78,15 @@ class ReplicatedExamplesIT {
   private void writeOnIsolatedNode(String key, int node) {
     addAction(new Action.AwaitRecovery(node, RECOVERY_TIMEOUT_MILLIS));
     changeLinks(node, (from, to) -> new Action.Stall(from, to, 0));
-    addTransaction(node, "PUT " + key + " 1");
+    addTransaction(node, "APPEND " + key + " 1,");
     addAction(new Action.Kill(node));
     changeLinks(node, Action.Reset::new);
     addAction(new Action.AwaitRecovery(node % 3 + 1, RECOVERY_TIMEOUT_MILLIS));
     addAction(new Action.Start(node));
     addAction(new Action.AwaitRecovery(node, RECOVERY_TIMEOUT_MILLIS));
-    // Snapshot isolation allows an old snapshot, so the reader must also see a later write.
-    addTransaction(node, "PUT after-" + key + " 2");
-    addTransaction(node, "GET after-" + key, "GET " + key);
+    // Snapshot isolation allows an old snapshot, so the reader must also see a later append.
+    addTransaction(node, "APPEND " + key + " 2,");
+    addTransaction(node, "GET " + key);
   }
 
   /** Runs {@code scenario} on a new key and on each node in turn, until it shows an anomaly. */

@@ -176,7 +176,8 @@ public final class FakeSource implements ReportSource {
                 List.of(
                     ConsistencyModel.STRONG_SNAPSHOT_ISOLATION,
                     ConsistencyModel.STRICT_SERIALIZABLE),
-                faultCounts));
+                faultCounts,
+                Map.of()));
     CampaignTotals totals =
         new CampaignTotals(
             seeds.completed(),

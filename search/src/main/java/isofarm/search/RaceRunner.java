@@ -11,6 +11,7 @@ import isofarm.execution.replay.Traces;
 import isofarm.history.finding.Fingerprint;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
+import isofarm.history.run.RunEvidence;
 import isofarm.history.run.RunFeedback;
 import isofarm.history.run.RunParameters;
 import isofarm.history.run.RunStatistics;
@@ -115,7 +116,7 @@ final class RaceRunner {
 
   /** Reports progress if that is due, and returns whether the run is within its limits. */
   private boolean continuesRun() {
-    RunStatistics statistics = tally.summarizeCounts(List.of());
+    RunStatistics statistics = tally.summarizeCounts(RunEvidence.NONE);
     long nowNanos = System.nanoTime();
     if (nowNanos - progressNanos > PROGRESS_INTERVAL.toNanos()) {
       progressNanos = nowNanos;
@@ -253,7 +254,7 @@ final class RaceRunner {
         history,
         sightingCount == 0 ? List.of() : Checker.checkSteps(history, model).anomalies(),
         sightingCount,
-        tally.summarizeCounts(List.of()),
+        tally.summarizeCounts(RunEvidence.NONE),
         RunFeedback.forRaceRun(blocks.getRaceCounts().showsSerialTarget()),
         blocks.getExecutor().getFailure(),
         instance.readLog());

@@ -2,13 +2,13 @@ package isofarm.search;
 
 import isofarm.base.EnumNames;
 import isofarm.config.Campaign;
-import isofarm.config.ConsistencyModel;
 import isofarm.config.ExtraSessions;
 import isofarm.config.Protocol;
 import isofarm.execution.ContentionGuard;
 import isofarm.execution.Lookahead;
 import isofarm.execution.StatementSource;
 import isofarm.history.run.RaceMode;
+import isofarm.history.run.RunEvidence;
 import isofarm.history.run.RunFeedback;
 import isofarm.history.run.RunParameters;
 import isofarm.history.run.RunStatistics;
@@ -149,11 +149,11 @@ final class RunGenerator implements PlanListener {
   }
 
   RunStatistics summarizeCounts() {
-    return summarizeCounts(List.of());
+    return summarizeCounts(RunEvidence.NONE);
   }
 
-  RunStatistics summarizeCounts(List<ConsistencyModel> violatedModels) {
-    return tally.summarizeCounts(violatedModels);
+  RunStatistics summarizeCounts(RunEvidence surveyed) {
+    return tally.summarizeCounts(surveyed);
   }
 
   RoundLog getRounds() {

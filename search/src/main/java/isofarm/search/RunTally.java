@@ -1,6 +1,5 @@
 package isofarm.search;
 
-import isofarm.config.ConsistencyModel;
 import isofarm.execution.FaultState;
 import isofarm.execution.Release;
 import isofarm.execution.StatementSource;
@@ -185,7 +184,7 @@ final class RunTally implements StatementSource {
     source.acceptSlowDeadlock();
   }
 
-  RunStatistics summarizeCounts(List<ConsistencyModel> violatedModels) {
+  RunStatistics summarizeCounts(RunEvidence surveyed) {
     return new RunStatistics(
         statementCount,
         operationCount,
@@ -197,9 +196,8 @@ final class RunTally implements StatementSource {
         blockedCount,
         collectCounts(verbCounts, verb -> true),
         new RunEvidence(
-            collectCounts(effectiveCounts, Verb::isOperation),
-            violatedModels,
-            new TreeMap<>(faultCounts)));
+                collectCounts(effectiveCounts, Verb::isOperation), List.of(), faultCounts, Map.of())
+            .addEvidence(surveyed));
   }
 
   private Map<Verb, Long> collectCounts(long[] countsByOrdinal, Predicate<Verb> filter) {

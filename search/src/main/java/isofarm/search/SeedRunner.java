@@ -13,7 +13,6 @@ import isofarm.search.feedback.Fingerprinter;
 import isofarm.search.proxy.ProxySource;
 import isofarm.target.Instance;
 import java.time.Duration;
-import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,9 +37,6 @@ public final class SeedRunner {
 
   /** A long prefix is not checked if it has more than this share of the planned operations. */
   private static final double LAST_PREFIX_SHARE = 0.3;
-
-  /** Models that were not promised are checked on this prefix, a tenth of a typical run. */
-  private static final int SURVEYED_STEP_COUNT = 20_000;
 
   /** Identifies a sighting across prefixes, whose proofs may cite different witnesses. */
   private record SightingKey(String anomaly, List<Long> transactions) {}
@@ -118,25 +114,10 @@ public final class SeedRunner {
         steps,
         anomalies,
         reportedSightings.size(),
-        generator.summarizeCounts(listViolatedModels(steps, anomalies)),
+        generator.summarizeCounts(HistorySurvey.surveySteps(steps, anomalies)),
         generator.createFeedback(startTime, Duration.ofNanos(System.nanoTime() - startNanos)),
         executor.getFailure(),
         instance.readLog());
-  }
-
-  private static List<ConsistencyModel> listViolatedModels(
-      List<Step> steps, List<Anomaly> anomalies) {
-    Set<ConsistencyModel> models = EnumSet.allOf(ConsistencyModel.class);
-    Set<ConsistencyModel> satisfied =
-        Checker.findSatisfiedModels(
-            steps.subList(0, Math.min(steps.size(), SURVEYED_STEP_COUNT)), models);
-    return models.stream()
-        .filter(
-            each ->
-                !satisfied.contains(each)
-                    || anomalies.stream()
-                        .anyMatch(anomaly -> each.implies(anomaly.weakestViolatedModel())))
-        .toList();
   }
 
   private void executeRun(Duration timeLimit, int plannedOperationCount)

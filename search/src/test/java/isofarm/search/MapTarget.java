@@ -4,8 +4,11 @@ import isofarm.execution.Release;
 import isofarm.execution.StatementSource;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
+import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -19,7 +22,8 @@ final class MapTarget {
   private final TreeMap<String, String> rows = new TreeMap<>();
   private final Set<Integer> writingSessions = new HashSet<>();
 
-  void executeRun(StatementSource source, Defect defect) {
+  List<Step> executeRun(StatementSource source, Defect defect) {
+    List<Step> steps = new ArrayList<>();
     for (Release release = source.chooseRelease();
         release != null;
         release = source.chooseRelease()) {
@@ -32,13 +36,13 @@ final class MapTarget {
       } else if (verb.isWrite()) {
         writingSessions.add(release.session());
       }
-      source.acceptReply(
-          release.session(),
+      Reply reply =
           defect.replaceReply(
-              verb,
-              writingSessions.contains(release.session()),
-              executeRequest(release.request())));
+              verb, writingSessions.contains(release.session()), executeRequest(release.request()));
+      steps.add(new Step(release.session(), release.request(), reply, 0));
+      source.acceptReply(release.session(), reply);
     }
+    return steps;
   }
 
   private Reply executeRequest(Request request) {

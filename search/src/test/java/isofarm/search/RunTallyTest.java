@@ -6,12 +6,12 @@ import isofarm.execution.FaultState;
 import isofarm.execution.Release;
 import isofarm.execution.StatementSource;
 import isofarm.history.run.EvidenceRules;
+import isofarm.history.run.RunEvidence;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import isofarm.search.feedback.PatternCoverage;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -68,7 +68,7 @@ class RunTallyTest {
       releaseStep(new Release(0, new Action.Start(1)));
       executeTransaction(read, replyAfterKill);
     }
-    return EvidenceRules.findCampaignDeficit(tally.summarizeCounts(List.of()));
+    return EvidenceRules.findCampaignDeficit(tally.summarizeCounts(RunEvidence.NONE));
   }
 
   @Test

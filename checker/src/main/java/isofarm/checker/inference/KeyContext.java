@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The accesses of the current key, and the rules that lists and registers have in common. */
 final class KeyContext {
@@ -54,6 +55,7 @@ final class KeyContext {
   /** The writes that their transaction follows with another write to the key. */
   private final BitSet intermediateWrites = new BitSet();
 
+  private @Nullable DeleteTimeline deletes;
   private int lastResult;
   private final LongArrayList readsByVersion = new LongArrayList();
 
@@ -82,6 +84,7 @@ final class KeyContext {
     externalReads.clear();
     externalVersions.clear();
     externalUpdates.clear();
+    deletes = null;
     boolean isUnique = true;
     for (int index = start; index < end; index++) {
       int access = sortedAccesses[index];
@@ -249,7 +252,23 @@ final class KeyContext {
     EdgeType type = first.type() == second.type() ? first.type() : EdgeType.PREDICATE_RW;
     lostUpdateTypes.add(type);
     if (rules.includesAntiDependency(type)) {
-      sink.acceptLostUpdate(first, second);
+      sink.acceptShortCycle(first, second);
+    }
+  }
+
+  /** Reports {@code read} if real-time order excludes each delete that could explain it. */
+  void checkStaleNilRead(int read) {
+    if (!rules.includesRealTimeOrder() || mixingRule.isMixedKey(history.getKey(read))) {
+      return;
+    }
+    deletes = deletes == null ? new DeleteTimeline(this) : deletes;
+    int write = deletes.findMissedWrite(read);
+    if (write != NONE) {
+      // The edge needs real-time order, so it cannot join the graph, which serves every model.
+      Dependency missed = describeAntiDependency(read, write);
+      sink.acceptShortCycle(
+          missed,
+          new Dependency(missed.to(), missed.from(), EdgeType.REALTIME, NONE, NONE, false, NONE));
     }
   }
 
@@ -260,7 +279,7 @@ final class KeyContext {
         getAntiDependencyType(read),
         read,
         write,
-        true,
+        graph.isUpdatingRead(read),
         NONE);
   }
 }

@@ -41,6 +41,10 @@ public final class MixingRule {
     }
   }
 
+  public boolean hasMixedKey() {
+    return !mixedKeys.isEmpty();
+  }
+
   public boolean isMixedKey(int key) {
     return mixedKeys.get(key);
   }

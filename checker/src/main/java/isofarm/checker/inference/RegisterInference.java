@@ -185,6 +185,7 @@ final class RegisterInference {
       int read = context.getRead(rank);
       if (version == NONE && deleter != NONE && deleter != history.getTransaction(read)) {
         context.undecidedReads.set(read);
+        context.checkStaleNilRead(read);
         continue; // Either the initial state or a delete explains this read.
       }
       if (context.hasOutcome(version, Outcome.COMMITTED)) {

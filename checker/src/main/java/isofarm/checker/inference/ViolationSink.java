@@ -6,6 +6,6 @@ import isofarm.checker.graph.Dependency;
 public interface ViolationSink {
   void acceptViolation(Violation violation, int... accesses);
 
-  /** Receives two anti-dependencies on one key, in opposite directions. */
-  void acceptLostUpdate(Dependency first, Dependency second);
+  /** Receives a cycle of two edges: a lost update, or a stale nil read. */
+  void acceptShortCycle(Dependency first, Dependency second);
 }

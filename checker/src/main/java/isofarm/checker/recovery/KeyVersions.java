@@ -82,7 +82,7 @@ final class KeyVersions {
    * precedes it.
    *
    * @param ordersByTime whether a write follows those that were acknowledged before its transaction
-   *     began
+   *     began, and a read precedes the writes that began after its transaction ended
    */
   boolean precedesWrite(int read, int write, boolean ordersByTime) {
     if (isList) {
@@ -90,6 +90,7 @@ final class KeyVersions {
     }
     int value = history.getValue(read);
     int start = history.getStartPosition(history.getTransaction(write));
+    int end = history.getEndPosition(history.getTransaction(read));
     int[] sources =
         listWrites(value)
             .intStream()
@@ -105,8 +106,8 @@ final class KeyVersions {
             .allMatch(
                 source ->
                     ordersByTime
-                        && history.isCommitted(source)
-                        && history.getEndPosition(source) < start);
+                        && ((history.isCommitted(source) && history.getEndPosition(source) < start)
+                            || history.getStartPosition(source) > end));
   }
 
   /**

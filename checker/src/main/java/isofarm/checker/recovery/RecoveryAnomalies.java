@@ -150,7 +150,10 @@ public final class RecoveryAnomalies {
     return !faults.hasSeveralNodes() && faults.hasKillBetween(getStart(write), getStart(read));
   }
 
-  /** Among several nodes the reader's may lag, unless it has a write that began after the kill. */
+  /**
+   * Among several nodes, the replica of any key may lag. Only a list with a later append, sent
+   * after the kill through the writer's node, shows that the missing one will never arrive.
+   */
   private Optional<Anomaly> proveLostCommit(int write, int read) {
     String name = "lost-commit";
     ConsistencyModel weakestModel =
@@ -163,8 +166,9 @@ public final class RecoveryAnomalies {
     return streamObservedWrites(read)
         .filter(
             later ->
-                getNode(write) == getNode(read)
-                    && later.read() <= read
+                later.read() == read
+                    && history.getKeyType(history.getKey(read)) == KeyType.LIST
+                    && getNode(later.write()) == getNode(write)
                     && faults.hasKillBetween(getEnd(write), getStart(later.write())))
         .findFirst()
         .map(later -> createAnomaly(name, weakestModel, write, read, later.write(), later.read()));

@@ -48,7 +48,8 @@ final class CycleVerifier {
       require(
           cycle.get(index).to() == cycle.get((index + 1) % cycle.size()).from(),
           "edge " + index + " does not end where the next one starts");
-      EdgeVerifier.verifyEdge(keys, cycle.get(index), anomaly.proof().derivations());
+      EdgeVerifier.verifyEdge(
+          keys, cycle.get(index), anomaly.proof().derivations(), types.contains(EdgeType.REALTIME));
       EdgeVerifier.verifyConflictCitation(
           keys.getHistory(), cycle.get(index), rwCount > 1 && !isSingleKey);
     }

@@ -56,7 +56,7 @@ final class DerivationVerifier {
     long transaction = derivation.earlier().transaction();
     for (Edge edge : derivation.path()) {
       require(edge.from() == transaction, "the path of a derivation is not connected");
-      EdgeVerifier.verifyEdge(keys, edge, verified);
+      EdgeVerifier.verifyEdge(keys, edge, verified, false);
       EdgeVerifier.verifyConflictCitation(keys.getHistory(), edge, true);
       transaction = edge.to();
     }

@@ -14,8 +14,13 @@ import java.util.List;
 final class EdgeVerifier {
   private EdgeVerifier() {}
 
-  /** Verifies {@code edge}, which may cite one of the verified {@code derivations}. */
-  static void verifyEdge(KeyIndex keys, Edge edge, List<Derivation> derivations) {
+  /**
+   * Verifies {@code edge}, which may cite one of the verified {@code derivations}.
+   *
+   * @param isRealTime whether the proof holds only under models with real-time order anyway
+   */
+  static void verifyEdge(
+      KeyIndex keys, Edge edge, List<Derivation> derivations, boolean isRealTime) {
     Summary from = keys.getHistory().getTransaction(edge.from());
     Summary to = keys.getHistory().getTransaction(edge.to());
     require(
@@ -47,7 +52,7 @@ final class EdgeVerifier {
     switch (edge.type()) {
       case WR -> verifyReadDependency(evidence);
       case WW -> verifyWriteDependency(evidence);
-      default -> verifyAntiDependency(evidence, edge);
+      default -> verifyAntiDependency(keys.getHistory(), evidence, edge, isRealTime);
     }
   }
 
@@ -68,7 +73,8 @@ final class EdgeVerifier {
         "the witness of a ww edge does not order the appends");
   }
 
-  private static void verifyAntiDependency(KeyEvidence evidence, Edge edge) {
+  private static void verifyAntiDependency(
+      RecordedHistory history, KeyEvidence evidence, Edge edge, boolean isRealTime) {
     Observation read = evidence.getCited(0);
     boolean isInitialOrList = evidence.isList() || read.value() == null;
     evidence.requireShape(
@@ -83,8 +89,12 @@ final class EdgeVerifier {
           "the read of an rw edge contains the append");
     } else if (read.value() == null) {
       require(evidence.getCited(1).value() != null, "a nil read does not miss a delete");
+      int writerStart = history.getTransaction(edge.to()).start();
+      int readerEnd = history.getTransaction(edge.from()).end();
       require(
-          evidence.getWrites().findSources(read).isEmpty(),
+          evidence.getWrites().findSources(read).stream()
+              .map(history::getTransaction)
+              .allMatch(deleter -> isRealTime && deleter.isOutsideInterval(writerStart, readerEnd)),
           "a delete may explain the nil read of an rw edge");
     } else {
       require(

@@ -24,6 +24,11 @@ interface RecordedHistory {
       Outcome outcome,
       boolean hasFailedWrite,
       @Nullable ConsistencyModel ownModel) {
+    /** Returns whether this transaction cannot have committed between the two positions. */
+    boolean isOutsideInterval(int intervalStart, int intervalEnd) {
+      return (outcome == Outcome.COMMITTED && end < intervalStart) || start > intervalEnd;
+    }
+
     boolean precedesInSession(Summary other) {
       return session >= 0
           && session == other.session

@@ -96,8 +96,9 @@ final class RecoveryVerifier {
     Summary reader = getTransaction(1);
     boolean isCaughtUp =
         hasWitness()
-            && isWitnessReadFirst()
-            && faults.getNode(writer.session()) == faults.getNode(reader.session())
+            && missed.isList()
+            && cited.get(3).equals(cited.get(1))
+            && faults.getNode(writer.session()) == faults.getNode(getTransaction(2).session())
             && faults.hasKillBetween(writer.end(), getTransaction(2).start());
     return writer.outcome() == Outcome.COMMITTED
         && faults.hasKillBetween(writer.end(), reader.start())
@@ -133,7 +134,7 @@ final class RecoveryVerifier {
             .allMatch(
                 source ->
                     (isRealTime || isOnlyNodeRestarted())
-                        && source.outcome() == Outcome.COMMITTED
-                        && source.end() < getTransaction(0).start());
+                        && source.isOutsideInterval(
+                            getTransaction(0).start(), getTransaction(1).end()));
   }
 }

@@ -201,28 +201,20 @@ final class FaultRound {
 
   /**
    * Reads {@code keys} on one node, and {@code sharedKeys} on the others. Where a replica may lag,
-   * a loss needs more proof: every node reads all keys after a write that follows the recovery, and
-   * then each key is updated.
+   * only a later update of a key proves a loss, so the round's own keys are updated first.
    */
   private void addAudit(List<String> keys, List<String> sharedKeys) {
-    boolean mayLag = target.allowsStaleReads();
-    int firstNode = drawNode();
-    for (int node : target.listNodes()) {
-      List<String> markerKeys = new ArrayList<>();
-      if (mayLag) {
-        List<Request> inserter = transactions.createInserter();
-        markerKeys.add(inserter.get(1).first());
-        script.addClient(node, inserter);
-        script.addReplyWait();
-      }
-      transactions
-          .createAudit(markerKeys, mayLag || node == firstNode ? keys : sharedKeys)
-          .forEach(reader -> addRetriedReader(node, reader));
-    }
-    if (mayLag && !sharedKeys.isEmpty()) {
+    if (target.allowsStaleReads() && !sharedKeys.isEmpty()) {
       keys.stream()
           .limit(AUDIT_UPDATE_LIMIT)
           .forEach(key -> script.addClient(drawNode(), transactions.createUpdater(key)));
+      script.addReplyWait();
+    }
+    int firstNode = drawNode();
+    for (int node : target.listNodes()) {
+      transactions
+          .createAudit(node == firstNode ? keys : sharedKeys)
+          .forEach(reader -> addRetriedReader(node, reader));
     }
   }
 

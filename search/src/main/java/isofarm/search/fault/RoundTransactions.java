@@ -176,16 +176,10 @@ final class RoundTransactions {
     return appendRequest(requests, Request.COMMIT);
   }
 
-  /**
-   * Returns short transactions that together read {@code readKeys}, each after {@code firstKeys}.
-   */
-  List<List<Request>> createAudit(List<String> firstKeys, List<String> readKeys) {
+  /** Returns short transactions that together read {@code readKeys}. */
+  List<List<Request>> createAudit(List<String> readKeys) {
     return IntStream.iterate(0, start -> start < readKeys.size(), start -> start + AUDIT_READ_LIMIT)
-        .mapToObj(
-            start ->
-                Stream.concat(
-                        firstKeys.stream(), readKeys.stream().skip(start).limit(AUDIT_READ_LIMIT))
-                    .toList())
+        .mapToObj(start -> readKeys.stream().skip(start).limit(AUDIT_READ_LIMIT).toList())
         .map(this::createPointReader)
         .toList();
   }

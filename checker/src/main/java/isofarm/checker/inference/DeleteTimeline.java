@@ -1,0 +1,72 @@
+package isofarm.checker.inference;
+
+import static isofarm.history.table.History.NONE;
+
+import isofarm.history.table.History;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+
+/** Decides from real-time order that no delete of the current key explains a nil read. */
+final class DeleteTimeline {
+  private final History history;
+
+  /** By end position, of the committed values up to it, the write whose transaction began last. */
+  private final NavigableMap<Integer, Integer> latestWrites = new TreeMap<>();
+
+  /** By start position, the latest position at which a delete up to it may have committed. */
+  private final NavigableMap<Integer, Integer> latestDeleteEnds = new TreeMap<>();
+
+  DeleteTimeline(KeyContext context) {
+    history = context.history;
+    for (int index = 0; index < context.writes.size(); index++) {
+      int write = context.writes.getInt(index);
+      int writer = history.getTransaction(write);
+      if (!context.mayBeCommittedState(index)) {
+        continue;
+      }
+      if (history.getValue(write) == NONE) {
+        latestDeleteEnds.merge(
+            history.getStartPosition(writer),
+            history.isCommitted(writer) ? history.getEndPosition(writer) : Integer.MAX_VALUE,
+            Math::max);
+      } else if (history.isCommitted(writer) && !history.isPartial(writer)) {
+        latestWrites.merge(history.getEndPosition(writer), write, this::selectLaterWrite);
+      }
+    }
+    accumulateValues(latestWrites, this::selectLaterWrite);
+    accumulateValues(latestDeleteEnds, Math::max);
+  }
+
+  private static void accumulateValues(
+      NavigableMap<Integer, Integer> values, BinaryOperator<Integer> operator) {
+    Integer accumulated = null;
+    for (Map.Entry<Integer, Integer> entry : values.entrySet()) {
+      accumulated =
+          accumulated == null ? entry.getValue() : operator.apply(accumulated, entry.getValue());
+      entry.setValue(accumulated);
+    }
+  }
+
+  private int selectLaterWrite(int first, int second) {
+    return getStart(first) < getStart(second) ? second : first;
+  }
+
+  private int getStart(int access) {
+    return history.getStartPosition(history.getTransaction(access));
+  }
+
+  /**
+   * Returns a write of a value that precedes {@code nilRead}, such that each delete precedes that
+   * write or follows the read. Returns {@code NONE} if there is none.
+   */
+  int findMissedWrite(int nilRead) {
+    Map.Entry<Integer, Integer> write = latestWrites.lowerEntry(getStart(nilRead));
+    Map.Entry<Integer, Integer> deleteEnd =
+        latestDeleteEnds.floorEntry(history.getEndPosition(history.getTransaction(nilRead)));
+    return write != null && (deleteEnd == null || deleteEnd.getValue() < getStart(write.getValue()))
+        ? write.getValue()
+        : NONE;
+  }
+}
