@@ -2,6 +2,9 @@ package isofarm.config;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import isofarm.base.InvalidInputException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +41,17 @@ public record Campaign(
         DEFAULT_DRAIN_TIMEOUT,
         null,
         null);
+  }
+
+  /** Returns a URL that the HTTP client accepts. It is often a secret, so no error quotes it. */
+  public static String parseWebhook(String text) {
+    try {
+      return HttpRequest.newBuilder(URI.create(text.strip())).build().uri().toString();
+    } catch (IllegalArgumentException e) {
+      throw new InvalidInputException(
+          "expected an http or https webhook URL with a valid host name, and with special"
+              + " characters percent-encoded");
+    }
   }
 
   /**

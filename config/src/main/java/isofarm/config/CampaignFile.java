@@ -76,7 +76,7 @@ public final class CampaignFile {
         root.findValue("drain_timeout", Durations::parseDuration)
             .orElse(Campaign.DEFAULT_DRAIN_TIMEOUT),
         deadline.orElse(null),
-        root.findValue("webhook", ScalarParsers::parseWebhook).orElse(null));
+        root.findValue("webhook", Campaign::parseWebhook).orElse(null));
   }
 
   private static SearchSettings readSearchSettings(YamlSection root) {

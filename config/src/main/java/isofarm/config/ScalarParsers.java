@@ -18,7 +18,6 @@ final class ScalarParsers {
   private static final Pattern NAME = Pattern.compile("[^\\p{Cntrl}]{1,100}");
   private static final Pattern COUNT = Pattern.compile("[1-9]\\d{0,8}");
   private static final Pattern SHARE = Pattern.compile("0|1|0?\\.\\d+|1\\.0+");
-  private static final Pattern WEBHOOK = Pattern.compile("https?://[^\\s/]+\\S*");
   private static final List<String> FEATURES =
       List.of(
           "append",
@@ -47,10 +46,6 @@ final class ScalarParsers {
 
   static double parseShare(String text) {
     return Double.parseDouble(requireMatch(SHARE, text, "a number from 0 to 1"));
-  }
-
-  static String parseWebhook(String text) {
-    return requireMatch(WEBHOOK, text, "an http or https URL");
   }
 
   static String parseFeature(String text) {

@@ -58,6 +58,14 @@ class CampaignFileTest {
         .contains("${DATA_DIR}");
   }
 
+  @ParameterizedTest
+  @CsvSource({"chat.example/SECRET", "https://chat.example/?key=SECRET|1", "http://a_b/SECRET"})
+  void rejectsUnusableWebhookWithoutQuotingIt(String url) {
+    assertThatThrownBy(() -> readText(MINIMAL + "webhook: " + url + "\n"))
+        .hasMessageContaining("nightly.yaml:4: webhook: expected an http or https")
+        .hasMessageNotContaining("SECRET");
+  }
+
   @Test
   void keepsScalarsAsTyped() throws IOException {
     Campaign campaign =

@@ -16,7 +16,6 @@ import isofarm.search.SearchGuide;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
-import java.net.http.HttpRequest;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -108,11 +107,7 @@ public final class Administration {
         deadline == null || (deadline.isAfter(Instant.EPOCH) && deadline.isBefore(MAX_DEADLINE)),
         "deadline must be between 1970 and 9999");
     if (campaign.webhook() != null && !campaign.webhook().equals(Submission.WEBHOOK_VARIABLE)) {
-      try {
-        HttpRequest.newBuilder(URI.create(campaign.webhook())).build();
-      } catch (IllegalArgumentException e) {
-        throw new ApiException(ErrorCode.INVALID, "webhook must be an http or https URL");
-      }
+      Campaign.parseWebhook(campaign.webhook());
     }
   }
 }
