@@ -55,6 +55,7 @@ class BisectIT {
     assertThat(runIsofarm(directory, "bisect", file, "--campaign=c", "--build=exit 2").exitCode())
         .isEqualTo(125);
     assertThat(runIsofarm(directory, "bisect", file).exitCode()).isEqualTo(128);
+    assertThat(runIsofarm(directory, "bisect", file, "--campaign=c").exitCode()).isEqualTo(128);
     assertThat(runIsofarm(directory, "bisect", "missing", "--campaign=c").exitCode())
         .isEqualTo(128);
   }

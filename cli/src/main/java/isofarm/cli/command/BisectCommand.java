@@ -17,6 +17,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import java.nio.file.Files;
 import picocli.CommandLine.Option;
 
 /** {@code isofarm bisect}. Git would take the usual exit codes 2 and 3 for a bad commit. */
@@ -54,6 +55,10 @@ public final class BisectCommand implements Callable<Integer> {
     RetestResult result;
     try {
       buildTarget();
+      // A mistyped path would otherwise build and skip every commit.
+      if (!Files.exists(campaignFile)) {
+        return reportVerdict("abort", "--campaign " + campaignFile + " does not exist", ABORT);
+      }
       TargetSpec spec = CampaignFile.readCampaign(campaignFile).target();
       try (LocalTarget target = LocalTarget.openTemporary(spec, slots.count, 0)) {
         result = Retest.retestCase(stored, target.getReplayer(), null);
