@@ -17,19 +17,22 @@ final class Backdating {
 
   private Backdating() {}
 
-  /** Returns the unfinished tasks: one for the first case of each group that is not retested. */
+  /**
+   * Returns the unfinished tasks: one for the first case of each cause that is not retested. They
+   * do not depend on groups, because a new task after a split would reopen a finished campaign.
+   */
   static List<Task.Backdate> listTasks(FarmState state, CampaignRecord campaign) {
     List<String> earlierIds = listRetainedCampaignIds(state, campaign);
     List<Task.Backdate> tasks = new ArrayList<>();
     if (earlierIds.isEmpty()) {
       return tasks;
     }
-    Set<String> groupIds = new HashSet<>();
+    Set<String> causeKeys = new HashSet<>();
     for (RetestRecord retest : campaign.retests.values()) {
-      groupIds.add(GroupRules.getGroupId(state, state.getFinding(retest.task().findingId())));
+      state.getFinding(retest.task().findingId()).findLatestCause().ifPresent(cause -> causeKeys.add(cause.key()));
     }
     for (FindingRecord finding : state.listFindings(campaign.caseIds)) {
-      if (groupIds.add(GroupRules.getGroupId(state, finding)) && finding.backdating == null) {
+      if (causeKeys.add(finding.findLatestCause().orElseThrow().key()) && finding.backdating == null) {
         tasks.add(new Task.Backdate(0, campaign.getId(), finding.id, earlierIds));
       }
     }

@@ -277,6 +277,29 @@ class VerdictMatrixTest {
   }
 
   @Test
+  void newGroupIsBackdatedOnceEvenIfItIsSplit() {
+    startNight();
+    startNight();
+    startNight();
+    String firstId = publishCase("x", "key");
+    String secondId = publishCase("y", "key");
+    Task.Backdate task = new Task.Backdate(0, "c3", firstId, List.of("c2", "c1"));
+    assertThat(listBackdateTasks()).containsExactly(task);
+
+    farm.runTask(task, new Outcome.Plain(new TaskResult.Backdated("c1", "c2")));
+    assertThat(getGroup().lastGoodBuild().campaignId()).isEqualTo("c1");
+    assertThat(getGroup().firstBadBuild().campaignId()).isEqualTo("c2");
+
+    nights.editGroup("g1", new GroupEdit.Split(List.of(secondId)));
+    assertThat(listBackdateTasks()).isEmpty();
+  }
+
+  private List<Task.Backdate> listBackdateTasks() {
+    return farm.machine.readState(
+        view -> Backdating.listTasks(view.state, view.state.getCampaign(nights.campaignId)));
+  }
+
+  @Test
   void mergedGroupReceivesFutureCasesAndCanBeSplit() {
     startNight();
     publishCase("x", "first");
