@@ -7,7 +7,7 @@
 @param String message
 @param String homePath
 @param List<ReplicaSummary> replicas
-@template.layout(mode = mode, title = "Unavailable", parents = List.of(new Link("Cluster", homePath)), body = @`
+@template.layout(mode = mode, title = "Error", parents = List.of(new Link("Cluster", homePath)), body = @`
   <p class="verdict inconclusive" role="alert">${message}</p>
   @if(!replicas.isEmpty())
     <h2>Replicas</h2>

@@ -1,10 +1,10 @@
 package isofarm.config;
 
-import java.time.Duration;
-import java.time.Instant;
+import isofarm.base.InvalidInputException;
 import java.net.URI;
 import java.net.http.HttpRequest;
-import isofarm.base.InvalidInputException;
+import java.time.Duration;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -30,7 +30,7 @@ import org.openqa.selenium.chrome.ChromeDriver;
 
 /** Uses the dashboard of three replicas in Chromium, over TLS. */
 class DashboardBrowserTest {
-  private static final String CAMPAIGN_PATH = "campaigns/main%20branch";
+  private static final String CAMPAIGN_PATH = "campaigns/release%2Fc++%20branch";
 
   private TestCluster cluster;
   private ChromeDriver browser;
@@ -73,10 +73,12 @@ class DashboardBrowserTest {
     submitForm("annotate");
     browser.findElement(cssSelector("option[value=g1]")).click();
     submitForm("merge");
+    openPage(followerId, CAMPAIGN_PATH + "/groups/g2.html");
+    assertThat(browser.getCurrentUrl()).endsWith("/groups/g1.html");
     submitForm("mute");
     assertThat(listGroups()).singleElement().matches(GroupSummary::muted);
 
-    browser.findElement(By.linkText("main branch")).click();
+    browser.findElement(By.linkText("release/c++ branch")).click();
     waitUntil(
         () -> {
           assertThat(getTexts(".detail .note"))
@@ -161,7 +163,7 @@ class DashboardBrowserTest {
   private String submitCampaign() throws Exception {
     ObjectNode campaign = Json.MAPPER.valueToTree(Samples.createCampaign(Duration.ofHours(1)));
     return cluster.submitCampaign(
-        Json.MAPPER.treeToValue(campaign.put("name", "main branch"), Campaign.class));
+        Json.MAPPER.treeToValue(campaign.put("name", "release/c++ branch"), Campaign.class));
   }
 
   private String uploadVariant() throws InterruptedException {

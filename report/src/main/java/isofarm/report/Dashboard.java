@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import isofarm.api.ApiException;
 import isofarm.api.ErrorCode;
 import isofarm.api.report.CampaignReport;
+import isofarm.api.report.GroupSummary;
 import isofarm.api.report.ReportSource;
 import isofarm.report.ci.FailOn;
 import isofarm.report.html.Pages;
 import isofarm.report.table.ReplayCommand;
 import isofarm.report.table.ReportPaths;
 import java.io.IOException;
+import java.net.URLDecoder;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -43,7 +45,8 @@ public final class Dashboard {
   /**
    * Returns the content at {@code path}, or where it has moved.
    *
-   * @param path decoded, relative to the mount point, and without a leading slash
+   * @param path percent-encoded, since a campaign's name can contain a slash; relative to the mount
+   *     point, and without a leading slash
    * @throws ApiException if there is no such path or campaign
    */
   public Response renderPath(String path, Pages pages) throws IOException, InterruptedException {
@@ -57,7 +60,8 @@ public final class Dashboard {
         || !parts[0].equals(ReportPaths.CAMPAIGNS_DIRECTORY)) {
       throw new ApiException(ErrorCode.NOT_FOUND, "the dashboard has no page " + path);
     }
-    CampaignReport report = source.getReport(parts[1]);
+    CampaignReport report =
+        source.getReport(URLDecoder.decode(parts[1].replace("+", "%2B"), UTF_8));
     if (parts.length == 2) {
       return redirectTo(report.summary().id(), "");
     }
@@ -71,7 +75,7 @@ public final class Dashboard {
     return locateMovedFile(report, parts[2]);
   }
 
-  /** A campaign's name moves on every night, and a pending finding becomes a case. */
+  /** A campaign's name moves on every night, a finding becomes a case, and groups merge. */
   private Redirect locateMovedFile(CampaignReport report, String path) throws InterruptedException {
     String campaignId = report.summary().id();
     Matcher finding = FINDING_FILE.matcher(path);
@@ -82,6 +86,11 @@ public final class Dashboard {
       }
       if (path.equals(ReportPaths.getPendingPage(id))) {
         return redirectTo(campaignId, locateFinding(report, id));
+      }
+    }
+    for (GroupSummary group : report.groups()) {
+      if (group.formerIds().stream().map(ReportPaths::getGroupPage).anyMatch(path::equals)) {
+        return redirectTo(campaignId, ReportPaths.getGroupPage(group.id()));
       }
     }
     throw new ApiException(ErrorCode.NOT_FOUND, "campaign " + campaignId + " has no file " + path);

@@ -118,6 +118,7 @@ public final class FakeSource implements ReportSource {
     groups.add(
         new GroupSummary(
             member.group(),
+            List.of(),
             member.counterexample().failure().anomaly(),
             member.counterexample().failure().anomaly(),
             "",

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One group, as of one campaign.
  *
+ * @param formerIds the groups that were merged into this one, and the provisional ones that it
+ *     replaced
  * @param title the failure and what it needs
  * @param verdict the evidence of all the group's findings and retests on this campaign's build. It
  *     is {@code ABSENT} only if every retest is; an unfinished retest counts as {@code UNUSABLE}
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record GroupSummary(
     String id,
+    List<String> formerIds,
     String anomaly,
     String title,
     String description,

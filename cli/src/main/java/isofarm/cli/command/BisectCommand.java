@@ -12,12 +12,12 @@ import isofarm.report.table.Formats;
 import isofarm.shrinker.retest.Retest;
 import isofarm.shrinker.retest.RetestResult;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import java.nio.file.Files;
 import picocli.CommandLine.Option;
 
 /** {@code isofarm bisect}. Git would take the usual exit codes 2 and 3 for a bad commit. */

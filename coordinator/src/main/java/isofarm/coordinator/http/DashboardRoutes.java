@@ -23,7 +23,6 @@ import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.eclipse.jetty.util.URIUtil;
 
 /**
  * Serves the dashboard on every replica, from the leader's answers. A browser trades a token for a
@@ -97,7 +96,7 @@ final class DashboardRoutes {
 
   private Dashboard.Response renderPage(Context context) throws IOException, InterruptedException {
     // The route's path parameter would drop a trailing slash.
-    String path = URIUtil.decodePath(context.path()).substring(Dashboard.MOUNT.length());
+    String path = context.path().substring(Dashboard.MOUNT.length());
     renderPermits.acquire();
     try {
       return dashboard.renderPath(

@@ -1,7 +1,5 @@
 package isofarm.coordinator.leader;
 
-import isofarm.api.ApiException;
-import isofarm.api.ErrorCode;
 import isofarm.api.campaign.GroupEdit;
 import isofarm.api.campaign.Identifier;
 import isofarm.api.campaign.Submission;

@@ -29,10 +29,14 @@ final class Backdating {
     }
     Set<String> causeKeys = new HashSet<>();
     for (RetestRecord retest : campaign.retests.values()) {
-      state.getFinding(retest.task().findingId()).findLatestCause().ifPresent(cause -> causeKeys.add(cause.key()));
+      state
+          .getFinding(retest.task().findingId())
+          .findLatestCause()
+          .ifPresent(cause -> causeKeys.add(cause.key()));
     }
     for (FindingRecord finding : state.listFindings(campaign.caseIds)) {
-      if (causeKeys.add(finding.findLatestCause().orElseThrow().key()) && finding.backdating == null) {
+      if (causeKeys.add(finding.findLatestCause().orElseThrow().key())
+          && finding.backdating == null) {
         tasks.add(new Task.Backdate(0, campaign.getId(), finding.id, earlierIds));
       }
     }

@@ -139,7 +139,7 @@ final class GroupRules {
     return state.getGroup(resolveMerges(state, id));
   }
 
-  private static String resolveMerges(FarmState state, String id) {
+  static String resolveMerges(FarmState state, String id) {
     GroupRecord group = state.groups.get(id);
     return group == null || group.mergedInto == null ? id : resolveMerges(state, group.mergedInto);
   }

@@ -83,6 +83,7 @@ final class GroupView {
         Comparator.comparingDouble(each -> each.retestedCase().publishedAfterSeconds()));
     return new GroupSummary(
         group.id,
+        listFormerIds(group),
         example.publishedCase == null ? example.upload.anomaly() : example.getCaseAnomaly(),
         cause.title(),
         cause.description(),
@@ -102,6 +103,15 @@ final class GroupView {
         caseRetests,
         listPendingIds(column),
         pendingRetests);
+  }
+
+  private List<String> listFormerIds(GroupHistory group) {
+    Stream<String> mergedIds =
+        state.groups.values().stream()
+            .filter(other -> other.mergedInto != null)
+            .map(other -> other.id)
+            .filter(id -> GroupRules.resolveMerges(state, id).equals(group.id));
+    return Stream.concat(mergedIds, group.formerIds.stream()).sorted().toList();
   }
 
   /**
