@@ -110,7 +110,7 @@ final class FaultInjector implements FaultState {
   }
 
   private void recordDisruption() {
-    driver.preventReuse();
+    driver.recordFault();
     unrecoveredNodes.set(1, getNodeCount() + 1);
     Arrays.fill(staleConnectionCounts, getNodeCount() - 1);
     sessions.listActive().forEach(session -> session.overlapsFault = true);

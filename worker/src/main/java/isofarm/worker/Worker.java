@@ -29,7 +29,8 @@ import org.slf4j.LoggerFactory;
 public final class Worker implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
-  private static final Duration LOAD_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration LOAD_INTERVAL = Duration.ofSeconds(2);
+  private static final int LOAD_INTERVALS_PER_DISK_SCAN = 5;
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
   private final WorkerConfig config;
@@ -110,7 +111,7 @@ public final class Worker implements AutoCloseable {
     SlotScaler scaler = new SlotScaler(config.slotCount(), config.maxSlotCount());
     CoreLoad allowedCores = new CoreLoad(CpuAffinity.listAllowedCores());
     int startedCount = 0;
-    while (!state.isStopping()) {
+    for (int intervalCount = 1; !state.isStopping(); intervalCount++) {
       while (startedCount < state.getSlotCount()) {
         int index = startedCount++;
         startThread(() -> runSlot(index));
@@ -128,13 +129,21 @@ public final class Worker implements AutoCloseable {
                           task.progress() == 0
                               && after.stream().noneMatch(held -> held.taskId() == task.taskId()))
                   .count();
+      double cpuShare = MachineLoad.measureCpuShare(allowedCores);
+      LOGGER.debug(
+          "{} of {} slots advanced, at a load of {}",
+          advancingCount,
+          state.getSlotCount(),
+          cpuShare);
       state.setSlotCount(
           scaler.chooseSlotCount(
               state.getSlotCount(),
               (int) advancingCount,
-              MachineLoad.measureCpuShare(allowedCores),
+              cpuShare,
               MachineLoad.measureMemoryShare()));
-      state.setDiskBytes(MachineLoad.measureDiskBytes(config.directory()));
+      if (intervalCount % LOAD_INTERVALS_PER_DISK_SCAN == 0) {
+        state.setDiskBytes(MachineLoad.measureDiskBytes(config.directory()));
+      }
     }
   }
 

@@ -79,15 +79,6 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
     }
   }
 
-  /**
-   * RESET need not be durable, so a restart or a failover could bring back the keys of an earlier
-   * replay.
-   */
-  public static boolean needsFreshInstance(List<Step> schedule, ReplayMode mode) {
-    return mode == ReplayMode.FRESH
-        || schedule.stream().anyMatch(step -> step.action().startsFault());
-  }
-
   /** Replays on the calling thread. */
   public Replay runReplay(List<Step> schedule, ReplayMode mode) throws InterruptedException {
     boolean sendsBatches = unbatchedReplayCount.getAndUpdate(count -> Math.max(0, count - 1)) == 0;
@@ -106,9 +97,7 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
       pool.shareCoreWithFreshInstances();
     }
     Instance instance =
-        needsFreshInstance(schedule, mode)
-            ? pool.acquireFreshInstance()
-            : pool.acquireResetInstance();
+        mode == ReplayMode.FRESH ? pool.acquireFreshInstance() : pool.acquireResetInstance();
     boolean isReusable = false;
     try {
       Replay replay =

@@ -174,7 +174,7 @@ class FaultReplayTest {
   }
 
   @Test
-  void faultedInstanceIsNotReusedAndLeavesNoProcess() throws Exception {
+  void resetEndsFaultsAndCloseLeavesNoProcess() throws Exception {
     try (Target target = Targets.openTarget(createSpec(2, ""), directory)) {
       List<Long> processIds;
       try (Instance instance = target.startInstance()) {
@@ -184,7 +184,9 @@ class FaultReplayTest {
             parseSteps("1 connect 2; 1 BEGIN; 1 GET x -> nil" + RESTART + "; 0 pause 2");
         assertThat(ScheduleReplay.replaySchedule(instance, steps, ReplayObserver.NONE).steps())
             .isEqualTo(steps);
-        assertThat(instance.resetData()).isFalse();
+        assertThat(instance.resetData()).isTrue();
+        assertThat(ScheduleReplay.replaySchedule(instance, steps, ReplayObserver.NONE).steps())
+            .isEqualTo(steps);
         processIds = instance.listProcessIds();
       }
       assertThat(processIds)

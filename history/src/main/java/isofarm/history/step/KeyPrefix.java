@@ -11,6 +11,9 @@ import java.util.function.UnaryOperator;
 public record KeyPrefix(String text) {
   public static final KeyPrefix NONE = new KeyPrefix("");
 
+  /** Bounds the data that accumulates in an instance without RESET. */
+  public static final int MAX_RESET_COUNT = 1000;
+
   /**
    * Returns the prefix that replaces reset number {@code resetCount} on a target without RESET. It
    * is disjoint from the prefixes {@code _N_}, which a stored schedule may use before the first

@@ -203,6 +203,21 @@ public final class Deployment implements AutoCloseable {
     }
   }
 
+  /** Resets each stalled link, resumes each paused node and starts each killed one. */
+  public void endFaults() throws InterruptedException {
+    Network network = getNetwork();
+    for (int node = 1; node <= getNodeCount(); node++) {
+      for (int peer = 1; network != null && peer <= getNodeCount(); peer++) {
+        if (network.hasStall(node, peer)) {
+          network.resetLink(node, peer);
+        }
+      }
+      if (getNodeState(node) != NodeState.RUNNING) {
+        changeNodeState(node, NodeState.RUNNING);
+      }
+    }
+  }
+
   /** Returns whether a node is killed or paused, or a link has a stall. */
   public boolean hasActiveFault() {
     Network network = getNetwork();

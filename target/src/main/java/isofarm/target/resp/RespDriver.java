@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 final class RespDriver implements Driver, RawCommandSupport {
   private static final List<String> SESSION = List.of("SESSION");
 
-  /** Bounds the data that accumulates in an instance without RESET. */
-  private static final int MAX_KEY_RANGE_COUNT = 1000;
-
   private final RespClient client;
   private final ControlConnection control;
   private final TargetInfo info;
@@ -272,7 +269,7 @@ final class RespDriver implements Driver, RawCommandSupport {
   public boolean resetData() throws InterruptedException {
     boolean hasReset = info.features().contains(Feature.RESET);
     boolean isReusable =
-        hasReset ? !hasUnknownCommit : process != null && keyRangeCount < MAX_KEY_RANGE_COUNT;
+        hasReset ? !hasUnknownCommit : process != null && keyRangeCount < KeyPrefix.MAX_RESET_COUNT;
     if (!isReusable || !outstandingSessions.isEmpty()) {
       return false;
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import isofarm.base.Durations;
 import isofarm.base.InconclusiveException;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.KeyPrefix;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
@@ -55,7 +56,12 @@ public final class RoutingDriver implements Driver {
 
   private final Map<Integer, Reply> undeliveredReplies = new LinkedHashMap<>();
   private final Set<NodeClient> busyClients = new LinkedHashSet<>();
-  private boolean isReusable = true;
+  private boolean hasHadFault;
+
+  /** Stands in for RESET on a target that lacks it. A node's driver would lose it at a restart. */
+  private KeyPrefix keyPrefix = KeyPrefix.NONE;
+
+  private int resetCount;
 
   private RoutingDriver(
       Deployment deployment, ServerConnector<Driver> connector, List<NodeClient> clients) {
@@ -117,12 +123,9 @@ public final class RoutingDriver implements Driver {
     }
   }
 
-  /**
-   * Makes {@link #resetData} fail: after a fault, commits may be in doubt, and roles differ from
-   * those of a fresh instance.
-   */
-  public void preventReuse() {
-    isReusable = false;
+  /** Makes the next {@link #resetData} recover the nodes first. */
+  public void recordFault() {
+    hasHadFault = true;
   }
 
   /** Returns whether {@code node} runs and answers requests within {@code timeout}. */
@@ -204,7 +207,7 @@ public final class RoutingDriver implements Driver {
     Route route = requireNonNull(routes.get(session));
     route.state().acceptRequest(request);
     busyClients.add(route.client());
-    route.client().sendRequest(session, request);
+    route.client().sendRequest(session, keyPrefix.addToRequest(request));
   }
 
   @Override
@@ -257,7 +260,8 @@ public final class RoutingDriver implements Driver {
 
   private void storeReply(int session, Reply reply) {
     requireNonNull(routes.get(session)).state().acceptReply(reply);
-    undeliveredReplies.put(session, RecoveryProbe.removeProbeRows(reply));
+    undeliveredReplies.put(
+        session, RecoveryProbe.removeProbeRows(keyPrefix.removeFromReply(reply)));
   }
 
   @Override
@@ -304,10 +308,28 @@ public final class RoutingDriver implements Driver {
 
   @Override
   public boolean resetData() throws InterruptedException {
-    if (!isReusable || clients.stream().anyMatch(NodeClient::hasOutstandingRequest)) {
+    boolean hasReset = getInfo().features().contains(Feature.RESET);
+    if ((!hasReset && resetCount == KeyPrefix.MAX_RESET_COUNT)
+        || !(hasHadFault || !hasReset ? recoverNodes() : rollBackTransactions())) {
       return false;
     }
-    // No node may get RESET while another has an open transaction.
+    routes.clear();
+    undeliveredReplies.clear();
+    keyPrefix = hasReset ? KeyPrefix.NONE : KeyPrefix.forReset(++resetCount);
+    for (NodeClient client : clients) {
+      client.forgetSessions();
+      if (hasReset && !requireNonNull(client.findReadyDriver()).resetData()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** No node may get RESET while another has an open transaction. */
+  private boolean rollBackTransactions() throws InterruptedException {
+    if (clients.stream().anyMatch(NodeClient::hasOutstandingRequest)) {
+      return false;
+    }
     for (Map.Entry<Integer, Route> entry : routes.entrySet()) {
       SessionState state = entry.getValue().state();
       if (state.isPaused()
@@ -317,11 +339,22 @@ public final class RoutingDriver implements Driver {
         return false;
       }
     }
-    routes.clear();
-    undeliveredReplies.clear();
-    for (NodeClient client : clients) {
-      client.forgetSessions();
-      if (!requireNonNull(client.findReadyDriver()).resetData()) {
+    return true;
+  }
+
+  /**
+   * Ends every fault and connection, and returns whether each node then commits a transaction. A
+   * stalled link is reset, so that no message that it holds arrives after RESET.
+   */
+  private boolean recoverNodes() throws InterruptedException {
+    hasHadFault = false;
+    clients.forEach(NodeClient::closeDriver);
+    clients.replaceAll(client -> new NodeClient(client.getNode()));
+    busyClients.clear();
+    deployment.endFaults();
+    for (int node = 1; node <= clients.size(); node++) {
+      if (!awaitReadiness(node, deployment.getSpec().startTimeout())
+          || !awaitService(node, getStatementTimeout())) {
         return false;
       }
     }

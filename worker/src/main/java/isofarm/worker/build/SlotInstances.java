@@ -90,7 +90,7 @@ public final class SlotInstances implements AutoCloseable {
   /** Replays on the calling thread. */
   public Replay replaySchedule(List<Step> schedule, ReplayMode mode) throws InterruptedException {
     useCores(RaceBlock.fromSchedule(schedule).map(RaceBlock::coreCount).orElse(1));
-    if (LocalReplayer.needsFreshInstance(schedule, mode)) {
+    if (mode == ReplayMode.FRESH) {
       startConcurrency.startBatch(MAX_BATCH_FOR_REPLAYS, pool::prepareFreshInstances);
     }
     return replayer.runReplay(schedule, mode);

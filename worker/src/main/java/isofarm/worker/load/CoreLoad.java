@@ -23,6 +23,10 @@ public final class CoreLoad {
     rowNames = cores.stream().map(core -> "cpu" + core).toList();
   }
 
+  int countCores() {
+    return rowNames.size();
+  }
+
   /** Returns the busy share since the last call, or 0 if no tick has elapsed. */
   public double measureBusyShare() {
     return updateBusyShare(MachineLoad.readLines("/proc/stat"));

@@ -26,9 +26,13 @@ public final class MachineLoad {
    * container's quota if it is higher.
    */
   public static double measureCpuShare(CoreLoad allowedCores) {
-    return Math.max(
-        allowedCores.measureBusyShare(),
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad());
+    double busyShare = allowedCores.measureBusyShare();
+    // Without a quota, the JDK's figure includes the cores of other programs.
+    return Runtime.getRuntime().availableProcessors() >= allowedCores.countCores()
+        ? busyShare
+        : Math.max(
+            busyShare,
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad());
   }
 
   /**

@@ -5,8 +5,8 @@ package isofarm.worker.load;
  * them.
  */
 public record SlotScaler(int minimum, int maximum) {
-  private static final double GROWTH_CPU_LIMIT = 0.6;
-  private static final double SHRINK_CPU_LIMIT = 0.9;
+  private static final double TARGET_CPU_SHARE = 0.9;
+  private static final double SHRINK_CPU_LIMIT = 0.97;
   static final double GROWTH_MEMORY_FLOOR = 0.4;
   private static final double SHRINK_MEMORY_FLOOR = 0.2;
 
@@ -20,12 +20,12 @@ public record SlotScaler(int minimum, int maximum) {
    */
   public int chooseSlotCount(int current, int advancingCount, double cpuShare, double memoryShare) {
     if (cpuShare > SHRINK_CPU_LIMIT || memoryShare < SHRINK_MEMORY_FLOOR) {
-      return Math.max(minimum, current * 3 / 4);
+      return Math.max(minimum, current * 7 / 8);
     }
-    if (cpuShare < GROWTH_CPU_LIMIT
-        && memoryShare > GROWTH_MEMORY_FLOOR
-        && advancingCount >= current) {
-      return Math.min(maximum, current + Math.max(1, current / 2));
+    if (memoryShare > GROWTH_MEMORY_FLOOR && 4 * advancingCount >= 3 * current) {
+      int fillingCount =
+          (int) (Math.min(current, advancingCount) * Math.min(2, TARGET_CPU_SHARE / cpuShare));
+      return Math.min(maximum, Math.max(current, fillingCount));
     }
     return current;
   }
