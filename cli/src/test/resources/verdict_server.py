@@ -91,7 +91,7 @@ class Transaction:
             return ABORTED
         if draw_behavior("unlock_before_install"):
             mutex.release()
-            hashlib.md5(bytes(500_000))  # Computes without the interpreter lock.
+            hashlib.md5(bytes(100_000))  # Computes without the interpreter lock.
             mutex.acquire()
         if not draw_behavior("drop_commit"):
             for key, value in self.writes.items():

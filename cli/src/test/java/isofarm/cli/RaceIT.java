@@ -17,7 +17,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A race between the threads of a server, from its sighting to its fix. */
 class RaceIT {
-  private static final int SEED_LIMIT = 20;
   private static final Path SERVER = ROOT.resolve("cli/src/test/resources/verdict_server.py");
 
   @TempDir Path directory;
@@ -28,7 +27,8 @@ class RaceIT {
     Path fixed = writeCampaign("fixed", "", "");
 
     assertExitCode(0, "fuzz", fixed, "--seed=0", "--operations=3000", "--out=clean");
-    Path finding = fuzzUntilSighting(broken);
+    assertExitCode(1, "fuzz", broken, "--seed=0", "--operations=6000", "--out=run");
+    Path finding = findFile("run", ".finding");
     assertExitCode(1, "shrink", finding, "--campaign", broken, "--out=out");
 
     Path caseFile = findFile("out/cases", ".json");
@@ -41,8 +41,8 @@ class RaceIT {
     assertExitCode(1, "replay", caseFile, "--campaign", broken);
     assertExitCode(0, "replay", caseFile, "--campaign", fixed);
     assertExitCode(0, "export", caseFile, "--out=case.py");
-    // The script can miss a race, so it must never pass a build.
-    assertThat(runExport(broken, 2)).isIn(1, 3);
+    assertThat(runExport(broken, 20)).isEqualTo(1);
+    // Only isofarm has measured how often it hits the race, so the script never passes a build.
     assertThat(runExport(fixed, 1)).isEqualTo(3);
   }
 
@@ -71,20 +71,6 @@ class RaceIT {
 
     JsonNode run = Json.MAPPER.readTree(directory.resolve("out/run.json").toFile());
     assertThat(run.at("/statistics/unknown_count").asInt()).isPositive();
-  }
-
-  /** Which rounds a seed draws decides whether it can hit the race; about half of the seeds do. */
-  private Path fuzzUntilSighting(Path campaign) throws Exception {
-    for (int seed = 1; seed <= SEED_LIMIT; seed++) {
-      Result result =
-          runIsofarm(
-              directory, "fuzz", campaign, "--seed=" + seed, "--operations=20000", "--out=run");
-      if (result.exitCode() != 0) {
-        assertThat(result.exitCode()).as(result.toString()).isEqualTo(1);
-        return findFile("run", ".finding");
-      }
-    }
-    throw new AssertionError("no sighting in " + SEED_LIMIT + " seeds");
   }
 
   private Path writeCampaign(String name, String behavior, String targetKey) throws IOException {

@@ -1,5 +1,6 @@
 package isofarm.execution;
 
+import isofarm.execution.OffsetSearch.State;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import isofarm.target.CpuAffinity;
@@ -27,10 +28,8 @@ import org.jspecify.annotations.Nullable;
  * that thread can hold any mutex.
  */
 public final class RaceTimer {
-  /** In this many first repetitions of a block, the outer statement runs alone. */
-  public static final int INITIAL_MEASUREMENT_COUNT = 2;
-
-  private static final int LATENCY_MEASUREMENT_PERIOD = 12;
+  private static final int LATENCY_MEASUREMENT_PERIOD = 30;
+  private static final int INITIAL_THREAD_MEASUREMENT_COUNT = 2;
 
   /** Reading the activity of all threads takes as long as several repetitions. */
   private static final int THREAD_MEASUREMENT_PERIOD = 200;
@@ -45,16 +44,13 @@ public final class RaceTimer {
   /** Without a suspension, offsets are spread over this many powers of two. */
   private static final int OFFSET_SCALE_COUNT = 6;
 
-  /** An offset is a multiple of the outer statement's median latency. */
-  private static final double MAXIMUM_OFFSET = 1.2;
+  /**
+   * About as many suspensions find their statement completed as in user code. If the former exceed
+   * this ratio by {@link #LATE_SURPLUS_LIMIT}, the timer fails to preempt the target.
+   */
+  private static final int LATE_RATIO = 4;
 
-  /** One offset in this many is uniform. The others are near one that was useful. */
-  private static final int UNIFORM_OFFSET_PERIOD = 4;
-
-  private static final double OFFSET_DEVIATION = 0.07;
-
-  /** So many suspensions in a row miss user code only if the timer fails to preempt the target. */
-  private static final int USELESS_STREAK_LIMIT = 60;
+  private static final int LATE_SURPLUS_LIMIT = 12;
 
   private final Instance instance;
   private final Sessions sessions;
@@ -62,14 +58,15 @@ public final class RaceTimer {
   private final Map<Verb, RecentSamples<Long>> latenciesByVerb = new EnumMap<>(Verb.class);
   private final Map<Executable, RecentSamples<List<Integer>>> activeThreads = new HashMap<>();
 
-  /**
-   * The offsets that found a thread in user code, where a short statement spends a tenth of its
-   * latency.
-   */
-  private final Map<Verb, RecentSamples<Double>> usefulOffsetsByVerb = new EnumMap<>(Verb.class);
-
   private final ThreadPriorities priorities = new ThreadPriorities();
   private RecentSamples<Long> outerLatencies = new RecentSamples<>();
+
+  private OffsetSearch offsets = new OffsetSearch(ThreadLocalRandom.current());
+
+  private long offsetNanos;
+
+  /** Null unless the current repetition has suspended a thread, at {@code offsetNanos}. */
+  private @Nullable State suspensionState;
 
   private @Nullable Session outer;
   private @Nullable ThreadActivity activity;
@@ -78,7 +75,7 @@ public final class RaceTimer {
   /** Whether a statement of the current block has waited for a lock. */
   private boolean hasLockWaits;
 
-  private int uselessStreakLength;
+  private int lateSurplus;
   private int raceCount;
   private int suspensionCount;
   private int refusalCount;
@@ -96,7 +93,16 @@ public final class RaceTimer {
   /** Forgets the latency of the outer statement, because later races have another. */
   public void startBlock() {
     outerLatencies = new RecentSamples<>();
+    offsets = new OffsetSearch(ThreadLocalRandom.current());
     hasLockWaits = false;
+  }
+
+  /** Ends a repetition whose replies have the hash {@code replyHash}. */
+  public void endRepetition(long replyHash) {
+    if (suspensionState != null) {
+      offsets.addSample(new OffsetSearch.Sample(offsetNanos, suspensionState, replyHash));
+      suspensionState = null;
+    }
   }
 
   public RaceCounts getCounts() {
@@ -106,18 +112,20 @@ public final class RaceTimer {
   /** Must precede the sending of each request. */
   void prepareRelease(Release release) {
     hasLockWaits |= outer == null && !sessions.getOutstanding().isEmpty();
-    if (outer == null
-        && release.raced()
-        && isMeasurementDue(
-            getActiveThreads(release.session(), release.request()), THREAD_MEASUREMENT_PERIOD)) {
-      // The thread of the previous statement may not have returned to its wait yet.
+    if (outer == null && release.raced()) {
+      // The threads of earlier statements may not have returned to their waits yet.
       LockSupport.parkNanos(getLatencyNanos(Verb.BEGIN));
-      activity = new ThreadActivity(instance.listProcessIds());
+      if (isMeasurementDue(
+          getActiveThreads(release.session(), release.request()),
+          INITIAL_THREAD_MEASUREMENT_COUNT,
+          THREAD_MEASUREMENT_PERIOD)) {
+        activity = new ThreadActivity(instance.listProcessIds());
+      }
     }
   }
 
-  private static boolean isMeasurementDue(RecentSamples<?> samples, int period) {
-    return samples.countSamples() < INITIAL_MEASUREMENT_COUNT
+  private static boolean isMeasurementDue(RecentSamples<?> samples, int initialCount, int period) {
+    return samples.countSamples() < initialCount
         || ThreadLocalRandom.current().nextInt(period) == 0;
   }
 
@@ -133,7 +141,7 @@ public final class RaceTimer {
       awaitInnerStatements(outer, released);
     } else if (released.isRaced) {
       outer = released;
-      if (activity != null || isMeasurementDue(outerLatencies, LATENCY_MEASUREMENT_PERIOD)) {
+      if (activity != null || isMeasurementDue(outerLatencies, 1, LATENCY_MEASUREMENT_PERIOD)) {
         measureStatement(released);
       } else {
         startRace(released);
@@ -159,7 +167,7 @@ public final class RaceTimer {
     }
   }
 
-  private void startRace(Session released) {
+  private void startRace(Session released) throws InterruptedException {
     raceCount++;
     ThreadLocalRandom random = ThreadLocalRandom.current();
     long latencyNanos = outerLatencies.findMedian().orElseThrow();
@@ -170,29 +178,34 @@ public final class RaceTimer {
     } else if (threadIds.isEmpty()) {
       LockSupport.parkNanos(random.nextLong(latencyNanos + 1));
     } else {
-      suspendStatement(
-          released.request.verb(), threadIds.get(random.nextInt(threadIds.size())), latencyNanos);
+      suspendStatement(released, threadIds.get(random.nextInt(threadIds.size())), latencyNanos);
     }
   }
 
-  private void suspendStatement(Verb verb, int threadId, long latencyNanos) {
-    ThreadLocalRandom random = ThreadLocalRandom.current();
-    RecentSamples<Double> usefulOffsets =
-        usefulOffsetsByVerb.computeIfAbsent(verb, unused -> new RecentSamples<>());
-    double offset =
-        usefulOffsets.countSamples() == 0 || random.nextInt(UNIFORM_OFFSET_PERIOD) == 0
-            ? random.nextDouble(MAXIMUM_OFFSET)
-            : usefulOffsets.drawSample() + random.nextGaussian(0, OFFSET_DEVIATION);
+  private void suspendStatement(Session released, int threadId, long latencyNanos)
+      throws InterruptedException {
+    offsetNanos = offsets.drawOffsetNanos(latencyNanos);
     priorities.lowerPriority(threadId);
-    LockSupport.parkNanos((long) (offset * latencyNanos));
-    suspended = SuspendedThread.suspendThread(threadId);
-    suspensionCount += suspended == null ? 0 : 1;
-    if (suspended == null) {
+    LockSupport.parkNanos(offsetNanos);
+    SuspendedThread thread = SuspendedThread.suspendThread(threadId);
+    suspended = thread;
+    if (thread == null) {
       refusalCount++;
-    } else if (suspended.isInUserCode() && 0 < offset && offset < MAXIMUM_OFFSET) {
-      usefulOffsets.addSample(offset);
-      uselessStreakLength = 0;
-    } else if (++uselessStreakLength % USELESS_STREAK_LIMIT == 0) {
+      return;
+    }
+    suspensionCount++;
+    sessions.pollReplies(0);
+    if (!released.isOutstanding) {
+      suspensionState = State.COMPLETED;
+      lateSurplus++;
+    } else if (thread.isInUserCode()) {
+      suspensionState = State.IN_USER_CODE;
+      lateSurplus = Math.max(-LATE_SURPLUS_LIMIT, lateSurplus - LATE_RATIO);
+    } else {
+      suspensionState = State.IN_SYSTEM_CALL;
+    }
+    if (lateSurplus == LATE_SURPLUS_LIMIT) {
+      lateSurplus = 0;
       priorities.increaseGroupNice();
     }
   }

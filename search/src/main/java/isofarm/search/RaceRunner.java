@@ -42,12 +42,12 @@ final class RaceRunner {
   private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(200);
 
   /** The repetitions of a round, and the further ones for each sign that it is promising. */
-  private static final int BASE_REPETITION_COUNT = 12;
+  private static final int BASE_REPETITION_COUNT = 8;
 
-  private static final int BONUS_REPETITION_COUNT = 24;
+  private static final int BONUS_REPETITION_COUNT = 8;
 
   /** A round may take as long as this many of the run's fastest repetitions, despite timeouts. */
-  private static final int ROUND_TIME_FACTOR = 600;
+  private static final int ROUND_TIME_FACTOR = 300;
 
   /** A failure needs its race unless one of this many runs without the race fails too. */
   private static final int CONTROL_COUNT = 24;

@@ -104,13 +104,16 @@ public final class BlockRunner implements AutoCloseable {
     List<Step> recorded =
         source.restoreSteps(executor.getSteps().subList(latestStartIndex, executor.getStepCount()));
     List<TargetFailure> failures = executor.listFailures();
-    return new Replay(
-        recorded,
-        Arrays.copyOf(source.buildSourceIndexes(), recorded.size()),
-        -1,
-        failures.subList(earlierFailureCount, failures.size()),
-        !executor.hasTerminalFailure(),
-        "");
+    Replay replay =
+        new Replay(
+            recorded,
+            Arrays.copyOf(source.buildSourceIndexes(), recorded.size()),
+            -1,
+            failures.subList(earlierFailureCount, failures.size()),
+            !executor.hasTerminalFailure(),
+            "");
+    timer.endRepetition(Traces.hashReplies(replay));
+    return replay;
   }
 
   /** Returns the executor, which holds the history of all repetitions. */

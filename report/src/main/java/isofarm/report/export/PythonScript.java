@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -92,14 +93,16 @@ public final class PythonScript {
       finalReplies[transactions.getStatementStart(index)] = steps.get(index).reply();
     }
     boolean emptiesStore = steps.stream().anyMatch(step -> step.action() instanceof Action.Clear);
-    int repeatCount = RaceBlock.fromSchedule(steps).map(RaceBlock::count).orElse(0);
+    Optional<RaceBlock> block = RaceBlock.fromSchedule(steps);
     StringBuilder data =
         new StringBuilder(header)
             .append(
                 "NODE_TOTAL = "
                     + nodeCount
                     + "\nREPEAT_COUNT = "
-                    + repeatCount
+                    + block.map(RaceBlock::count).orElse(0)
+                    + "\nCORE_COUNT = "
+                    + block.map(RaceBlock::coreCount).orElse(1)
                     + "\nEMPTIES_STORE = "
                     + (emptiesStore ? "True" : "False")
                     + "\nSTEPS = [\n");

@@ -51,6 +51,8 @@ class Link:
                     break
                 destination.sendall(message)
         shut_down_sockets(source, destination)
+        with self.condition:
+            self.sockets -= {source, destination}
 
 
 def shut_down_sockets(*sockets: socket.socket) -> None:

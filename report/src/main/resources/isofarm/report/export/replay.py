@@ -61,6 +61,7 @@ TIMEOUT = 0.0
 START_TIMEOUT = 0.0
 NODE_TOTAL = 1
 REPEAT_COUNT = 0
+CORE_COUNT = 1
 EMPTIES_STORE = False
 STEPS: list[Step] = []
 # END CASE
@@ -329,22 +330,21 @@ class RaceReplay(Replay):
     """Repeats the steps on new keys. Which of them block differs between repetitions."""
 
     def run_steps(self) -> None:
-        timer = RaceTimer([process.pid for process in self.deployment.processes.values()])
-        base_prefix = self.prefix
-        for repetition in range(REPEAT_COUNT):
-            self.prefix = f"{base_prefix}_{repetition}_"
-            self.lines, self.results = [f"repetition {repetition + 1}"], {}
-            if EMPTIES_STORE:
-                self.control.call_command("RESET")
-            try:
+        session_ids = [process.pid for process in self.deployment.processes.values()]
+        with contextlib.closing(RaceTimer(session_ids, CORE_COUNT)) as timer:
+            for repetition in range(REPEAT_COUNT):
+                self.prefix = f"_{repetition}_"
+                self.lines, self.results = [f"repetition {repetition + 1}"], {}
+                if EMPTIES_STORE:
+                    self.control.call_command("RESET")
                 self.run_repetition(timer)
-            finally:
-                timer.resume_thread()
-            self.check_reads()
-            if any(step.decisive for step in STEPS) and not self.list_differences():
-                return
-            for session in self.sessions.values():
-                session.connection.call_command("ROLLBACK")
+                self.check_reads()
+                differences = self.list_differences()
+                if any(step.decisive for step in STEPS) and not differences:
+                    return
+                timer.end_repetition(str(differences))
+                for session in self.sessions.values():
+                    session.connection.call_command("ROLLBACK")
 
     def run_repetition(self, timer: RaceTimer) -> None:
         remaining = [(index, step) for index, step in enumerate(STEPS) if step.request]
@@ -362,14 +362,14 @@ class RaceReplay(Replay):
     def release_racing_step(self, timer: RaceTimer, index: int, step: Step) -> None:
         session = self.sessions[step.session]
 
-        def poll_reply() -> bool:
-            return is_busy(session) and session.connection.poll_reply(RACE_BLOCK_TIMEOUT)
+        def poll_reply(waits: bool) -> bool:
+            return is_busy(session) and session.connection.poll_reply(RACE_BLOCK_TIMEOUT * waits)
 
         if step.raced and not any(earlier.raced for earlier in STEPS[:index]):
             timer.start_race(lambda: self.release_step(index, step), poll_reply)
         else:
             self.release_step(index, replace(step, delay=0))
-            if poll_reply():
+            if poll_reply(True):
                 self.receive_reply(session)
 
     def collect_replies(self, timeout: float) -> bool:

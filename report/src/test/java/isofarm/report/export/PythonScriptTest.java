@@ -226,6 +226,13 @@ class PythonScriptTest {
   }
 
   @Test
+  void deploymentAppliesEachFaultBehindAnAdvertisedProxy() throws Exception {
+    Result result = runPython(List.of("-B", "src/test/python/deployment_test.py"));
+
+    assertThat(result.exitCode()).as(result.output()).isZero();
+  }
+
+  @Test
   void serverThatDoesNotStartIsInconclusive() throws Exception {
     Result result =
         runScript(exportScript(Cases.parseSteps(LOST_UPDATE)), buildCommand("--engine unknown"));
@@ -259,10 +266,13 @@ class PythonScriptTest {
   }
 
   private Result runScript(Path script, List<String> serverCommand) throws Exception {
-    List<String> command =
-        new ArrayList<>(
-            List.of(Programs.requireProgram("python3").toString(), script.toString(), "--"));
-    command.addAll(serverCommand);
+    return runPython(
+        Stream.concat(Stream.of(script.toString(), "--"), serverCommand.stream()).toList());
+  }
+
+  private Result runPython(List<String> arguments) throws Exception {
+    List<String> command = new ArrayList<>(arguments);
+    command.add(0, Programs.requireProgram("python3").toString());
     Path output = directory.resolve("output.txt");
     Process process =
         new ProcessBuilder(command)

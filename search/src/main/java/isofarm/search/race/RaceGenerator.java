@@ -18,7 +18,9 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * Draws the steps of {@link RaceBlock}s: an interleaved cycle in which conflicting statements race.
+ * Draws the steps of {@link RaceBlock}s. A block is either an interleaved cycle in which
+ * conflicting statements race, or a <em>nesting</em>: whole transactions and tasks inside any one
+ * statement. They share counters, logs and index pages with it, even on other keys.
  */
 public final class RaceGenerator {
   private static final int EMPTY_STORE_PERCENT = 30;
@@ -29,8 +31,11 @@ public final class RaceGenerator {
   /** A race that contains all remaining steps of the other sessions has the most chances. */
   private static final int LONGEST_RACE_PERCENT = 50;
 
-  /** Statements on different keys still share counters, logs and index pages. */
-  private static final int UNAIMED_PERCENT = 8;
+  private static final int NESTING_PERCENT = 40;
+  private static final int NESTED_WRITER_PERCENT = 80;
+  private static final int NESTED_TASKS_PERCENT = 35;
+  private static final int NESTED_TASK_LIMIT = 3;
+  private static final int READER_PERCENT = 35;
 
   private static final Action.Repeat ONCE = new Action.Repeat(1, 1, 0);
 
@@ -51,31 +56,72 @@ public final class RaceGenerator {
     boolean isEmpty =
         target.features().contains(Feature.RESET) && random.drawChance(EMPTY_STORE_PERCENT);
     RaceTransactions transactions = new RaceTransactions(target, begin, random);
-    List<List<Request>> programs = new ArrayList<>(transactions.drawCycle(model));
-    if (target.features().contains(Feature.MAINTAIN) && random.drawChance(TASK_PERCENT)) {
-      programs.add(List.of(new Request(Verb.MAINTAIN, random.drawElement(target.tasks()), "")));
-    }
+    boolean isNesting = random.drawChance(NESTING_PERCENT);
+    List<Step> race =
+        isNesting ? drawNesting(transactions, isEmpty) : drawCycle(transactions, isEmpty);
+
     List<Step> steps = new ArrayList<>();
     if (isEmpty) {
-      steps.add(createStep(0, new Action.Clear()));
-    } else if (random.drawChance(LOAD_PERCENT)) {
-      transactions.createLoad().forEach(request -> steps.add(createStep(1, request)));
+      steps.add(new Step(0, new Action.Clear(), Reply.OK, 0));
+    } else if (isNesting || random.drawChance(LOAD_PERCENT)) {
+      steps.addAll(createSteps(1, transactions.createLoad(isNesting)));
     }
-    steps.addAll(drawRace(programs, isEmpty).steps());
-    transactions.createFinalRead().forEach(request -> steps.add(createStep(1, request)));
+    steps.addAll(race);
+    steps.addAll(createSteps(1, transactions.createFinalRead()));
     return steps;
   }
 
-  private static Step createStep(int session, Action action) {
-    return new Step(session, action, Reply.OK, 0);
+  private static List<Step> createSteps(int session, List<Request> program) {
+    return program.stream().map(request -> new Step(session, request, Reply.OK, 0)).toList();
   }
 
-  private RaceBlock drawRace(List<List<Request>> programs, boolean isEmpty) {
-    boolean isAimed = !random.drawChance(UNAIMED_PERCENT);
+  /**
+   * Returns up to {@code limit} tasks with a probability of {@code percent} in 100, or else none.
+   */
+  private List<Request> drawTasks(int percent, int limit) {
+    if (!target.features().contains(Feature.MAINTAIN) || !random.drawChance(percent)) {
+      return List.of();
+    }
+    List<String> tasks = new ArrayList<>(target.tasks());
+    random.shuffleElements(tasks);
+    return tasks.stream().limit(limit).map(task -> new Request(Verb.MAINTAIN, task, "")).toList();
+  }
+
+  private List<Step> drawNesting(RaceTransactions transactions, boolean isEmpty) {
+    List<Request> outer = drawTasks(TASK_PERCENT, 1);
+    boolean isOuterReader = outer.isEmpty() && random.drawChance(READER_PERCENT);
+    if (outer.isEmpty()) {
+      outer = isOuterReader ? transactions.drawReader() : transactions.drawWriter();
+    }
+    List<Step> steps = new ArrayList<>(createSteps(1, outer));
+    int outerIndex = drawOuterIndex(steps, isEmpty);
+
+    if (isOuterReader || random.drawChance(NESTED_WRITER_PERCENT)) {
+      steps.addAll(createSteps(2, transactions.drawWriter()));
+    }
+    steps.addAll(createSteps(2, drawTasks(NESTED_TASKS_PERCENT, NESTED_TASK_LIMIT)));
+    int innerCount = steps.size() - outer.size();
+    if (innerCount == 0 || (!isOuterReader && random.drawChance(READER_PERCENT))) {
+      List<Request> reader = transactions.drawReader();
+      steps.addAll(createSteps(3, reader));
+      innerCount += random.drawInteger(2, reader.size());
+    }
+    return placeRace(steps, outerIndex, innerCount);
+  }
+
+  private List<Step> drawCycle(RaceTransactions transactions, boolean isEmpty) {
+    List<List<Request>> programs = new ArrayList<>(transactions.drawCycle(model));
+    drawTasks(TASK_PERCENT, 1).forEach(task -> programs.add(List.of(task)));
     while (true) {
-      RaceBlock block = new RaceBlock(placeRace(interleavePrograms(programs), isEmpty), ONCE);
-      if (!block.listRacingSteps().isEmpty() && (!isAimed || isAimed(block, isEmpty))) {
-        return block;
+      List<Step> steps = interleavePrograms(programs);
+      int outerIndex = drawOuterIndex(steps, isEmpty);
+      int innerCount =
+          random.drawChance(LONGEST_RACE_PERCENT)
+              ? steps.size()
+              : random.drawInteger(1, steps.size() - outerIndex);
+      RaceBlock block = new RaceBlock(placeRace(steps, outerIndex, innerCount), ONCE);
+      if (!block.listRacingSteps().isEmpty() && isAimed(block, isEmpty)) {
+        return block.steps();
       }
     }
   }
@@ -83,9 +129,7 @@ public final class RaceGenerator {
   private List<Step> interleavePrograms(List<List<Request>> programs) {
     List<Deque<Step>> queues = new ArrayList<>();
     for (List<Request> program : programs) {
-      int session = queues.size() + 1;
-      queues.add(
-          new ArrayDeque<>(program.stream().map(each -> createStep(session, each)).toList()));
+      queues.add(new ArrayDeque<>(createSteps(queues.size() + 1, program)));
     }
     List<Step> steps = new ArrayList<>();
     while (!queues.isEmpty()) {
@@ -98,16 +142,15 @@ public final class RaceGenerator {
     return steps;
   }
 
-  /** Chooses an outer statement, and moves the next steps of other sessions inside it. */
-  private List<Step> placeRace(List<Step> steps, boolean isEmpty) {
-    int outerIndex =
-        random.drawWeightedIndex(
-            steps.stream().mapToInt(step -> weighOuterStep(step, isEmpty)).toArray());
+  private int drawOuterIndex(List<Step> steps, boolean isEmpty) {
+    return random.drawWeightedIndex(
+        steps.stream().mapToInt(step -> weighOuterStep(step, isEmpty)).toArray());
+  }
+
+  /** Moves up to {@code innerCount} next steps of other sessions inside the outer statement. */
+  private static List<Step> placeRace(List<Step> steps, int outerIndex, int innerCount) {
     int outerSession = steps.get(outerIndex).session();
-    int endLimit =
-        random.drawChance(LONGEST_RACE_PERCENT)
-            ? steps.size()
-            : outerIndex + 1 + random.drawInteger(1, steps.size() - outerIndex);
+    int endLimit = outerIndex + 1 + innerCount;
     int endIndex = outerIndex + 1;
     for (int index = endIndex; index < steps.size() && endIndex < endLimit; index++) {
       if (steps.get(index).session() != outerSession) {

@@ -13,9 +13,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
-/**
- * The transactions of one race round: a dependency cycle over a few keys, and reads that prove it.
- */
+/** The transactions of one race round, on a few keys. */
 final class RaceTransactions {
   private static final List<String> KEYS = List.of("a", "b", "c");
   private static final String SCAN_END = "d";
@@ -32,6 +30,7 @@ final class RaceTransactions {
   private static final int ROLLBACK_PERCENT = 20;
   private static final int LIST_PERCENT = 65;
   private static final int SCAN_PERCENT = 25;
+  private static final int READER_SCAN_PERCENT = 50;
   private static final int LOCKING_READ_PERCENT = 25;
   private static final int DELETE_PERCENT = 25;
   private static final int OTHER_FORM_PERCENT = 30;
@@ -84,6 +83,32 @@ final class RaceTransactions {
     return bodies.stream().map(this::completeTransaction).toList();
   }
 
+  /** Returns a transaction that reads every key, once or twice. */
+  List<Request> drawReader() {
+    usedKeys.addAll(KEYS);
+    List<Request> reads = new ArrayList<>();
+    for (int count = random.drawInteger(1, 2); count > 0; count--) {
+      reads.addAll(
+          listReads(drawFeature(Feature.SCAN, READER_SCAN_PERCENT) ? Verb.SCAN : Verb.GET));
+    }
+    reads.replaceAll(this::drawForm);
+    return wrapBody(reads, Request.COMMIT);
+  }
+
+  /** Returns a transaction that writes one or two keys, and may read each first. */
+  List<Request> drawWriter() {
+    List<String> keys = new ArrayList<>(KEYS);
+    random.shuffleElements(keys);
+    List<Request> body = new ArrayList<>();
+    for (String key : keys.subList(0, random.drawInteger(1, 2))) {
+      if (!usesLists || drawVariation(FURTHER_OPERATION_PERCENT)) {
+        body.add(drawOperation(key, true));
+      }
+      body.add(drawOperation(key, false));
+    }
+    return completeTransaction(body);
+  }
+
   private List<Request> completeTransaction(List<Request> body) {
     while (drawVariation(FURTHER_OPERATION_PERCENT)) {
       body.add(drawOperation(random.drawElement(KEYS), random.drawIndex(2) == 0));
@@ -102,9 +127,16 @@ final class RaceTransactions {
     return wrapBody(body, drawVariation(ROLLBACK_PERCENT) ? Request.ROLLBACK : Request.COMMIT);
   }
 
-  /** Returns a transaction that writes each key of the cycle. */
-  List<Request> createLoad() {
-    return wrapBody(usedKeys.stream().map(this::createWrite).toList(), Request.COMMIT);
+  /**
+   * Returns a transaction that writes each used key, or with {@code leavesGap} not the middle one.
+   */
+  List<Request> createLoad(boolean leavesGap) {
+    return wrapBody(
+        usedKeys.stream()
+            .filter(key -> !leavesGap || !key.equals(KEYS.get(1)))
+            .map(this::createWrite)
+            .toList(),
+        Request.COMMIT);
   }
 
   /**
@@ -112,11 +144,13 @@ final class RaceTransactions {
    * a passing run needs evidence that each verb reads committed writes.
    */
   List<Request> createFinalRead() {
-    if (finalReadVerb == Verb.SCAN) {
-      return wrapBody(List.of(new Request(Verb.SCAN, KEYS.get(0), SCAN_END)), Request.COMMIT);
-    }
-    return wrapBody(
-        usedKeys.stream().map(key -> new Request(finalReadVerb, key, "")).toList(), Request.COMMIT);
+    return wrapBody(listReads(finalReadVerb), Request.COMMIT);
+  }
+
+  private List<Request> listReads(Verb verb) {
+    return verb == Verb.SCAN
+        ? List.of(new Request(verb, KEYS.get(0), SCAN_END))
+        : usedKeys.stream().map(key -> new Request(verb, key, "")).toList();
   }
 
   private Request drawForm(Request operation) {

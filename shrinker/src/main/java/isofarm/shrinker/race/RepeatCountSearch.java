@@ -25,13 +25,13 @@ public final class RepeatCountSearch {
 
   private static final Goal REDUCTION_GOAL = new Goal(3, 1200, 12_000, 2.5);
 
-  /** The first repetitions measure the outer statement, and a new process answers them slowly. */
-  private static final int MINIMUM_COUNT = 20;
+  /** The first repetitions seldom fail, because they search for the outer statement's offsets. */
+  private static final int WARM_UP_COUNT = 20;
 
   /** Keeps a case file, which lists every repetition, to about 20 MB. */
   private static final int MAXIMUM_COUNT = 20_000;
 
-  private static final int FIRST_COUNT = 100;
+  private static final int FIRST_COUNT = 60;
   private static final int GROWTH_FACTOR = 3;
   private static final int BATCH_SIZE = 3;
 
@@ -82,7 +82,7 @@ public final class RepeatCountSearch {
 
   /** Rounds {@code count} up to two significant digits. */
   private static Recording setCount(Recording block, double count, int suspendedPercent) {
-    double bounded = Math.min(MAXIMUM_COUNT, Math.max(MINIMUM_COUNT, count));
+    double bounded = Math.min(MAXIMUM_COUNT, WARM_UP_COUNT + count);
     double unit = Math.pow(10, Math.floor(Math.log10(bounded)) - 1);
     RaceBlock sized =
         new RaceBlock(

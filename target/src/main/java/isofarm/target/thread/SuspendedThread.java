@@ -2,9 +2,6 @@ package isofarm.target.thread;
 
 import com.sun.jna.Native;
 import com.sun.jna.Platform;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,11 +78,7 @@ public final class SuspendedThread {
 
   /** Returns whether the thread was computing, and not in a system call, when it stopped. */
   public boolean isInUserCode() {
-    try {
-      return Files.readString(Path.of("/proc/" + threadId + "/syscall")).startsWith("-1");
-    } catch (IOException e) {
-      return false;
-    }
+    return Libc.ptrace(PTRACE_PEEKUSER, threadId, ORIG_RAX_OFFSET, 0) < 0;
   }
 
   public void resumeThread() {

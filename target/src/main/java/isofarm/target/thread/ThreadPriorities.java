@@ -22,18 +22,20 @@ public final class ThreadPriorities {
   private static final int SCHED_BATCH = 3;
 
   private static final int NICE_INCREMENT = 5;
-  private static final int MAXIMUM_GROUP_NICE = 15;
+  private static final int MAXIMUM_GROUP_NICE = 19;
   private static final double WEIGHT_RATIO_PER_NICE = 1.25;
 
   private final Set<Integer> loweredThreadIds = new HashSet<>();
 
   /**
    * With autogroups, see sched(7), each session has one weight. A target has a session of its own,
-   * whereas isofarm's weight is divided among its cores. This value makes them equal on each core.
+   * whereas isofarm's weight is divided among its cores. This value gives the target a third of
+   * that weight: at an equal one, 40% of the timers are late.
    */
   private long groupNice =
-      Math.round(
-          Math.log(CpuAffinity.listAllowedCores().size() + 1) / Math.log(WEIGHT_RATIO_PER_NICE));
+      NICE_INCREMENT
+          + Math.round(
+              Math.log(CpuAffinity.listAllowedCores().size()) / Math.log(WEIGHT_RATIO_PER_NICE));
 
   public void lowerPriority(int threadId) {
     if (loweredThreadIds.contains(threadId)) {
