@@ -53,3 +53,18 @@ The manifests were applied with strict validation and the `restricted` pod secur
 server without nodes.
 The container file was built with Buildah on a Debian 12 base from `debootstrap`, in a chroot, and the demonstration gave
 its 3 groups there as user 10001.
+
+## A trial by a second reader
+
+Four nights on a TLS cluster (a correct build, a bug that the workload could not reach, a build that does not start, and
+two bugs) gave the right first bad and last good build for both groups. These defects were found and fixed:
+
+| defect | cause | fix |
+| --- | --- | --- |
+| A split turned a finished campaign back to `draining`. | Backdating had one required task per group, so an edit added work. `group --out` starts no worker to do it. | One task per cause. The cost: after a split within one cause, only the group with the backdated case has a last good build. |
+| `run` with a `\|` in the webhook URL sent nothing, and logged the URL under `--out`. | The campaign file had a looser check than the coordinator, and `run` passes the URL by environment, past the second check. The first check also quoted a URL that it refused. | One check, by the HTTP client's own parser, which quotes nothing. |
+| A link to a merged group gave 404. | Reports did not say where a group went. | `former_ids`, and a redirect on the dashboard. |
+| A campaign name with a slash had no dashboard URL. | The path was decoded before it was split. | Only the name is decoded. |
+| `bisect` with a mistyped `--campaign` exited with 125, which skips every commit. | Any error of the campaign file counted as a broken build. | A file that is missing after `--build` ends the bisection. |
+
+A group that has only pending findings sends no webhook. The link in a webhook of `run` works only until the run ends.
