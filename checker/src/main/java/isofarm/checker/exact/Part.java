@@ -98,6 +98,11 @@ final class Part {
 
   /** Returns false if an execution under {@code model} has these reads, or the search gives up. */
   boolean violates(ConsistencyModel model) {
+    // Few orders agree with real time, and on a correct database one of them is an execution.
+    return violates(model, true) && violates(model, false);
+  }
+
+  private boolean violates(ConsistencyModel model, boolean addsRealTimeOrder) {
     int[] sorted = sortAccesses();
     IntList keys = new IntArrayList();
     boolean isMixed = false;
@@ -107,7 +112,7 @@ final class Part {
         isMixed |= mixingRule.isMixedKey(history.getKey(access));
       }
     }
-    List<Member> members = createMembers(model, isMixed);
+    List<Member> members = createMembers(model, isMixed, addsRealTimeOrder);
     IntList order = IntArrayList.toList(members.stream().mapToInt(member -> member.transaction));
     int readCount = 0;
     for (int access : sorted) {
@@ -124,7 +129,7 @@ final class Part {
   }
 
   /** Returns the members in the order of their commits, which is most often an execution. */
-  private List<Member> createMembers(ConsistencyModel model, boolean isMixed) {
+  private List<Member> createMembers(ConsistencyModel model, boolean isMixed, boolean addsRealTimeOrder) {
     ConsistencyModel base = model;
     if (model.implies(ConsistencyModel.SERIALIZABLE) && !isMixed) {
       base = ConsistencyModel.SERIALIZABLE;
@@ -142,7 +147,7 @@ final class Part {
       for (int index = 0; index < members.size(); index++) {
         int other = members.get(index).transaction;
         if ((rules.includesProcessOrder() && history.precedesInSession(other, member.transaction))
-            || (rules.includesRealTimeOrder()
+            || ((addsRealTimeOrder || rules.includesRealTimeOrder())
                 && history.precedesInRealTime(other, member.transaction))) {
           member.predecessors |= 1 << index;
         }
