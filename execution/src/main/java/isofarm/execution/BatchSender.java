@@ -2,9 +2,9 @@ package isofarm.execution;
 
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
+import isofarm.shim.Feature;
 import isofarm.target.BatchStep;
 import isofarm.target.Driver;
-import isofarm.target.Feature;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -3,7 +3,7 @@ package isofarm.execution;
 import isofarm.history.step.Request;
 import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
-import isofarm.target.Feature;
+import isofarm.shim.Feature;
 import isofarm.target.SessionState;
 import isofarm.target.TargetInfo;
 

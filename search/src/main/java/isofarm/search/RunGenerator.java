@@ -30,7 +30,7 @@ import isofarm.search.swarm.Settings;
 import isofarm.search.swarm.SettingsSampler;
 import isofarm.search.workload.TransactionModes;
 import isofarm.search.workload.Workload;
-import isofarm.target.Feature;
+import isofarm.shim.Feature;
 import isofarm.target.TargetInfo;
 import java.time.Duration;
 import java.util.ArrayList;

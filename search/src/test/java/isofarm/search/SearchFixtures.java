@@ -7,7 +7,7 @@ import isofarm.config.SearchSettings;
 import isofarm.config.SessionRange;
 import isofarm.config.TargetSpec;
 import isofarm.history.step.Verb;
-import isofarm.target.Feature;
+import isofarm.shim.Feature;
 import isofarm.target.StatementForms;
 import isofarm.target.TargetInfo;
 import java.util.EnumSet;

@@ -2,13 +2,13 @@ package isofarm.shrinker;
 
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
+import isofarm.shim.Feature;
 import isofarm.standin.engine.Reply.Array;
 import isofarm.standin.engine.Reply.Bulk;
 import isofarm.standin.engine.Reply.Line;
 import isofarm.standin.server.Database;
 import isofarm.standin.server.Session;
 import isofarm.target.Driver;
-import isofarm.target.Feature;
 import isofarm.target.ReplyConsumer;
 import isofarm.target.TargetInfo;
 import isofarm.target.WaitGraph;

@@ -3,6 +3,7 @@ package isofarm.target;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
+import isofarm.shim.Feature;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,5 +1,6 @@
 package isofarm.target;
 
+import isofarm.shim.Feature;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;

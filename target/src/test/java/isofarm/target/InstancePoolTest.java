@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import isofarm.base.InconclusiveException;
 import isofarm.config.Protocol;
 import isofarm.config.TargetSpec;
+import isofarm.shim.Feature;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;

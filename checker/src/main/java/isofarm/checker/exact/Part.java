@@ -129,7 +129,8 @@ final class Part {
   }
 
   /** Returns the members in the order of their commits, which is most often an execution. */
-  private List<Member> createMembers(ConsistencyModel model, boolean isMixed, boolean addsRealTimeOrder) {
+  private List<Member> createMembers(
+      ConsistencyModel model, boolean isMixed, boolean addsRealTimeOrder) {
     ConsistencyModel base = model;
     if (model.implies(ConsistencyModel.SERIALIZABLE) && !isMixed) {
       base = ConsistencyModel.SERIALIZABLE;

@@ -12,7 +12,7 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
-import isofarm.target.Feature;
+import isofarm.shim.Feature;
 import isofarm.target.Instance;
 import isofarm.target.StatementForms;
 import isofarm.target.Target;

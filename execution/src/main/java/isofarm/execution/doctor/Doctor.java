@@ -8,7 +8,7 @@ import isofarm.base.EnumNames;
 import isofarm.base.InconclusiveException;
 import isofarm.config.Campaign;
 import isofarm.history.step.Reply;
-import isofarm.target.Feature;
+import isofarm.shim.Feature;
 import isofarm.target.Instance;
 import isofarm.target.RawCommandSupport;
 import isofarm.target.Target;

@@ -7,7 +7,7 @@ import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
-import isofarm.target.Feature;
+import isofarm.shim.Feature;
 import isofarm.target.Instance;
 import java.time.Duration;
 import java.util.List;

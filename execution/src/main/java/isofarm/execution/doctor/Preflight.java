@@ -6,7 +6,7 @@ import isofarm.config.Campaign;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
-import isofarm.target.Feature;
+import isofarm.shim.Feature;
 import isofarm.target.Instance;
 import isofarm.target.InstancePool;
 import isofarm.target.TargetFailureException;

@@ -10,7 +10,7 @@ import isofarm.execution.replay.ReplayObserver;
 import isofarm.execution.replay.ScheduleReplay;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Step;
-import isofarm.target.Feature;
+import isofarm.shim.Feature;
 import isofarm.target.Instance;
 import isofarm.target.Target;
 import isofarm.target.TargetFailureException;

@@ -8,7 +8,7 @@ import isofarm.config.ConsistencyModel;
 import isofarm.config.IsolationLevel;
 import isofarm.config.TargetSpec;
 import isofarm.execution.TestTargets;
-import isofarm.target.Feature;
+import isofarm.shim.Feature;
 import isofarm.target.Target;
 import isofarm.target.Targets;
 import java.nio.file.Path;

@@ -5,7 +5,7 @@ import isofarm.history.step.Action;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import isofarm.search.swarm.SeededRandom;
-import isofarm.target.Feature;
+import isofarm.shim.Feature;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -4,7 +4,7 @@ import isofarm.config.IsolationLevel;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import isofarm.search.swarm.SeededRandom;
-import isofarm.target.Feature;
+import isofarm.shim.Feature;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;

@@ -8,7 +8,7 @@ import isofarm.config.IsolationLevel;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
-import isofarm.target.Feature;
+import isofarm.shim.Feature;
 import isofarm.target.TargetInfo;
 import isofarm.target.resp.RespEncoder;
 import java.net.ProtocolException;

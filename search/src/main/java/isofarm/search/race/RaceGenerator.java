@@ -9,7 +9,7 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.search.swarm.SeededRandom;
-import isofarm.target.Feature;
+import isofarm.shim.Feature;
 import isofarm.target.TargetInfo;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

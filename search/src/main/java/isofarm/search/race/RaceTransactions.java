@@ -4,7 +4,7 @@ import isofarm.config.ConsistencyModel;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import isofarm.search.swarm.SeededRandom;
-import isofarm.target.Feature;
+import isofarm.shim.Feature;
 import isofarm.target.TargetInfo;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,7 +1,7 @@
 package isofarm.search.swarm;
 
 import isofarm.base.EnumNames;
-import isofarm.target.Feature;
+import isofarm.shim.Feature;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

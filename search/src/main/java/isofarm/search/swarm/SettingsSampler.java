@@ -1,7 +1,7 @@
 package isofarm.search.swarm;
 
 import isofarm.base.InvalidInputException;
-import isofarm.target.Feature;
+import isofarm.shim.Feature;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -2,7 +2,7 @@ package isofarm.search.workload;
 
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
-import isofarm.target.Feature;
+import isofarm.shim.Feature;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

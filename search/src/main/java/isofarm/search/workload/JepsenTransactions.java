@@ -3,7 +3,7 @@ package isofarm.search.workload;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import isofarm.search.swarm.SeededRandom;
-import isofarm.target.Feature;
+import isofarm.shim.Feature;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

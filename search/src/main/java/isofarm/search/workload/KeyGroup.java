@@ -3,7 +3,7 @@ package isofarm.search.workload;
 import isofarm.search.swarm.Parameter;
 import isofarm.search.swarm.SeededRandom;
 import isofarm.search.swarm.Settings;
-import isofarm.target.Feature;
+import isofarm.shim.Feature;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

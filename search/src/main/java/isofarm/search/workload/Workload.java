@@ -5,7 +5,7 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import isofarm.search.swarm.SeededRandom;
 import isofarm.search.swarm.Settings;
-import isofarm.target.Feature;
+import isofarm.shim.Feature;
 import isofarm.target.TargetInfo;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,6 +2,7 @@ package isofarm.shrinker.reduction;
 
 import isofarm.config.ConsistencyModel;
 import isofarm.history.run.ReplayMode;
+import isofarm.shim.Feature;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.trial.FailureMatcher;
@@ -9,7 +10,6 @@ import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.shrinker.trial.ReplayCost;
 import isofarm.shrinker.trial.Trial;
 import isofarm.shrinker.trial.TrialRunner;
-import isofarm.target.Feature;
 import isofarm.target.TargetInfo;
 import java.util.Optional;
 

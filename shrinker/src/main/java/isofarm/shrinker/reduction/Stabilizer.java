@@ -1,10 +1,10 @@
 package isofarm.shrinker.reduction;
 
+import isofarm.shim.Feature;
 import isofarm.shrinker.schedule.FaultEdits;
 import isofarm.shrinker.schedule.Insertions;
 import isofarm.shrinker.schedule.Rewrites;
 import isofarm.shrinker.schedule.Schedule;
-import isofarm.target.Feature;
 import isofarm.target.TargetInfo;
 import java.util.ArrayList;
 import java.util.List;

@@ -6,7 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import isofarm.base.EnumNames;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Reply;
-import isofarm.target.Feature;
+import isofarm.shim.Feature;
 import isofarm.target.TargetFailureException;
 import isofarm.target.TargetInfo;
 import isofarm.target.process.TargetProcess;
