@@ -68,15 +68,16 @@ class ClaimsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 20, CONFIRMED", "1, 29, CONFIRMED", "4, 56, CONFIRMED", "6, 20, FLAKY"})
+  @CsvSource({"0, 20, CONFIRMED", "1, 29, CONFIRMED", "4, 56, CONFIRMED", "6, 10, FLAKY"})
   void eachMissLengthensTheSeries(int missCount, int runCount, Label expected) throws Exception {
-    // The first fresh replay is the verification, and the series follows it.
+    // The first fresh replay of the whole case is the verification, and the others are the series.
     Replayer replayer =
         failWhen(
             (schedule, mode) ->
                 mode == ReplayMode.ACCELERATED
+                    || schedule.size() < 8
                     || counter.incrementAndGet() == 1
-                    || (counter.get() > 1 + missCount && schedule.size() <= 8));
+                    || (counter.get() > 1 + missCount && schedule.size() == 8));
 
     Shrunk result = shrinkFinding(finding, replayer);
 

@@ -10,6 +10,7 @@ import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
+import isofarm.history.step.RaceBlock;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
@@ -95,6 +96,28 @@ class StabilizationTest {
       assertThat(result.label()).isEqualTo(Label.CONFIRMED);
       assertThat(result.counterexample().steps()).filteredOn(step -> !step.isRequest()).hasSize(1);
     }
+  }
+
+  @Test
+  void timerInARaceBlockBecomesAMaintenanceStepWithoutAStart() throws Exception {
+    InMemoryBuild build = InMemoryBuild.withBugs(Bug.GC_IGNORES_READERS);
+    List<Step> schedule =
+        Scripts.parseScript(STALE_READER.replace("3 MAINTAIN gc; ", ""), build.getIsolation());
+    Replayer collecting = collectByTimer(build, 1, new SplittableRandom(1));
+    List<Step> history = collecting.replaySchedule(schedule, ReplayMode.FRESH).join().steps();
+    RaceBlock block =
+        new RaceBlock(RaceBlock.markRace(history, 4, 6), new Action.Repeat(1000, 1, 0));
+    Counterexample sighting =
+        new Counterexample(block.toSchedule(), build.findAnomalies(history).get(0));
+    Shrinker shrinker =
+        Shrunk.createShrinker(build.createFinding(sighting), build, ShrinkListener.NONE);
+
+    ReducedFinding reduced = shrinker.reduceFinding(sighting, 0).orElseThrow();
+
+    assertThat(reduced.counterexample().steps())
+        .allMatch(step -> step.isRequest() && !step.raced())
+        .anyMatch(step -> step.hasVerb(Verb.MAINTAIN));
+    assertThat(shrinker.getCost().freshReplayCount()).isZero();
   }
 
   @Test

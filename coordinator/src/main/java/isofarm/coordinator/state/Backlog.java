@@ -104,11 +104,16 @@ final class Backlog {
     /** The publications that gave no case, or one that 1-minimality moved to another cause. */
     int missCount;
 
+    /** Until then, further cases would delay the first, or each cost minutes. */
+    boolean hasShortCase;
+
     void addCase(FindingRecord finding, Cause cause) {
       anomalyNames.add(finding.upload.anomaly());
       labelsByCaseId.put(finding.id, finding.getCase().label());
-      if (finding.getCase().label() == Label.FLAKY
-          && finding.getCase().schedule().size().operationCount() <= MAX_REPEATED_OPERATION_COUNT) {
+      boolean isShort =
+          finding.getCase().schedule().size().operationCount() <= MAX_REPEATED_OPERATION_COUNT;
+      hasShortCase |= isShort;
+      if (finding.getCase().label() == Label.FLAKY && isShort) {
         flakyCaseIds.add(finding.id);
       } else {
         reliableVariants.add(cause.variant());
@@ -276,7 +281,8 @@ final class Backlog {
             missCount > 0 || (group.reliableVariants.isEmpty() && group.missCount > 0);
         // No case with a cycle shows such a symptom, and there are few of them.
         boolean isNewSymptom =
-            !candidate.finding().upload.confirmable()
+            group.hasShortCase
+                && !candidate.finding().upload.confirmable()
                 && group.anomalyNames.add(candidate.finding().upload.anomaly());
         Priority variantPriority = isNewSymptom ? Priority.NEW_FINGERPRINT : Priority.VARIANT;
         entries.add(

@@ -2,9 +2,13 @@ package isofarm.shrinker.publication;
 
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
+import isofarm.shrinker.race.RaceReducer;
+import isofarm.shrinker.race.RepeatCountSearch;
+import isofarm.shrinker.reduction.FaultReducer;
 import isofarm.shrinker.reduction.Reduction;
 import isofarm.shrinker.reduction.SearchContext;
 import isofarm.shrinker.reduction.Simplifier;
+import isofarm.shrinker.reduction.Stabilizer;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Reordering;
 import isofarm.shrinker.schedule.Schedule;
@@ -19,18 +23,64 @@ final class CandidateSearch {
   private static final int CALIBRATION_HIT_COUNT = 3;
   private static final int MAXIMUM_NEIGHBOR_COUNT = 32;
 
+  /** The replays that compare the reliability and the cause of a variant with the start's. */
+  private static final int COMPARISON_REPLAY_COUNT = 60;
+
+  /**
+   * The search cannot tell a higher rate from a reliable one, and would remove what it inserted.
+   */
+  private static final double HIGHEST_STABILIZED_RATE = 0.8;
+
   private final SearchContext context;
   private final CauseCache causes;
-  private final ReplayMode mode;
 
-  CandidateSearch(SearchContext context, CauseCache causes, ReplayMode mode) {
+  /** {@code FRESH} once a reused process has misled the search. */
+  private ReplayMode mode = ReplayMode.ACCELERATED;
+
+  CandidateSearch(SearchContext context, CauseCache causes) {
     this.context = context;
     this.causes = causes;
-    this.mode = mode;
+  }
+
+  /** Returns a fresh recording of the simplest form of {@code start}, if one fails. */
+  Optional<Recording> findCandidate(Recording start) throws InterruptedException {
+    if (start.schedule().hasFault()) {
+      return Optional.of(new FaultReducer(context, start, unused -> {}).simplifyRecording());
+    }
+    if (start.isRepeated()) {
+      Optional<Recording> prepared = RaceReducer.prepareCase(context, start);
+      return prepared.isEmpty() || prepared.get().isRepeated()
+          ? prepared
+          : findCandidate(prepared.get());
+    }
+    if (mode == ReplayMode.ACCELERATED) {
+      Optional<Recording> candidate = simplifyRecording(start);
+      Optional<Recording> verified =
+          candidate.isEmpty() ? candidate : context.verifyRecording(candidate.get());
+      if (verified.isPresent()) {
+        return verified;
+      }
+      mode = ReplayMode.FRESH;
+    }
+    Optional<Recording> verified = context.verifyRecording(start);
+    return verified.isEmpty() ? verified : simplifyRecording(verified.get()).or(() -> verified);
+  }
+
+  /** Returns a variant of {@code recording} that fails above {@code rate}, or else itself. */
+  Recording stabilizeRecording(Recording recording, double rate) throws InterruptedException {
+    if (recording.isRepeated()) {
+      return RepeatCountSearch.extendBlock(recording);
+    }
+    Reduction reduction = new Reduction(context, recording, ReplayMode.FRESH);
+    boolean isStabilized =
+        rate <= HIGHEST_STABILIZED_RATE
+            && Stabilizer.stabilizeReduction(
+                reduction, context.target(), context.countSleepDurations(), List.of());
+    return isStabilized ? reduction.getCurrent() : recording;
   }
 
   /** Returns nothing if {@code start} does not reproduce in this search's mode. */
-  Optional<Recording> findCandidate(Recording start) throws InterruptedException {
+  private Optional<Recording> simplifyRecording(Recording start) throws InterruptedException {
     if (start.isHang()) {
       return Optional.of(start);
     }
@@ -39,9 +89,11 @@ final class CandidateSearch {
       return Optional.empty();
     }
     List<Recording> variants = Simplifier.listSimplifications(reduction);
-    if (!start.schedule().isShort()
-        || (start.schedule().hasLongSleep() && reduction.getRate() == 1)) {
-      // Comparing the variants of a slow schedule would cost several times its label.
+    boolean isComparisonCostly =
+        reduction.getRate() == 1
+            && context.runner().countAffordableReplays(mode) < COMPARISON_REPLAY_COUNT;
+    if (!start.schedule().isShort() || isComparisonCostly) {
+      causes.copyCause(start, variants.get(0));
       // A counter that survives a reset can have been in the right phase by chance.
       return mode == ReplayMode.FRESH || reduction.isRepeatable(1)
           ? Optional.of(variants.get(0))
@@ -55,14 +107,14 @@ final class CandidateSearch {
         if (removal.isEmpty()) {
           return Optional.of(variant);
         } else if (causes.haveSameCause(removal.get(), start)) {
-          return Optional.of(findCandidate(removal.get()).orElse(variant));
+          return Optional.of(simplifyRecording(removal.get()).orElse(variant));
         }
       }
     }
     Optional<Recording> neighbor = findMinimalNeighbor(start, rate);
     return neighbor.isPresent()
         ? neighbor
-        : Optional.of(findCandidate(removal.orElseThrow()).orElse(start));
+        : Optional.of(simplifyRecording(removal.orElseThrow()).orElse(start));
   }
 
   /**

@@ -53,6 +53,14 @@ public final class CauseCache {
     causesByHash.put(recording.schedule().hashActions(), cause);
   }
 
+  /** Gives {@code variant} the cause of {@code original}, if that is known. */
+  void copyCause(Recording original, Recording variant) {
+    Cause cause = causesByHash.get(original.schedule().hashActions());
+    if (cause != null) {
+      causesByHash.putIfAbsent(variant.schedule().hashActions(), cause);
+    }
+  }
+
   /** A difference from a cause of {@link #putCause} is checked by classifying that again. */
   boolean haveSameCause(Recording first, Recording second) throws InterruptedException {
     if (first.equals(second) || findCause(first).key().equals(findCause(second).key())) {

@@ -35,7 +35,6 @@ public final class LabelSeries {
 
   private static final double PROMISED_RATE = 0.9;
   private static final int FINDING_RUN_COUNT = 10;
-  private static final int FAULT_BATCH_SIZE = 10;
 
   private final SequentialTest test;
   private final Trial trial;
@@ -66,14 +65,14 @@ public final class LabelSeries {
       throws InterruptedException {
     LabelSeries series = new LabelSeries(model, recording);
     for (int count = series.countNextRuns(); count > 0; count = series.countNextRuns()) {
-      // Where each replay takes seconds, small batches end the series of a flaky schedule early.
-      int limit =
-          recording.schedule().hasFault()
-              ? Math.max(FAULT_BATCH_SIZE, runner.getParallelism())
-              : count;
-      runner
-          .collectFreshReplays(recording.schedule(), Math.min(count, limit))
-          .forEach(series::addReplay);
+      // A series passes only with a whole batch, so the order of completion cannot earn a label.
+      runner.consumeFreshReplays(
+          recording.schedule(),
+          count,
+          replay -> {
+            series.addReplay(replay);
+            return series.runCount < FINDING_RUN_COUNT || series.countNextRuns() > 0;
+          });
     }
     return series;
   }

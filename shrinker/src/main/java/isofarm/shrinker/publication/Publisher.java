@@ -5,44 +5,35 @@ import isofarm.history.run.ReplayMode;
 import isofarm.shrinker.LabeledSchedule;
 import isofarm.shrinker.MinimalCase;
 import isofarm.shrinker.ShrinkProgress;
-import isofarm.shrinker.race.RaceReducer;
-import isofarm.shrinker.race.RepeatCountSearch;
 import isofarm.shrinker.reduction.DeltaDebugger;
-import isofarm.shrinker.reduction.FaultReducer;
 import isofarm.shrinker.reduction.Reduction;
 import isofarm.shrinker.reduction.SearchContext;
-import isofarm.shrinker.reduction.Stabilizer;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.UnitTree;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.Trial;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
 /** Turns a reduced schedule into a labeled, 1-minimal case. */
 public final class Publisher {
-  /**
-   * The search cannot tell a higher rate from a reliable one, and would remove what it inserted.
-   */
-  private static final double HIGHEST_STABILIZED_RATE = 0.8;
-
   private final SearchContext context;
   private final CauseCache causes;
   private final ProgressTracker progress;
+  private final CandidateSearch candidates;
 
   /** Every series so far, by the hash of its schedule, since no schedule gets a second one. */
   private final Map<Long, LabelSeries> seriesByHash = new LinkedHashMap<>();
 
-  private boolean isReuseTrusted = true;
   private boolean isStabilizationTried;
 
   public Publisher(SearchContext context, CauseCache causes, ProgressTracker progress) {
     this.context = context;
     this.causes = causes;
     this.progress = progress;
+    candidates = new CandidateSearch(context, causes);
   }
 
   /**
@@ -55,43 +46,32 @@ public final class Publisher {
       throws InterruptedException {
     Recording current = candidate;
     double rate = 1;
+    RemovalCheck passedCheck = null;
+    LabelSeries series = null;
     while (true) {
-      // With faults a removal often still fails, which would waste a whole series.
-      RemovalCheck earlyCheck = null;
-      if (current.schedule().hasFault()) {
-        progress.enterStage(ShrinkProgress.Stage.CHECKING_MINIMALITY);
-        RemovalCheck check = new RemovalCheck(context, current, rate);
-        Optional<Trial> unrejected = check.findUnrejectedRemoval();
-        Optional<Recording> smaller = unrejected.flatMap(Trial::findAcceptedHit);
-        if (smaller.isPresent()) {
-          progress.saveCheckpoint(smaller.get());
-          current =
-              smaller.get().schedule().hasFault()
-                  ? new FaultReducer(context, smaller.get(), unused -> {}).replaceSpecialSteps()
-                  : reduceRemoval(smaller.get());
-          continue;
-        }
-        earlyCheck = unrejected.isEmpty() ? check : null;
-      }
-      LabelSeries series = labelAndStabilize(current);
-      if (!series.hasHit()) {
-        return Optional.empty();
-      }
-      progress.enterStage(ShrinkProgress.Stage.CHECKING_MINIMALITY);
-      rate = series.getUndisturbedRate();
-      RemovalCheck check = new RemovalCheck(context, series.getTypicalRecording(), rate);
-      Optional<Trial> unrejected =
-          earlyCheck != null && earlyCheck.implies(check)
-              ? Optional.empty()
-              : check.findUnrejectedRemoval();
-      if (unrejected.isEmpty()) {
+      RemovalCheck check = new RemovalCheck(context, current, rate);
+      if (series != null && passedCheck != null && passedCheck.implies(check)) {
         return Optional.of(createCase(series, check.getMinimality(), own));
       }
-      Optional<Recording> removal = unrejected.get().findAcceptedHit();
-      if (removal.isEmpty()) {
-        return Optional.empty();
+      // The removals come first, because one that fails would waste a whole series.
+      progress.enterStage(ShrinkProgress.Stage.CHECKING_MINIMALITY);
+      Optional<Trial> unrejected = check.findUnrejectedRemoval();
+      if (unrejected.isPresent()) {
+        Optional<Recording> removal = unrejected.get().findAcceptedHit();
+        if (removal.isEmpty()) {
+          return Optional.empty();
+        }
+        series = null;
+        current = reduceRemoval(removal.get());
+      } else {
+        passedCheck = check;
+        series = labelAndStabilize(current);
+        if (!series.hasHit()) {
+          return Optional.empty();
+        }
+        current = series.getTypicalRecording();
+        rate = series.getUndisturbedRate();
       }
-      current = reduceRemoval(removal.get());
     }
   }
 
@@ -99,7 +79,7 @@ public final class Publisher {
   private Recording reduceRemoval(Recording removal) throws InterruptedException {
     progress.saveCheckpoint(removal);
     Reduction reduction = new Reduction(context, removal, ReplayMode.FRESH);
-    if (!removal.schedule().isShort() && !removal.schedule().hasFault()) {
+    if (!removal.schedule().isShort()) {
       progress.enterStage(ShrinkProgress.Stage.REDUCING);
       reduction.setGainListener(progress::saveCheckpoint);
       DeltaDebugger.removeUncitedUnits(reduction);
@@ -107,63 +87,27 @@ public final class Publisher {
     return findCandidate(reduction.getCurrent()).orElse(reduction.getCurrent());
   }
 
-  /**
-   * Returns a fresh recording of the simplest form of {@code start}, or nothing if that fails on no
-   * fresh instance. Once a reused process has misled the search, only fresh instances are used.
-   */
+  /** Returns a fresh recording of the simplest form of {@code start}, if one fails. */
   public Optional<Recording> findCandidate(Recording start) throws InterruptedException {
     progress.enterStage(ShrinkProgress.Stage.SIMPLIFYING);
-    if (start.schedule().hasFault()) {
-      // Only a fresh instance can have recorded a fault.
-      return Optional.of(new FaultReducer(context, start, unused -> {}).simplifyRecording());
-    }
-    if (start.isRepeated()) {
-      Optional<Recording> prepared = RaceReducer.prepareCase(context, start);
-      return prepared.isEmpty() || prepared.get().isRepeated()
-          ? prepared
-          : findCandidate(prepared.get());
-    }
-    if (isReuseTrusted) {
-      Optional<Recording> candidate =
-          new CandidateSearch(context, causes, ReplayMode.ACCELERATED).findCandidate(start);
-      Optional<Recording> verified =
-          candidate.isEmpty() ? candidate : context.verifyRecording(candidate.get());
-      if (verified.isPresent()) {
-        return verified;
-      }
-      isReuseTrusted = false;
-    }
-    Optional<Recording> verified = context.verifyRecording(start);
-    return verified.isEmpty()
-        ? verified
-        : new CandidateSearch(context, causes, ReplayMode.FRESH)
-            .findCandidate(verified.get())
-            .or(() -> verified);
+    Optional<Recording> candidate = candidates.findCandidate(start);
+    candidate.ifPresent(progress::saveCheckpoint);
+    return candidate;
   }
 
   private LabelSeries labelAndStabilize(Recording recording) throws InterruptedException {
-    progress.saveCheckpoint(recording);
     LabelSeries series = labelRecording(recording);
-    if (recording.isRepeated()) {
-      return series.isPassed() ? series : labelRecording(RepeatCountSearch.extendBlock(recording));
-    }
-    if (series.isPassed()
-        || series.getUndisturbedRate() > HIGHEST_STABILIZED_RATE
-        || isStabilizationTried) {
+    if (series.isPassed() || isStabilizationTried) {
       return series;
     }
     isStabilizationTried = true;
     progress.enterStage(ShrinkProgress.Stage.STABILIZING);
-    Reduction reduction = new Reduction(context, recording, ReplayMode.FRESH);
-    if (!Stabilizer.stabilizeReduction(
-        reduction, context.target(), context.countSleepDurations(), List.of())) {
-      return series;
-    }
-    LabelSeries stabilized = labelRecording(reduction.getCurrent());
+    Recording variant = candidates.stabilizeRecording(recording, series.getUndisturbedRate());
+    LabelSeries stabilized = labelRecording(variant);
     // A step is added only to earn a label, since chance alone can make one rate exceed another.
     boolean isBetterAndNoLonger =
         stabilized.getUndisturbedRate() > series.getUndisturbedRate()
-            && reduction.getCurrent().schedule().countSteps() <= recording.schedule().countSteps();
+            && variant.schedule().countSteps() <= recording.schedule().countSteps();
     return stabilized.isPassed() || isBetterAndNoLonger ? stabilized : series;
   }
 
@@ -192,9 +136,8 @@ public final class Publisher {
     progress.enterStage(ShrinkProgress.Stage.GROUPING);
     context.runner().clearBudget();
     Recording minimal = series.getTypicalRecording();
-    boolean isSmaller = UnitTree.listUnits(minimal).size() < UnitTree.listUnits(own).size();
-    boolean hasSlipped =
-        isSmaller && !causes.haveSameCause(minimal, own) && !differInFaultsOnly(minimal, own);
+    boolean isSmaller = countRequestUnits(minimal) < countRequestUnits(own);
+    boolean hasSlipped = isSmaller && !causes.haveSameCause(minimal, own);
     boolean needsOwnLabel = hasSlipped || (isSmaller && findSmallestPassed().isEmpty());
     LabelSeries ownSeries =
         needsOwnLabel && context.verifyRecording(own).isPresent() ? labelRecording(own) : null;
@@ -208,10 +151,11 @@ public final class Publisher {
             : null);
   }
 
-  /** The removal of a fault changes the cause, but seldom the bug. */
-  private static boolean differInFaultsOnly(Recording minimal, Recording own) {
-    return minimal.schedule().hasFault()
-        && minimal.toCounterexample().countOperations() == own.toCounterexample().countOperations();
+  /** The removal of a fault or a sleep changes the cause, but seldom the bug. */
+  private static long countRequestUnits(Recording recording) {
+    return UnitTree.listUnits(recording).stream()
+        .filter(unit -> recording.schedule().getStep(unit.getFirstIndex()).isRequest())
+        .count();
   }
 
   private Optional<LabeledSchedule> findSmallestPassed() {

@@ -38,13 +38,16 @@ final class RemovalCheck {
   /** The floor of an intermittent schedule follows its rate down to this one: 25 replays. */
   private static final double LOWEST_FLOOR = 0.25;
 
-  /** With faults, three hits in a row remove a background step, where the label's rate takes 18. */
-  private static final double FAULT_UNSTABLE_RATE = 0.3;
+  /** The hits in a row that show the label's rate for a schedule without a background step. */
+  private static final int STABILITY_RUN_COUNT = 18;
 
   /** The rate of a removal that exposes a race. Screening looks for it in every removal. */
   private static final double RACE_RATE = 0.5;
 
   private static final double SCREENING_ERROR_PROBABILITY = 0.01;
+
+  /** The replays of one removal in the screening of three variants. */
+  private static final long SCREENING_RUN_COUNT = 21;
 
   /**
    * The removals that leave the proof's operations intact are those that an intermittent bug can
@@ -93,7 +96,7 @@ final class RemovalCheck {
   Optional<Recording> screenRemovals() throws InterruptedException {
     SequentialTest test =
         SequentialTest.forAbsence(
-            Math.min(context.areReplaysSlow() ? LONG_FLOOR : RACE_RATE, rate),
+            Math.min(isScreeningAffordable() ? RACE_RATE : LONG_FLOOR, rate),
             SCREENING_ERROR_PROBABILITY);
     return context
         .runner()
@@ -105,7 +108,7 @@ final class RemovalCheck {
   Optional<Trial> findUnrejectedRemoval() throws InterruptedException {
     double floor = getMinimality().reproductionFloor();
     double sharedRunCount =
-        context.target().features().contains(Feature.RESET) && !context.areReplaysSlow()
+        context.target().features().contains(Feature.RESET) && isScreeningAffordable()
             ? UNCITED_RUN_COUNT / 2
             : UNCITED_RUN_COUNT;
     double sharedFloor = 1 - Math.pow(ERROR_PROBABILITY, uncitedCount / sharedRunCount);
@@ -116,8 +119,12 @@ final class RemovalCheck {
             createTrials(
                 unit ->
                     SequentialTest.forAbsence(
-                        unit.isCited() || recording.schedule().hasFault() ? floor : uncitedFloor,
-                        ERROR_PROBABILITY)));
+                        unit.isCited() ? floor : uncitedFloor, ERROR_PROBABILITY)));
+  }
+
+  private boolean isScreeningAffordable() {
+    return context.runner().countAffordableReplays(ReplayMode.ACCELERATED)
+        >= SCREENING_RUN_COUNT * units.size();
   }
 
   private Iterator<Trial> createTrials(Function<Unit, SequentialTest> chooseTest) {
@@ -136,12 +143,9 @@ final class RemovalCheck {
         .iterator();
   }
 
-  /**
-   * Every anomaly cites a read. Where a replay takes seconds, a removal without one is not
-   * replayed.
-   */
+  /** Every anomaly cites a read. */
   private boolean mayFail(Schedule removal) {
-    boolean needsRead = recording.failure() instanceof Anomaly && recording.schedule().hasFault();
+    boolean needsRead = recording.failure() instanceof Anomaly;
     return removal.getSteps().stream()
         .anyMatch(step -> !needsRead || (step.isOperation() && step.request().verb().isRead()));
   }
@@ -154,9 +158,12 @@ final class RemovalCheck {
     return unit.kind() == Unit.Kind.BACKGROUND && rate == 1 && !recording.isHang();
   }
 
+  /** With costly replays, six hits in a row remove the step. */
   private SequentialTest createStabilityTest() {
+    boolean isAffordable =
+        context.runner().countAffordableReplays(ReplayMode.FRESH) >= STABILITY_RUN_COUNT;
     return new SequentialTest(
-        recording.schedule().hasFault() ? FAULT_UNSTABLE_RATE : LabelSeries.LABEL_TEST.lowRate(),
+        isAffordable ? LabelSeries.LABEL_TEST.lowRate() : RACE_RATE,
         SHORT_FLOOR,
         LabelSeries.LABEL_TEST.falseHighProbability(),
         ERROR_PROBABILITY);

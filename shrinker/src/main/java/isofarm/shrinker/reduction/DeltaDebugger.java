@@ -16,8 +16,11 @@ import java.util.stream.Stream;
  * whole periods of that counter. On a block of identical transactions this bisects their count.
  */
 public final class DeltaDebugger {
-  /** Of more than four times this many chunks, only an evenly spaced sample is tried. */
-  private static final int SAMPLE_SIZE = 6;
+  /** Of many chunks, only an evenly spaced sample of this size is tried. */
+  private static final int SAMPLE_SIZE = 4;
+
+  /** A long schedule that needs each of this many chunks is taken to need a count of units. */
+  private static final int COUNTED_CHUNK_COUNT = 8;
 
   /**
    * The proof's transactions lose up to this many operations one at a time. A larger step can jump
@@ -82,52 +85,63 @@ public final class DeltaDebugger {
     }
   }
 
-  /**
-   * Once a long schedule can lose neither a chunk nor a single unit, it has the count that the bug
-   * needs, and the sizes in between are skipped.
-   */
   private void removeInChunks(Selector selector) throws InterruptedException {
     int unitCount = listUnits(selector).size();
-    boolean hasSurplus = false;
     for (int size = Integer.highestOneBit(Math.max(0, 2 * unitCount - 1)); size >= 1; size /= 2) {
-      boolean isStuck = !removeChunks(selector, size) && 2 * size <= listUnits(selector).size() + 1;
-      if (isStuck && !hasSurplus && !reduction.getSchedule().isShort()) {
-        hasSurplus = removeChunk(selector, 1, 0).isPresent();
-        if (!hasSurplus) {
-          return;
-        }
+      boolean isStuck =
+          !removeChunks(selector, size) && COUNTED_CHUNK_COUNT * size <= listUnits(selector).size();
+      if (isStuck && !reduction.getSchedule().isShort()) {
+        bisectCount(selector, size);
+        return;
       }
     }
   }
 
-  /** Tries each chunk of {@code size} units, and returns whether one was removed. */
-  private boolean removeChunks(Selector selector, int size) throws InterruptedException {
-    Optional<Integer> nextStart = removeChunk(selector, size, 0);
-    boolean isReduced = nextStart.isPresent();
-    while (nextStart.isPresent()) {
-      nextStart = removeChunk(selector, size, nextStart.get());
+  /**
+   * A long schedule that can lose no chunk of {@code failedSize} usually needs a number of units,
+   * whichever they are. The surplus is then removed at one index.
+   */
+  private void bisectCount(Selector selector, int failedSize) throws InterruptedException {
+    Optional<Integer> index = removeChunk(selector, 1, listChunkStarts(selector, 0, 1));
+    for (int size = failedSize / 2; index.isPresent() && size >= 1; size /= 2) {
+      int start = Math.max(0, Math.min(index.get(), listUnits(selector).size() - size));
+      var unused = removeChunk(selector, size, List.of(start));
     }
-    return isReduced;
   }
 
-  /** Removes one chunk from unit {@code firstStart} on, and returns the first untried unit. */
-  private Optional<Integer> removeChunk(Selector selector, int size, int firstStart)
+  /** Tries the chunks of {@code size} units, and returns whether one was removed. */
+  private boolean removeChunks(Selector selector, int size) throws InterruptedException {
+    int unitCount = listUnits(selector).size();
+    Optional<Integer> next = Optional.of(0);
+    while (next.isPresent()) {
+      int firstStart = next.get();
+      List<Integer> starts = listChunkStarts(selector, firstStart, size);
+      boolean isSampled = isSampled(starts);
+      next = removeChunk(selector, size, starts).map(start -> isSampled ? firstStart : start);
+    }
+    return listUnits(selector).size() < unitCount;
+  }
+
+  /** Removes the chunk at one of {@code starts}, and returns its start. */
+  private Optional<Integer> removeChunk(Selector selector, int size, List<Integer> starts)
       throws InterruptedException {
     List<Unit> units = listUnits(selector);
     Schedule schedule = reduction.getSchedule();
-    List<Integer> starts = listChunkStarts(units, firstStart, size);
-    boolean isSampled = starts.size() > 4 * SAMPLE_SIZE;
     return reduction
         .adoptFirstCandidate(
-            isSampled ? sampleEvenly(starts) : starts,
+            isSampled(starts) ? sampleEvenly(starts) : starts,
             start ->
                 schedule.removeUnits(units.subList(start, Math.min(units.size(), start + size))))
-        .filter(start -> listUnits(selector).size() < units.size())
-        .map(start -> isSampled ? firstStart : start);
+        .filter(start -> listUnits(selector).size() < units.size());
+  }
+
+  private boolean isSampled(List<Integer> starts) {
+    return starts.size() > (reduction.getSchedule().isShort() ? 6 : 1) * SAMPLE_SIZE;
   }
 
   /** Omits a chunk that lies in the same block of identical transactions as its predecessor. */
-  private static List<Integer> listChunkStarts(List<Unit> units, int firstStart, int size) {
+  private List<Integer> listChunkStarts(Selector selector, int firstStart, int size) {
+    List<Unit> units = listUnits(selector);
     return IntStream.iterate(firstStart, start -> start < units.size(), start -> start + size)
         .filter(
             start ->

@@ -30,6 +30,9 @@ public final class Reducer {
   /** At effort 0, a cut has at most this many steps. */
   private static final long FIRST_CUT_STEP_LIMIT = 5000;
 
+  /** At effort 0, a shortened block of filler has this many transactions. */
+  private static final int FIRST_FILLER_LIMIT = 600;
+
   /** The statements for the cheap cuts at effort 0: enough to bisect 300 commits. */
   private static final long FIRST_CHEAP_BUDGET = 150_000;
 
@@ -115,16 +118,17 @@ public final class Reducer {
   /** Inserted background steps can trigger another bug, so they follow the cuts of similar cost. */
   private List<Supplier<Schedule>> listCheapCuts() {
     Supplier<VolumeCuts> volume = cuts::createVolumeCuts;
+    int fillerLimit = (int) scaleByEffort(FIRST_FILLER_LIMIT);
     return Stream.of(
             cuts.listSparseCuts(),
-            cuts.listFillerCuts(),
+            cuts.listFillerCuts(fillerLimit),
             editShortCut(Stabilizer.listMaintenanceEdits(context.target())),
             List.<Supplier<Schedule>>of(
                 cuts::cutWithAllVersions,
                 () -> volume.get().cutWithOpenTransactions(),
                 () -> volume.get().cutWithSleep(SHORT_SLEEP_MILLIS),
                 () -> volume.get().cutWithWindowRows(),
-                cuts::cutWithDistinctFiller,
+                () -> cuts.cutWithDistinctFiller(fillerLimit),
                 () -> volume.get().cutWithAllRows(),
                 () -> volume.get().cutWithSleep(LONG_SLEEP_MILLIS)))
         .flatMap(List::stream)

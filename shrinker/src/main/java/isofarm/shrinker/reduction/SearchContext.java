@@ -7,7 +7,6 @@ import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
-import isofarm.shrinker.trial.ReplayCost;
 import isofarm.shrinker.trial.Trial;
 import isofarm.shrinker.trial.TrialRunner;
 import isofarm.target.TargetInfo;
@@ -37,13 +36,6 @@ public record SearchContext(
   public void startBudget(long statementCount) {
     runner.setBudget(
         statementCount, target.features().contains(Feature.WAITS) ? 0 : STATEMENTS_PER_TIMEOUT);
-  }
-
-  /** Returns whether most replays so far have waited for the timeout that detects a lock wait. */
-  public boolean areReplaysSlow() {
-    ReplayCost cost = runner.getCost();
-    return !target.features().contains(Feature.WAITS)
-        && 2 * cost.lockWaitCount() > cost.replayCount();
   }
 
   /** Returns the factor by which attempts and budgets exceed those of effort 0. */

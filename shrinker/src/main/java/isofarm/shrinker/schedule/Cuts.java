@@ -125,10 +125,15 @@ public final class Cuts {
     return isAnyOf(recent).or(isNeighbor(recent));
   }
 
-  /** Returns sparse cuts that keep the number of commits: in the window, and since the start. */
-  public List<Supplier<Schedule>> listFillerCuts() {
+  /**
+   * Returns sparse cuts that keep the number of commits: in the window, and since the start. A bug
+   * is often sighted long after its threshold, so at most {@code limit} in a row are tried first.
+   */
+  public List<Supplier<Schedule>> listFillerCuts(int limit) {
     return List.of(
-        () -> cutWithFiller(windowStart, number -> ""), () -> cutWithFiller(0, number -> ""));
+        () -> cutWithFiller(windowStart, Integer.MAX_VALUE, number -> ""),
+        () -> cutWithFiller(0, limit, number -> ""),
+        () -> cutWithFiller(0, Integer.MAX_VALUE, number -> ""));
   }
 
   /** Returns a cut with every version of the cited keys, however old. */
@@ -137,8 +142,8 @@ public final class Cuts {
   }
 
   /** Returns a cut whose filler fills tables and caches, by writing a new key in each commit. */
-  public Schedule cutWithDistinctFiller() {
-    return cutWithFiller(0, Integer::toString);
+  public Schedule cutWithDistinctFiller(int limit) {
+    return cutWithFiller(0, limit, Integer::toString);
   }
 
   /** Returns ever longer windows with all their traffic. The last is the whole history. */
@@ -298,9 +303,9 @@ public final class Cuts {
 
   /**
    * Returns a sparse cut in which each other commit from {@code startIndex} on is replaced by a
-   * filler transaction. The target's commit count is as in the history at each kept step.
+   * filler transaction, up to {@code limit} between two kept steps.
    */
-  private Schedule cutWithFiller(int startIndex, IntFunction<String> formatKeySuffix) {
+  private Schedule cutWithFiller(int startIndex, int limit, IntFunction<String> formatKeySuffix) {
     BitSet indexes = collectSparseSteps(writesInWindow());
     int[] keptIndexes = history.addSetUpIndexes(indexes);
     int[] fillerCounts = new int[keptIndexes.length + 1];
@@ -313,6 +318,8 @@ public final class Cuts {
       }
     }
     return Insertions.insertFiller(
-        history.selectSteps(keptIndexes), index -> fillerCounts[index], formatKeySuffix);
+        history.selectSteps(keptIndexes),
+        index -> Math.min(limit, fillerCounts[index]),
+        formatKeySuffix);
   }
 }

@@ -8,11 +8,16 @@ import isofarm.history.run.ReplayMode;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.statistics.SequentialTest.Decision;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.EnumMap;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
@@ -30,6 +35,14 @@ import org.jspecify.annotations.Nullable;
 public final class TrialRunner {
   /** A batch is queued at once even on one core, so that its instances can start together. */
   private static final int MINIMUM_BATCH_WIDTH = 32;
+
+  /** The time for each set of replays that refines a case, but supports no claim. */
+  private static final Duration OPTIONAL_REPLAY_TIME = Duration.ofSeconds(8);
+
+  private static final int WAIT_SAMPLE_SIZE = 16;
+
+  /** By mode, how long the caller waited for each of the latest replays. */
+  private final Map<ReplayMode, Deque<Long>> waitNanos = new EnumMap<>(ReplayMode.class);
 
   private final Replayer replayer;
   private final Consumer<ReplayCost> costListener;
@@ -53,6 +66,22 @@ public final class TrialRunner {
 
   public int getParallelism() {
     return Math.max(1, replayer.getParallelism());
+  }
+
+  /**
+   * Returns how many replays like the latest ones fit into the time for optional work. The longest
+   * wait is ignored, since it may include the start of a reused process.
+   */
+  public long countAffordableReplays(ReplayMode mode) {
+    LongSummaryStatistics waits =
+        getWaitNanos(mode).stream().mapToLong(nanos -> nanos).summaryStatistics();
+    long meanNanos =
+        waits.getCount() < 2 ? 0 : (waits.getSum() - waits.getMax()) / (waits.getCount() - 1);
+    return OPTIONAL_REPLAY_TIME.toNanos() / Math.max(1, meanNanos);
+  }
+
+  private Deque<Long> getWaitNanos(ReplayMode mode) {
+    return waitNanos.computeIfAbsent(mode, unused -> new ArrayDeque<>());
   }
 
   /**
@@ -106,15 +135,22 @@ public final class TrialRunner {
   /** Returns {@code count} replays of {@code schedule} on fresh instances, queued together. */
   public List<Replay> collectFreshReplays(Schedule schedule, int count)
       throws InterruptedException {
+    List<Replay> replays = new ArrayList<>();
+    consumeFreshReplays(schedule, count, replays::add);
+    return replays;
+  }
+
+  /** Queues {@code count} replays, and cancels the rest once {@code consumer} returns false. */
+  public void consumeFreshReplays(Schedule schedule, int count, Predicate<Replay> consumer)
+      throws InterruptedException {
     try (ReplayQueue<Schedule> queue = new ReplayQueue<>(ReplayMode.FRESH)) {
       for (int index = 0; index < count; index++) {
         queue.submitReplay(schedule, schedule);
       }
-      List<Replay> replays = new ArrayList<>();
-      while (replays.size() < count) {
-        replays.add(queue.awaitReplay().getValue());
+      boolean needsReplay = true;
+      while (needsReplay && !queue.owners.isEmpty()) {
+        needsReplay = consumer.test(queue.awaitReplay().getValue());
       }
-      return replays;
     }
   }
 
@@ -184,7 +220,12 @@ public final class TrialRunner {
     }
 
     Map.Entry<T, Replay> awaitReplay() throws InterruptedException {
+      long startNanos = System.nanoTime();
       CompletableFuture<Replay> future = completed.take();
+      getWaitNanos(mode).add(System.nanoTime() - startNanos);
+      if (getWaitNanos(mode).size() > WAIT_SAMPLE_SIZE) {
+        getWaitNanos(mode).remove();
+      }
       Replay replay;
       try {
         replay = future.join();
