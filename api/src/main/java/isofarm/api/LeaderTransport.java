@@ -1,5 +1,7 @@
 package isofarm.api;
 
+import java.security.NoSuchAlgorithmException;
+import javax.net.ssl.SSLParameters;
 import static java.util.Objects.requireNonNull;
 
 import isofarm.api.status.ReplicaSummary;
@@ -54,12 +56,14 @@ final class LeaderTransport {
   LeaderTransport(List<URI> endpoints, String token, @Nullable SSLContext tls) {
     this.querySuffix = "";
     this.authorization = "Bearer " + token;
-    HttpClient.Builder builder =
+    this.http =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .executor(IO_THREADS)
-            .connectTimeout(CONNECT_TIMEOUT);
-    this.http = (tls == null ? builder : builder.sslContext(tls)).build();
+            .connectTimeout(CONNECT_TIMEOUT)
+            .sslContext(tls != null ? tls : createUnusedContext())
+            .sslParameters(tls != null ? tls.getDefaultSSLParameters() : new SSLParameters())
+            .build();
     this.locator = new LeaderLocator(endpoints, this::probeReplica, System::nanoTime);
   }
 
@@ -69,6 +73,15 @@ final class LeaderTransport {
     this.authorization = parent.authorization;
     this.http = parent.http;
     this.locator = new LeaderLocator(List.of(staleEndpoint), this::probeReplica, System::nanoTime);
+  }
+
+  /** The default context would load the JDK's trust store, which plain HTTP does not need. */
+  private static SSLContext createUnusedContext() {
+    try {
+      return SSLContext.getInstance("TLS");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   List<URI> listEndpoints() {

@@ -1,5 +1,9 @@
 package isofarm.cli;
 
+import java.nio.channels.Channels;
+import java.nio.channels.ClosedByInterruptException;
+import java.io.FileInputStream;
+import java.io.FileDescriptor;
 import isofarm.cli.command.AdminCommand;
 import isofarm.cli.command.BisectCommand;
 import isofarm.cli.command.CancelCommand;
@@ -106,13 +110,15 @@ public final class Main {
         new Thread(
             () -> {
               try {
-                System.in.transferTo(OutputStream.nullOutputStream());
+                Channels.newInputStream(new FileInputStream(FileDescriptor.in).getChannel()).transferTo(OutputStream.nullOutputStream());
+              } catch (ClosedByInterruptException e) {
+                return;
               } catch (IOException e) {
                 System.err.println("isofarm: standard input failed: " + e.getMessage());
               }
               System.exit(ExitCodes.INCONCLUSIVE);
             },
-            "stdin-watcher");
+            ShutdownHooks.INPUT_THREAD_NAME);
     watcher.setDaemon(true);
     watcher.start();
   }

@@ -1,5 +1,6 @@
 package isofarm.coordinator;
 
+import java.util.concurrent.CompletableFuture;
 import isofarm.api.status.Member;
 import isofarm.base.InvalidInputException;
 import isofarm.base.TimeSource;
@@ -101,6 +102,20 @@ public final class Coordinator implements AutoCloseable {
 
   public Replica getReplica() {
     return replica;
+  }
+
+  /**
+   * Closes the coordinator, but returns once the snapshot is written. Ratis then takes up to a
+   * second to stop its idle log thread, which a process that exits need not await.
+   */
+  public void prepareExit() {
+    leaderLoop.shutdownNow();
+    server.close();
+    boolean isSaved = replica.saveSnapshot().handle((reply, failure) -> failure == null).join();
+    CompletableFuture<Void> closing = CompletableFuture.runAsync(replica::close);
+    if (!isSaved) {
+      closing.join();
+    }
   }
 
   @Override

@@ -85,5 +85,10 @@ final class InMemoryReplica implements Replica {
   public void forceColdStart() {}
 
   @Override
+  public CompletableFuture<?> saveSnapshot() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
   public void close() {}
 }

@@ -67,6 +67,9 @@ public interface Replica extends AutoCloseable {
    */
   void forceColdStart();
 
+  /** Writes a snapshot of the applied commands, as {@link #close} does. */
+  CompletableFuture<?> saveSnapshot();
+
   @Override
   void close();
 }

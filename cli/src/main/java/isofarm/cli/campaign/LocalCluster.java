@@ -1,5 +1,6 @@
 package isofarm.cli.campaign;
 
+import isofarm.cli.ShutdownHooks;
 import isofarm.api.CoordinatorClient;
 import isofarm.api.campaign.Submission;
 import isofarm.api.status.Member;
@@ -52,7 +53,7 @@ public final class LocalCluster implements AutoCloseable {
         DirectoryLocks.lockDirectory(
             directory, "another run uses " + directory + "; choose another --out");
     configDirectory = new TemporaryDirectory("isofarm-config");
-    Runtime.getRuntime().addShutdownHook(new Thread(this::close, "cluster-shutdown"));
+    ShutdownHooks.addHook(this::close);
   }
 
   /** Returns whether {@code path} holds the state of this or of an earlier cluster. */

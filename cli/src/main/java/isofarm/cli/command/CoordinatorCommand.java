@@ -1,5 +1,6 @@
 package isofarm.cli.command;
 
+import isofarm.cli.ShutdownHooks;
 import isofarm.api.status.Member;
 import isofarm.base.InvalidInputException;
 import isofarm.cli.ExitCodes;
@@ -108,7 +109,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
       throw new InvalidInputException("--progress-timeout must be above 0");
     }
     Coordinator coordinator = Coordinator.startCoordinator(createSettings(openDirectory()));
-    Runtime.getRuntime().addShutdownHook(new Thread(coordinator::close, "shutdown"));
+    ShutdownHooks.addHook(coordinator::prepareExit);
     new CountDownLatch(1).await();
     return ExitCodes.NO_ANOMALY;
   }

@@ -1,5 +1,6 @@
 package isofarm.cli.command;
 
+import isofarm.cli.ShutdownHooks;
 import static java.util.Objects.requireNonNullElse;
 
 import isofarm.api.TrafficLog;
@@ -97,7 +98,7 @@ public final class WorkerCommand implements Callable<Integer> {
                 buildConfig(),
                 WorkerEnvironment.forClient(
                     clusterOptions.openClient(Role.WORKER).withTrafficLog(trafficLog)))) {
-      Runtime.getRuntime().addShutdownHook(new Thread(worker::close, "worker-shutdown"));
+      ShutdownHooks.addHook(worker::close);
       worker.awaitTermination();
     }
     return ExitCodes.NO_ANOMALY;

@@ -195,6 +195,14 @@ public final class RaftReplica implements Replica {
     supervisor.forceColdStart();
   }
 
+  @Override
+  public CompletableFuture<?> saveSnapshot() {
+    Optional<Incarnation> incarnation = supervisor.getIncarnation();
+    return incarnation.isPresent()
+        ? incarnation.get().getNode().getRequests().compactLog()
+        : CompletableFuture.completedFuture(null);
+  }
+
   private <T> CompletableFuture<T> runOnLeader(
       Function<Incarnation, CompletableFuture<T>> operation) {
     try {
