@@ -61,7 +61,8 @@ final class ProbingDetector implements QuiescenceDetector {
   /** Returns true if the target is quiescent with {@code released} blocked; false at its reply. */
   private boolean awaitReplyOrBlocking(Session released) throws InterruptedException {
     Verb verb = released.request.verb();
-    long delayNanos = probeDelay.getDelayNanos(verb);
+    // The target has already waited for a step that its batch left pending.
+    long delayNanos = sessions.isLatestReleaseBatched() ? 0 : probeDelay.getDelayNanos(verb);
     if (delayNanos > 0) {
       sessions.pollReplies(delayNanos);
     }

@@ -21,6 +21,8 @@ final class Sessions implements ReplyConsumer {
   /** The sessions with an unrecorded reply, in session order. */
   private final List<Session> answered = new ArrayList<>();
 
+  private boolean isLatestReleaseBatched;
+
   Sessions(Driver driver) {
     this.driver = driver;
     validator = new StatementValidator(driver.getInfo());
@@ -74,12 +76,17 @@ final class Sessions implements ReplyConsumer {
     }
     session.isRaced = release.raced();
     session.releaseNanos = System.nanoTime();
+    isLatestReleaseBatched = isSent;
     if (!isSent) {
       driver.sendRequest(session.number, release.request());
     }
     session.isOutstanding = true;
     session.state.acceptRequest(release.request());
     outstanding.add(session);
+  }
+
+  boolean isLatestReleaseBatched() {
+    return isLatestReleaseBatched;
   }
 
   /** Collects replies, waiting up to {@code timeoutNanos}, and returns whether there was one. */

@@ -22,6 +22,11 @@ final class RunLengthPolicy {
   /** A fresh instance also costs its warm-up, which its start time does not show. */
   private static final double MINIMUM_RUN_SECONDS = 10;
 
+  /** A slower target needs more time to amortize its connections and its JIT compiler. */
+  private static final int AMORTIZING_OPERATION_COUNT = 100_000;
+
+  private static final double MAXIMUM_AMORTIZING_SECONDS = 30;
+
   private static final int RUN_TO_START_RATIO = 12;
   private static final int GROWTH_FACTOR = 2;
   private static final int LONG_RUN_PERCENT = 2;
@@ -82,6 +87,8 @@ final class RunLengthPolicy {
       return new RunLength(FIRST_OPERATION_COUNT, FIRST_TIME_LIMIT);
     }
     double seconds = Math.max(MINIMUM_RUN_SECONDS, RUN_TO_START_RATIO * startSeconds / runWeight);
+    double amortizingSeconds = AMORTIZING_OPERATION_COUNT * runSeconds / operationCount;
+    seconds = Math.max(seconds, Math.min(amortizingSeconds, MAXIMUM_AMORTIZING_SECONDS));
     double limit = (double) GROWTH_FACTOR * longestOperationCount;
     if (runCount >= RUNS_BEFORE_LONG_RUNS && random.drawChance(LONG_RUN_PERCENT)) {
       seconds =

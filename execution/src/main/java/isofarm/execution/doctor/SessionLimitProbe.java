@@ -1,5 +1,6 @@
 package isofarm.execution.doctor;
 
+import isofarm.config.TargetSpec;
 import isofarm.config.Campaign;
 import isofarm.config.ExtraSessions;
 import isofarm.history.step.Reply;
@@ -34,7 +35,9 @@ final class SessionLimitProbe {
   static Campaign restrictCampaign(ScriptClient client, Campaign campaign)
       throws InterruptedException {
     int extraCount = ExtraSessions.countSessions(campaign);
-    if (extraCount == 0) {
+    TargetSpec target = campaign.target();
+    boolean hasKnownLimit = target.protocol().isSql() && target.command().isEmpty() && target.settings().isEmpty();
+    if (extraCount == 0 || hasKnownLimit) {
       return campaign;
     }
     int requiredCount = campaign.search().sessions().maximum() + extraCount + SPARE_SESSION_COUNT;
