@@ -1,7 +1,5 @@
 package isofarm.api;
 
-import java.security.NoSuchAlgorithmException;
-import javax.net.ssl.SSLParameters;
 import static java.util.Objects.requireNonNull;
 
 import isofarm.api.status.ReplicaSummary;
@@ -12,6 +10,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +24,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
 /** Sends calls to the leader: follows hints, retries with jitter and abandons a silent replica. */

@@ -25,7 +25,9 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
     Logger root = loggers.getLogger(Logger.ROOT_LOGGER_NAME);
     root.setLevel(Level.WARN);
     root.addAppender(appender);
-    loggers.getLogger("isofarm").setLevel(Level.toLevel(System.getenv("ISOFARM_LOG_LEVEL"), Level.INFO));
+    loggers
+        .getLogger("isofarm")
+        .setLevel(Level.toLevel(System.getenv("ISOFARM_LOG_LEVEL"), Level.INFO));
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 }

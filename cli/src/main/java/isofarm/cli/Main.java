@@ -1,9 +1,5 @@
 package isofarm.cli;
 
-import java.nio.channels.Channels;
-import java.nio.channels.ClosedByInterruptException;
-import java.io.FileInputStream;
-import java.io.FileDescriptor;
 import isofarm.cli.command.AdminCommand;
 import isofarm.cli.command.BisectCommand;
 import isofarm.cli.command.CancelCommand;
@@ -23,8 +19,12 @@ import isofarm.cli.command.ShrinkCommand;
 import isofarm.cli.command.StatusCommand;
 import isofarm.cli.command.SubmitCommand;
 import isofarm.cli.command.WorkerCommand;
+import java.io.FileDescriptor;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.ClosedByInterruptException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -110,7 +110,8 @@ public final class Main {
         new Thread(
             () -> {
               try {
-                Channels.newInputStream(new FileInputStream(FileDescriptor.in).getChannel()).transferTo(OutputStream.nullOutputStream());
+                Channels.newInputStream(new FileInputStream(FileDescriptor.in).getChannel())
+                    .transferTo(OutputStream.nullOutputStream());
               } catch (ClosedByInterruptException e) {
                 return;
               } catch (IOException e) {

@@ -15,7 +15,8 @@ public final class ShutdownHooks {
         () -> {
           action.run();
           for (Thread thread : Thread.getAllStackTraces().keySet()) {
-            if (thread.getName().startsWith("HttpClient-") || thread.getName().equals(INPUT_THREAD_NAME)) {
+            if (thread.getName().startsWith("HttpClient-")
+                || thread.getName().equals(INPUT_THREAD_NAME)) {
               thread.interrupt();
             }
           }

@@ -1,6 +1,5 @@
 package isofarm.coordinator;
 
-import java.util.concurrent.CompletableFuture;
 import isofarm.api.status.Member;
 import isofarm.base.InvalidInputException;
 import isofarm.base.TimeSource;
@@ -18,6 +17,7 @@ import isofarm.replication.ReplicaConfig;
 import isofarm.replication.server.RaftReplica;
 import isofarm.replication.tls.TlsFiles;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;

@@ -1,10 +1,10 @@
 package isofarm.cli.campaign;
 
-import isofarm.cli.ShutdownHooks;
 import isofarm.api.CoordinatorClient;
 import isofarm.api.campaign.Submission;
 import isofarm.api.status.Member;
 import isofarm.base.DirectoryLocks;
+import isofarm.cli.ShutdownHooks;
 import isofarm.cli.TemporaryDirectory;
 import isofarm.coordinator.setup.ClusterConfig;
 import isofarm.coordinator.setup.ClusterDirectory;

@@ -1,9 +1,9 @@
 package isofarm.cli.command;
 
-import isofarm.cli.ShutdownHooks;
 import isofarm.api.status.Member;
 import isofarm.base.InvalidInputException;
 import isofarm.cli.ExitCodes;
+import isofarm.cli.ShutdownHooks;
 import isofarm.coordinator.Coordinator;
 import isofarm.coordinator.CoordinatorSettings;
 import isofarm.coordinator.command.Timeouts;

@@ -1,11 +1,11 @@
 package isofarm.cli.command;
 
-import isofarm.cli.ShutdownHooks;
 import static java.util.Objects.requireNonNullElse;
 
 import isofarm.api.TrafficLog;
 import isofarm.base.InvalidInputException;
 import isofarm.cli.ExitCodes;
+import isofarm.cli.ShutdownHooks;
 import isofarm.coordinator.setup.Role;
 import isofarm.target.CpuAffinity;
 import isofarm.worker.Worker;

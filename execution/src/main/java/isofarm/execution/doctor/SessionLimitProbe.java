@@ -1,8 +1,8 @@
 package isofarm.execution.doctor;
 
-import isofarm.config.TargetSpec;
 import isofarm.config.Campaign;
 import isofarm.config.ExtraSessions;
+import isofarm.config.TargetSpec;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.target.TargetFailureException;
@@ -36,7 +36,8 @@ final class SessionLimitProbe {
       throws InterruptedException {
     int extraCount = ExtraSessions.countSessions(campaign);
     TargetSpec target = campaign.target();
-    boolean hasKnownLimit = target.protocol().isSql() && target.command().isEmpty() && target.settings().isEmpty();
+    boolean hasKnownLimit =
+        target.protocol().isSql() && target.command().isEmpty() && target.settings().isEmpty();
     if (extraCount == 0 || hasKnownLimit) {
       return campaign;
     }

@@ -19,6 +19,8 @@ public final class JavaCommand {
             List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:+UseSerialGC",
+                // The default size follows the machine's memory, and each new page costs a fault.
+                "-Xmn32m",
                 "-XX:TieredStopAtLevel=1",
                 "-XX:-UsePerfData"));
     command.addAll(options);

@@ -6,9 +6,12 @@ import isofarm.target.sql.channel.JdbcChannel;
 import isofarm.target.sql.channel.SqlChannel;
 import java.nio.channels.Selector;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -24,13 +27,11 @@ public final class H2Dialect implements Dialect {
   private static final Set<String> CONFLICT_STATES =
       Set.of("40001", "23505", "HYT00", "90131", "57014");
 
-  /** A waiter keeps its blocker_id until it runs again, so the blocker must still be in flight. */
-  private static final String WAITS_QUERY =
+  /** A join of this table with itself would compute it again for each row. */
+  private static final String SESSIONS_QUERY =
       """
-      SELECT waiter.SESSION_ID, holder.SESSION_ID
-      FROM INFORMATION_SCHEMA.SESSIONS AS waiter
-      JOIN INFORMATION_SCHEMA.SESSIONS AS holder ON holder.SESSION_ID = waiter.BLOCKER_ID
-      WHERE holder.CONTAINS_UNCOMMITTED""";
+      SELECT SESSION_ID, BLOCKER_ID, CONTAINS_UNCOMMITTED FROM INFORMATION_SCHEMA.SESSIONS
+      WHERE BLOCKER_ID IS NOT NULL OR CONTAINS_UNCOMMITTED""";
 
   @Override
   public Connection openConnection(Endpoint endpoint, Duration timeout) throws SQLException {
@@ -70,7 +71,8 @@ public final class H2Dialect implements Dialect {
   public SqlCatalog createCatalog(int majorVersion) {
     return new SqlCatalog(
         Map.of(
-            Verb.GET, List.of(SqlText.GET, SqlText.JOINED_GET),
+            // Without the second condition, H2 scans the whole table if the first is a range.
+            Verb.GET, List.of(SqlText.GET, SqlText.JOINED_GET + " AND t.k = $key"),
             Verb.GETFORUPDATE, List.of(SqlText.GET + " FOR UPDATE"),
             Verb.SCAN, List.of(SqlText.SCAN, SqlText.SCAN + " FOR UPDATE"),
             Verb.PUT, listWriteVariants("$value"),
@@ -100,12 +102,23 @@ public final class H2Dialect implements Dialect {
     return "SELECT SESSION_ID()";
   }
 
+  /** A waiter keeps its blocker_id until it runs again, so the blocker must still be in flight. */
   @Override
   public List<LockWait> probeWaits(Connection connection, List<Long> sessionIds)
       throws SQLException {
-    try (PreparedStatement query = connection.prepareStatement(WAITS_QUERY)) {
-      return LockWait.queryWaits(query);
+    List<LockWait> waits = new ArrayList<>();
+    Set<Long> writerIds = new HashSet<>();
+    try (Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery(SESSIONS_QUERY)) {
+      while (rows.next()) {
+        waits.add(new LockWait(rows.getLong(1), rows.getLong(2)));
+        if (rows.getBoolean(3)) {
+          writerIds.add(rows.getLong(1));
+        }
+      }
     }
+    waits.removeIf(wait -> !writerIds.contains(wait.holderId()));
+    return waits;
   }
 
   @Override
