@@ -73,6 +73,11 @@ class ClientHandler(socketserver.StreamRequestHandler):
             return "-ERR corrupt page"
         elif verb == "GET" and is_restart and "stale-lock" in options and key == "x":
             threading.Event().wait()
+        elif verb == "GET" and is_restart and "refuse" in options and key == "x":
+            return "-ABORTED locked"
+        elif verb == "GET" and is_restart and "refuse-once" in options and key == "x":
+            options.remove("refuse-once")
+            return "-ABORTED locked"
         elif verb == "GET":
             return encode_bulk((data | self.writes).get(key))
         elif verb == "SCAN":

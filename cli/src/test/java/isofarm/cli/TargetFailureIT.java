@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,6 +59,40 @@ class TargetFailureIT {
                   FindingFormat.readFinding(directory.resolve("out/1-lost-update.finding"))
                       .counterexample()
                       .steps()));
+    }
+  }
+
+  @Test
+  void suspensionOfAllProcessesIsNoHang() throws Exception {
+    Path campaign =
+        writeStandinCampaign(
+            directory,
+            "--engine snapshot --bug lost-update --statement-delay 1ms",
+            "snapshot-isolation");
+    Files.writeString(
+        campaign,
+        Files.readString(campaign)
+            .replace("target:", "target:\n  statement_timeout: 2s\n  stop_timeout: 100ms"));
+    try (IsofarmProcess fuzz =
+        startIsofarm(
+            directory, "fuzz", campaign, "--seed", 5, "--operations", 500_000, "--out", "out")) {
+      await().atMost(TIMEOUT).ignoreExceptions().until(this::hasSecondLostUpdate);
+      String targetIds =
+          fuzz.getHandle()
+              .children()
+              .filter(child -> child.info().commandLine().orElse("").contains("StandinMain"))
+              .map(child -> Long.toString(child.pid()))
+              .collect(Collectors.joining(" "));
+      // The target stops first and stays stopped, so that the timeout certainly expires.
+      String script = "kill -STOP $1; sleep 0.3; kill -STOP $0; sleep 3; kill -CONT $0";
+      new ProcessBuilder("sh", "-c", script, Long.toString(fuzz.getHandle().pid()), targetIds)
+          .start()
+          .waitFor();
+
+      Result result = fuzz.waitForExit();
+
+      assertThat(result.stderr()).contains("while isofarm was suspended");
+      assertThat(directory.resolve("out")).isDirectoryNotContaining("glob:**hang.finding");
     }
   }
 

@@ -2,6 +2,7 @@ package isofarm.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
@@ -44,6 +45,7 @@ public final class Executor {
 
   private final ReplyInterner interner = new ReplyInterner();
 
+  private final SuspensionMonitor suspensions = SuspensionMonitor.INSTANCE;
   private final StepLog steps = new StepLog();
   private final ErrorReplyLog errorReplies = new ErrorReplyLog();
 
@@ -89,9 +91,21 @@ public final class Executor {
         driver.openSession(session);
       }
     } catch (TargetFailureException e) {
-      terminalFailure = e.getFailure();
-      isFinished = true;
+      recordTerminalFailure(e);
     }
+  }
+
+  private void recordTerminalFailure(TargetFailureException exception) {
+    if (exception.getFailure() instanceof TargetFailure.Hang) {
+      if (raceTimer != null && raceTimer.hasSuspendedThread()) {
+        throw new IllegalStateException(
+            "the driver waited for a target with a suspended thread", exception);
+      } else if (suspensions.explainsTimeout(driver.getStatementTimeout())) {
+        throw new InconclusiveException("statement_timeout expired while isofarm was suspended");
+      }
+    }
+    terminalFailure = exception.getFailure();
+    isFinished = true;
   }
 
   /** Times later races with the returned timer. Without it, their requests are sent at once. */
@@ -130,14 +144,7 @@ public final class Executor {
         executeNextStep();
       }
     } catch (TargetFailureException e) {
-      if (raceTimer != null
-          && raceTimer.hasSuspendedThread()
-          && e.getFailure() instanceof TargetFailure.Hang) {
-        throw new IllegalStateException(
-            "the driver waited for a target with a suspended thread", e);
-      }
-      terminalFailure = e.getFailure();
-      isFinished = true;
+      recordTerminalFailure(e);
     } finally {
       if (raceTimer != null) {
         raceTimer.resumeThread();
@@ -289,7 +296,9 @@ public final class Executor {
     int stepIndex = steps.getSize();
     steps.reserveStep();
     steps.setStep(stepIndex, new Step(session, action, Reply.OK, 0));
-    if (action instanceof Action.Sleep sleep) {
+    if (action instanceof Action.Batch) {
+      return; // The source plans the batches.
+    } else if (action instanceof Action.Sleep sleep) {
       Thread.sleep(sleep.millis());
     } else if (action instanceof Action.Clear) {
       if (driver.getInfo().features().contains(Feature.RESET) && !sessions.hasActiveSession()) {
@@ -375,6 +384,9 @@ public final class Executor {
     steps.setStep(session.stepIndex, createStep(session, reply));
     if (session.request.verb() == Verb.COMMIT && !session.state.isClosed()) {
       consecutiveStallCount = 0;
+    }
+    if (faults != null) {
+      faults.acceptReply(session, reply);
     }
     if (faults == null || !faults.explainsError(session, reply)) {
       errorReplies.recordReply(session, reply, steps.getSize());

@@ -5,12 +5,15 @@ import isofarm.base.InvalidInputException;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Verb;
 import isofarm.target.NodeState;
 import isofarm.target.TargetFailureException;
 import isofarm.target.network.Network;
 import isofarm.target.process.Deployment;
 import isofarm.target.routing.RoutingDriver;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -35,6 +38,11 @@ final class FaultInjector implements FaultState {
   private final int[] staleConnectionCounts;
 
   private boolean hasNewConnection;
+
+  /**
+   * The operations of the transaction that got the latest reply, if that failed without a fault.
+   */
+  private List<Request> refusedOperations = List.of();
 
   FaultInjector(RoutingDriver driver, Sessions sessions) {
     this.driver = driver;
@@ -64,6 +72,7 @@ final class FaultInjector implements FaultState {
       hasNewConnection = true;
     } else if (action instanceof Action.AwaitRecovery await) {
       awaitRecovery(await.node(), Duration.ofMillis(await.timeoutMillis()));
+      requireRefusedOperations(await.node());
     } else if (action instanceof Action.NodeAction nodeAction) {
       executeNodeAction(nodeAction);
     } else {
@@ -111,6 +120,7 @@ final class FaultInjector implements FaultState {
 
   private void recordDisruption() {
     driver.recordFault();
+    refusedOperations = List.of();
     unrecoveredNodes.set(1, getNodeCount() + 1);
     Arrays.fill(staleConnectionCounts, getNodeCount() - 1);
     sessions.listActive().forEach(session -> session.overlapsFault = true);
@@ -134,10 +144,8 @@ final class FaultInjector implements FaultState {
     }
   }
 
-  /**
-   * The run's own transactions may hold what the probe waits for, so they end before the verdict.
-   */
-  private void requireRecovery(int node) throws InterruptedException {
+  /** The run's own transactions may hold what a probe waits for. Returns whether there was one. */
+  private boolean closeActiveSessions() throws InterruptedException {
     boolean hasClosedSession = false;
     for (Session session : sessions.listActive()) {
       if (driver.isConnected(session.number)) {
@@ -145,7 +153,26 @@ final class FaultInjector implements FaultState {
         sessions.dropConnection(session);
       }
     }
-    if (!hasClosedSession || !driver.awaitService(node, getRecoveryTimeout())) {
+    return hasClosedSession;
+  }
+
+  /** A target that serves new keys may still refuse the older ones. */
+  private void requireRefusedOperations(int node) throws InterruptedException {
+    if (refusedOperations.isEmpty()) {
+      return;
+    }
+    closeActiveSessions();
+    if (!driver.awaitService(node, refusedOperations, getRecoveryTimeout())) {
+      throw new TargetFailureException(
+          new TargetFailure.Hang(
+              "the target refused a key for %s, without an active fault or another transaction"
+                  .formatted(Durations.formatDuration(getRecoveryTimeout()))));
+    }
+    refusedOperations = List.of();
+  }
+
+  private void requireRecovery(int node) throws InterruptedException {
+    if (!closeActiveSessions() || !driver.awaitService(node, getRecoveryTimeout())) {
       throw new TargetFailureException(
           new TargetFailure.Hang(
               "the target committed no transaction within %s after all faults had ended"
@@ -176,6 +203,18 @@ final class FaultInjector implements FaultState {
     hasNewConnection |= !driver.isConnected(session.number);
     session.overlapsFault =
         isDisrupted() || (session.overlapsFault && (session.isActive() || session.needsRollback));
+  }
+
+  void acceptReply(Session session, Reply reply) {
+    if (session.request.verb() == Verb.BEGIN) {
+      session.operations = new ArrayList<>();
+    } else if (session.request.verb().isOperation() && session.isRequestValid) {
+      session.operations.add(session.request);
+    }
+    if (session.request.verb() != Verb.ROLLBACK) {
+      refusedOperations =
+          reply instanceof Reply.Failure && !session.overlapsFault ? session.operations : List.of();
+    }
   }
 
   /** Returns whether {@code reply} is an error that a fault can have caused. */

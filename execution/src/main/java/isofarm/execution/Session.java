@@ -3,6 +3,8 @@ package isofarm.execution;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.target.SessionState;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The executor's view of one session and its latest step. */
@@ -29,6 +31,9 @@ final class Session {
 
   /** Whether a kill of its node has ended the session, which its next reply will show. */
   boolean isKilled;
+
+  /** The operations of the latest transaction; recorded only on a target with faults. */
+  List<Request> operations = new ArrayList<>();
 
   boolean isRaced;
   long releaseNanos;

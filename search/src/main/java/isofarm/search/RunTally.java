@@ -14,10 +14,8 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -31,18 +29,16 @@ final class RunTally implements StatementSource {
     /** The verb of the last statement other than RESUME. */
     Verb lastVerb = Verb.BEGIN;
 
-    String lastKey = "";
     boolean hasWritten;
-    final List<String> writtenKeys = new ArrayList<>();
+
     final List<Verb> effectiveVerbs = new ArrayList<>();
 
-    void recordReply(Reply reply, @Nullable Set<String> keysBeforeKill) {
+    void recordReply(Reply reply) {
       boolean hasData =
           reply instanceof Reply.Value
               || (reply instanceof Reply.Rows rows && !rows.keysAndValues().isEmpty());
-      boolean readsNewKey =
-          keysBeforeKill != null && lastVerb == Verb.GET && !keysBeforeKill.contains(lastKey);
-      if (lastVerb.isWrite() || (hasData && !hasWritten && !readsNewKey)) {
+
+      if (lastVerb.isWrite() || (hasData && !hasWritten)) {
         effectiveVerbs.add(lastVerb);
       }
       hasWritten |= lastVerb.isWrite();
@@ -54,15 +50,6 @@ final class RunTally implements StatementSource {
 
   private final long[] verbCounts = new long[Verb.values().length];
   private final Map<String, Long> faultCounts = new TreeMap<>();
-
-  /** The keys written by commits since the latest kill; null on a target without faults. */
-  private @Nullable Set<String> keysSinceKill;
-
-  /**
-   * The keys written by commits before the latest kill; null before the first kill. Only a GET of
-   * one of them is effective, because a target that refuses all such reads satisfies every model.
-   */
-  private @Nullable Set<String> keysBeforeKill;
 
   private int statementCount;
   private long operationCount;
@@ -97,20 +84,8 @@ final class RunTally implements StatementSource {
       countDisconnect(release.session());
     } else if (release.action().startsFault()) {
       faultCounts.merge(release.action().getName(), 1L, Long::sum);
-      if (release.action() instanceof Action.Kill && keysSinceKill != null) {
-        recordKill(keysSinceKill);
-      }
     }
     return release;
-  }
-
-  private void recordKill(Set<String> committedKeys) {
-    if (keysBeforeKill == null) {
-      keysBeforeKill = new HashSet<>();
-      effectiveCounts[Verb.GET.ordinal()] = 0;
-    }
-    keysBeforeKill.addAll(committedKeys);
-    committedKeys.clear();
   }
 
   private void countDisconnect(int session) {
@@ -136,10 +111,6 @@ final class RunTally implements StatementSource {
       openTransactions.put(release.session(), new OpenTransaction());
     } else if (transaction != null && verb != Verb.RESUME) {
       transaction.lastVerb = verb;
-      transaction.lastKey = release.request().first();
-      if (keysSinceKill != null && verb.isWrite()) {
-        transaction.writtenKeys.add(transaction.lastKey);
-      }
     }
     coverage.recordRequest(release.session(), release.request());
   }
@@ -151,7 +122,7 @@ final class RunTally implements StatementSource {
     }
     OpenTransaction transaction = openTransactions.get(session);
     if (transaction != null && !Reply.isYield(reply)) {
-      transaction.recordReply(reply, keysBeforeKill);
+      transaction.recordReply(reply);
       Verb verb = transaction.lastVerb;
       boolean hasFailed = reply instanceof Reply.Failure;
       if (hasFailed || verb == Verb.COMMIT || verb == Verb.ROLLBACK) {
@@ -170,7 +141,7 @@ final class RunTally implements StatementSource {
 
   @Override
   public void acceptFaultState(FaultState state) {
-    keysSinceKill = new HashSet<>();
+
     source.acceptFaultState(state);
   }
 
@@ -218,9 +189,7 @@ final class RunTally implements StatementSource {
       abortedCount++;
     } else if (reply.equals(Reply.OK)) {
       committedCount++;
-      if (keysSinceKill != null) {
-        keysSinceKill.addAll(transaction.writtenKeys);
-      }
+
       transaction.effectiveVerbs.forEach(effective -> effectiveCounts[effective.ordinal()]++);
     } else {
       unknownCount++;

@@ -14,6 +14,7 @@ import isofarm.history.step.Step;
 import isofarm.shrinker.cause.CauseClassifier;
 import isofarm.shrinker.publication.CauseCache;
 import isofarm.shrinker.publication.LabelSeries;
+import isofarm.shrinker.retest.ReplaySeries;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.standin.engine.Bug;
 import java.util.List;
@@ -83,6 +84,24 @@ class ClaimsTest {
 
     assertThat(result.label()).isEqualTo(expected);
     assertThat(result.replays()).isEqualTo(new ReplayCounts(runCount, runCount - missCount));
+  }
+
+  @Test
+  void bugInTheBatchPathGetsACaseWithABatchStep() throws Exception {
+    Replayer replayer =
+        failWhen(
+            (schedule, mode) ->
+                mode == ReplayMode.ACCELERATED
+                    || schedule.stream().anyMatch(step -> step.action() instanceof Action.Batch));
+
+    Shrunk result = shrinkFinding(finding, replayer);
+
+    assertThat(result.label()).isEqualTo(Label.CONFIRMED);
+    assertThat(result.counterexample().steps())
+        .extracting(Step::action)
+        .contains(new Action.Batch());
+    assertThat(new ReplaySeries(finding, null, replayer).replayUntilDecided().reproduction())
+        .isNotNull();
   }
 
   @Test

@@ -12,7 +12,7 @@ import isofarm.history.finding.Finding;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.proof.TargetFailure;
-import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
@@ -88,7 +88,12 @@ class RetestTest {
     Replayer partialFix =
         new SynchronousReplayer(
             (schedule, mode) ->
-                (schedule.equals(finding.counterexample().steps()) ? fixed : oldBuild)
+                (schedule.stream()
+                            .filter(Step::isRequest)
+                            .toList()
+                            .equals(finding.counterexample().steps())
+                        ? fixed
+                        : oldBuild)
                     .replaySchedule(schedule, mode)
                     .join());
 
@@ -162,17 +167,17 @@ class RetestTest {
   }
 
   @Test
-  void bugThatOnlyBatchesShowIsNotAbsent() throws Exception {
+  void bugThatOnlyBatchesShowStillFails() throws Exception {
     Replayer fixed = oldBuild.withoutBugs();
     Replayer build =
         new SynchronousReplayer(
             (schedule, mode) ->
-                (mode == ReplayMode.FRESH ? fixed : oldBuild)
+                (schedule.get(0).action() instanceof Action.Batch ? oldBuild : fixed)
                     .replaySchedule(schedule, mode)
                     .join());
 
     assertThat(Retest.retestCase(storedCase, build, oldBuild).verdict())
-        .isEqualTo(CaseVerdict.INCONCLUSIVE);
+        .isEqualTo(CaseVerdict.STILL_FAILING);
   }
 
   @Test

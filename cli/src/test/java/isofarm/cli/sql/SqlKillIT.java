@@ -16,6 +16,8 @@ import isofarm.history.step.Verb;
 import isofarm.target.Instance;
 import isofarm.target.Target;
 import isofarm.target.Targets;
+import isofarm.target.routing.RoutingDriver;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -25,6 +27,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class SqlKillIT {
+  private static final Path SEGMENTS = Path.of("/proc/sysvipc/shm");
+
   @TempDir private Path directory;
 
   @Test
@@ -36,6 +40,28 @@ class SqlKillIT {
 
     assertThat(result.exitCode()).as(result.toString()).isZero();
     assertThat(directory.resolve("out/history.jsonl")).content().contains("\"kill\"");
+  }
+
+  @Test
+  void postgresqlThatIsStoppedDuringAPauseLeavesNoSharedMemory() throws Exception {
+    TargetSpec spec =
+        SqlExample.POSTGRESQL
+            .requireCampaign()
+            .target()
+            .withNodesAndFaults(1, List.of(FaultType.KILL, FaultType.PAUSE));
+    List<Step> pause = List.of(new Step(0, new Action.Pause(1), Reply.OK, 0));
+    String keyAndId;
+    try (Target target = Targets.openTemporaryTarget(spec);
+        Instance instance = target.startInstance()) {
+      long processId =
+          ((RoutingDriver) instance.getDriver()).getDeployment().listProcessIds().get(0);
+      keyAndId =
+          Files.readAllLines(Path.of("/proc/" + processId + "/cwd/postmaster.pid")).get(6).strip();
+      assertThat(Files.readString(SEGMENTS)).containsIgnoringWhitespaces(keyAndId);
+      ScheduleReplay.replaySchedule(instance, pause, ReplayObserver.NONE);
+    }
+    assertThat(Files.readString(SEGMENTS).replace(" ", ""))
+        .doesNotContain(keyAndId.replace(" ", ""));
   }
 
   @ParameterizedTest

@@ -82,7 +82,8 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
   /** Replays on the calling thread. */
   public Replay runReplay(List<Step> schedule, ReplayMode mode) throws InterruptedException {
     boolean sendsBatches = unbatchedReplayCount.getAndUpdate(count -> Math.max(0, count - 1)) == 0;
-    Replay replay = tryReplay(schedule, mode, sendsBatches);
+    Replay replay =
+        tryReplay(schedule, mode, sendsBatches || ScheduleReplay.needsBatches(schedule));
     if (replay != null) {
       return replay;
     }
@@ -90,7 +91,10 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
     return Objects.requireNonNull(tryReplay(schedule, mode, false));
   }
 
-  /** Returns null if a batched replay failed; a fresh one never {@code sendsBatches}. */
+  /**
+   * Returns null if a batched replay failed; a fresh one {@code sendsBatches} only if it needs
+   * them.
+   */
   private @Nullable Replay tryReplay(List<Step> schedule, ReplayMode mode, boolean sendsBatches)
       throws InterruptedException {
     if (mode == ReplayMode.FRESH && schedule.size() >= MIN_STEPS_ON_ONE_CORE) {
@@ -101,7 +105,7 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
     boolean isReusable = false;
     try {
       Replay replay =
-          mode == ReplayMode.FRESH
+          mode == ReplayMode.FRESH && !ScheduleReplay.needsBatches(schedule)
               ? ScheduleReplay.replaySchedule(instance, schedule, ReplayObserver.NONE)
               : replayWithTrainedTimeout(instance, schedule, sendsBatches);
       if (replay == null) {

@@ -52,10 +52,14 @@ public final class ScheduleReplay {
     Executor executor = new Executor(instance, source, timeout);
     try {
       Replay replay = runReplay(instance, schedule, source, executor);
-      return executor.hasUnansweredBatch() ? null : replay;
+      return executor.hasUnansweredBatch() && !needsBatches(schedule) ? null : replay;
     } catch (UnplannedReleaseException e) {
       return null;
     }
+  }
+
+  static boolean needsBatches(List<Step> schedule) {
+    return schedule.stream().anyMatch(step -> step.action() instanceof Action.Batch);
   }
 
   private static Replay runReplay(
@@ -64,7 +68,12 @@ public final class ScheduleReplay {
     executor.openSessions(listInitialSessions(schedule));
     executor.executeAllSteps();
     List<Step> steps = executor.getSteps();
-    int[] sourceIndexes = Arrays.copyOf(source.buildSourceIndexes(), steps.size());
+    int[] releasedIndexes = source.buildSourceIndexes();
+    int[] sourceIndexes = Arrays.copyOf(releasedIndexes, steps.size());
+    // The steps of an unanswered batch are recorded without a release.
+    for (int index = releasedIndexes.length; index < steps.size(); index++) {
+      sourceIndexes[index] = sourceIndexes[index - 1] + 1;
+    }
 
     return new Replay(
         steps,

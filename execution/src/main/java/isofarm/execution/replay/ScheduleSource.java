@@ -210,7 +210,9 @@ final class ScheduleSource implements StatementSource {
     return !step.isBlocked()
         && !step.hasVerb(Verb.RESUME)
         && !Reply.isYield(step.reply())
-        && (step.hasVerb(Verb.COMMIT) || !(step.reply() instanceof Reply.Failure));
+        && (step.hasVerb(Verb.COMMIT)
+            || Reply.isUnknown(step.reply())
+            || !(step.reply() instanceof Reply.Failure));
   }
 
   @Override

@@ -148,6 +148,18 @@ class FaultReplayTest {
   }
 
   @Test
+  void keyThatStaysUnreadableAfterRecoveryIsHang() throws Exception {
+    String steps =
+        WRITE + RESTART + "; 2 BEGIN; 2 GET y -> nil; 2 GET x -> -ABORTED locked; 0 await 1";
+    assertSameReplies(createSpec(1, "refuse-once"), steps);
+    TargetSpec spec = TestTargets.createMirrorSpec(1, Duration.ofSeconds(1), "refuse");
+    assertThat(replaySteps(spec, parseSteps(steps)).failures())
+        .containsExactly(
+            new TargetFailure.Hang(
+                "the target refused a key for 6s, without an active fault or another transaction"));
+  }
+
+  @Test
   void errorAfterRecoveryIsErrorReply() throws Exception {
     assertThat(
             replaySteps(

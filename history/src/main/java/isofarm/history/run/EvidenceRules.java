@@ -38,7 +38,7 @@ public final class EvidenceRules {
             effectiveCount,
             sentCount,
             verb,
-            describeEffect(verb, statistics.evidence()),
+            verb.isWrite() ? "were committed" : "read a committed write",
             100 * EFFECTIVE_SHARE_FLOOR);
       }
       // A model without real-time order permits each stale read, and so a write that does nothing.
@@ -70,13 +70,6 @@ public final class EvidenceRules {
                     : formatDeficit(
                         "the counts of committed writes (%,d) and of reads that saw one (%,d) must each reach %d",
                         writeCount, readCount, CAMPAIGN_OPERATION_FLOOR));
-  }
-
-  private static String describeEffect(Verb verb, RunEvidence evidence) {
-    if (verb == Verb.GET && evidence.faultCounts().containsKey("kill")) {
-      return "read a key that was committed before a kill";
-    }
-    return verb.isWrite() ? "were committed" : "read a committed write";
   }
 
   private static long countEffective(RunStatistics statistics, Predicate<Verb> filter) {

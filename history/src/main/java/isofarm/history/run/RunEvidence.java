@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  *
  * @param effectiveCounts for each operation verb that was sent, the operations of committed
  *     transactions that wrote, or that read data before their transaction's first write and thus
- *     saw another's commit; in a run with a kill, a GET must read a key committed before one
+ *     saw another's commit
  * @param violatedModels the models, beyond the campaign's, that a sample of the steps violated
  * @param faultCounts the steps {@code kill}, {@code pause} and {@code stall}, by name
  * @param visibilities for PUT and DELETE, a sample of the reads that began after such a write had

@@ -11,6 +11,7 @@ public sealed interface Action
         Action.Disconnect,
         Action.Sleep,
         Action.Clear,
+        Action.Batch,
         Action.Repeat,
         Action.AwaitRecovery,
         Action.NodeAction,
@@ -58,6 +59,9 @@ public sealed interface Action
    * and later steps use no earlier key, so the checker ignores this step.
    */
   record Clear() implements Action {}
+
+  /** Makes every replay of its schedule use BATCH, as fuzzing does, if the target has it. */
+  record Batch() implements Action {}
 
   /**
    * Ends a {@link RaceBlock}: the preceding steps run {@code count} times, on new keys each time,

@@ -54,6 +54,7 @@ final class ActionJson {
       case "disconnect" -> new Action.Disconnect();
       case "sleep" -> new Action.Sleep(takeField("millis"));
       case "clear" -> new Action.Clear();
+      case "batch" -> new Action.Batch();
       case "repeat" ->
           new Action.Repeat(takeField("count"), takeField("cores"), takeField("suspended_percent"));
       case "await-recovery" ->

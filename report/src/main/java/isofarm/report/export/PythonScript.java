@@ -93,6 +93,7 @@ public final class PythonScript {
       finalReplies[transactions.getStatementStart(index)] = steps.get(index).reply();
     }
     boolean emptiesStore = steps.stream().anyMatch(step -> step.action() instanceof Action.Clear);
+    boolean needsBatches = steps.stream().anyMatch(step -> step.action() instanceof Action.Batch);
     Optional<RaceBlock> block = RaceBlock.fromSchedule(steps);
     StringBuilder data =
         new StringBuilder(header)
@@ -103,6 +104,8 @@ public final class PythonScript {
                     + block.map(RaceBlock::count).orElse(0)
                     + "\nCORE_COUNT = "
                     + block.map(RaceBlock::coreCount).orElse(1)
+                    + "\nNEEDS_BATCHES = "
+                    + (needsBatches ? "True" : "False")
                     + "\nEMPTIES_STORE = "
                     + (emptiesStore ? "True" : "False")
                     + "\nSTEPS = [\n");

@@ -29,6 +29,8 @@ public final class StepText {
       return "sleep " + sleep.millis() + " ms";
     } else if (action instanceof Action.Clear) {
       return "empty the store";
+    } else if (action instanceof Action.Batch) {
+      return "use BATCH";
     } else if (action instanceof Action.Connect connect) {
       return "connect to node " + connect.node();
     } else if (action instanceof Action.AwaitRecovery await) {

@@ -62,6 +62,7 @@ START_TIMEOUT = 0.0
 NODE_TOTAL = 1
 REPEAT_COUNT = 0
 CORE_COUNT = 1
+NEEDS_BATCHES = False
 EMPTIES_STORE = False
 STEPS: list[Step] = []
 # END CASE
@@ -602,6 +603,9 @@ def replay_case(arguments: argparse.Namespace) -> int:
     if REPEAT_COUNT:
         # The repeat count was sized for the timing of isofarm, which this script only approximates.
         print("inconclusive: only `isofarm replay` can show that a race is absent", file=sys.stderr)
+        return 3
+    if NEEDS_BATCHES:
+        print("inconclusive: only `isofarm replay` sends BATCH", file=sys.stderr)
         return 3
     print(f"not reproduced: no {ANOMALY} in {arguments.runs} runs")
     return 0

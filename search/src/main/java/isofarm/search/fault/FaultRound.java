@@ -21,8 +21,7 @@ final class FaultRound {
   private static final int DIRECT_REPEAT_PERCENT = 25;
   private static final int DURING_RECOVERY_PERCENT = 25;
   private static final int AUDIT_UPDATE_LIMIT = 48;
-  private static final int FIRST_RETRY_MILLIS = 100;
-  private static final int LAST_RETRY_MILLIS = 1_600;
+  private static final int AUDIT_RETRY_COUNT = 2;
 
   final FaultTarget target;
   final FaultScript script;
@@ -33,7 +32,6 @@ final class FaultRound {
   private final Map<ScriptClient, List<String>> readKeysByBystander = new LinkedHashMap<>();
   private final List<Runnable> cleanUps = new ArrayList<>();
   private final int taskPercent;
-  private int retryMillis = FIRST_RETRY_MILLIS;
 
   /** Creates a round that depends only on {@code seed}, and on the target's replies and traffic. */
   FaultRound(
@@ -214,20 +212,22 @@ final class FaultRound {
     for (int node : target.listNodes()) {
       transactions
           .createAudit(node == firstNode ? keys : sharedKeys)
-          .forEach(reader -> addRetriedReader(node, reader));
+          .forEach(reader -> addRetriedReader(node, reader, AUDIT_RETRY_COUNT));
     }
   }
 
-  /** The target may abort readers until it has resolved an interrupted commit. */
-  private void addRetriedReader(int node, List<Request> requests) {
+  /**
+   * The target may abort readers until it has resolved an interrupted commit. A wait for recovery
+   * ends when it serves their keys again, and fails the target if it never does.
+   */
+  private void addRetriedReader(int node, List<Request> requests, int retryCount) {
     ScriptClient client = script.addClient(node, requests);
     script.addReplyWait();
     script.addInstruction(
         () -> {
-          if (client.hasFailed() && retryMillis <= LAST_RETRY_MILLIS) {
-            script.addSleep(retryMillis);
-            retryMillis *= 2;
-            addRetriedReader(node, requests);
+          if (client.hasFailed() && retryCount > 0) {
+            script.addAction(new Action.AwaitRecovery(node, 0));
+            addRetriedReader(node, requests, retryCount - 1);
           }
         });
   }

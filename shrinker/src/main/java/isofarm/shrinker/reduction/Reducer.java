@@ -1,9 +1,12 @@
 package isofarm.shrinker.reduction;
 
 import isofarm.history.finding.Counterexample;
+import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
+import isofarm.shim.Feature;
 import isofarm.shrinker.schedule.Cuts;
+import isofarm.shrinker.schedule.Insertions;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Rewrites;
 import isofarm.shrinker.schedule.Schedule;
@@ -95,7 +98,7 @@ public final class Reducer {
 
   private Optional<Recording> reduceFirstCut(ReplayMode mode, boolean isCostly)
       throws InterruptedException {
-    List<Supplier<Schedule>> suppliers = isCostly ? listCostlyCuts(mode) : listCheapCuts();
+    List<Supplier<Schedule>> suppliers = isCostly ? listCostlyCuts(mode) : listCheapCuts(mode);
     LongSet triedHashes = new LongOpenHashSet();
     long stepLimit = scaleByEffort(FIRST_CUT_STEP_LIMIT);
     Iterator<Trial> trials =
@@ -116,11 +119,11 @@ public final class Reducer {
   }
 
   /** Inserted background steps can trigger another bug, so they follow the cuts of similar cost. */
-  private List<Supplier<Schedule>> listCheapCuts() {
+  private List<Supplier<Schedule>> listCheapCuts(ReplayMode mode) {
     Supplier<VolumeCuts> volume = cuts::createVolumeCuts;
     int fillerLimit = (int) scaleByEffort(FIRST_FILLER_LIMIT);
     return Stream.of(
-            cuts.listSparseCuts(),
+            addBatchedCuts(cuts.listSparseCuts(), mode),
             cuts.listFillerCuts(fillerLimit),
             editShortCut(Stabilizer.listMaintenanceEdits(context.target())),
             List.<Supplier<Schedule>>of(
@@ -140,9 +143,20 @@ public final class Reducer {
     return Stream.of(
             editShortCut(
                 Stabilizer.listSleepEdits(allowsSleeps ? context.countSleepDurations() : 0)),
-            cuts.listDenseCuts())
+            addBatchedCuts(cuts.listDenseCuts(), mode))
         .flatMap(List::stream)
         .toList();
+  }
+
+  /** Fuzzing sends batches. Without a step for them, only accelerated replays that complete do. */
+  private List<Supplier<Schedule>> addBatchedCuts(
+      List<Supplier<Schedule>> plainCuts, ReplayMode mode) {
+    boolean mayDiffer =
+        context.target().features().contains(Feature.BATCH)
+            && (mode == ReplayMode.FRESH || finding.failure() instanceof TargetFailure);
+    Stream<Supplier<Schedule>> batchedCuts =
+        plainCuts.stream().map(cut -> () -> Insertions.insertBatchStep(cut.get()));
+    return mayDiffer ? Stream.concat(plainCuts.stream(), batchedCuts).toList() : plainCuts;
   }
 
   private List<Supplier<Schedule>> editShortCut(List<UnaryOperator<Schedule>> edits) {

@@ -12,13 +12,13 @@ import isofarm.history.finding.ReplayCounts;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
 import isofarm.history.proof.TargetFailure;
-import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
 import isofarm.history.step.Transactions;
 import isofarm.shrinker.retest.ReplayReport.Divergence;
 import isofarm.shrinker.retest.ReplayReport.Outcome;
 import isofarm.shrinker.retest.ReplayReport.Run;
+import isofarm.shrinker.schedule.Insertions;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.Unit;
@@ -28,7 +28,6 @@ import isofarm.shrinker.statistics.SequentialTest.Decision;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.shrinker.trial.Failures;
-import isofarm.shrinker.trial.Trial;
 import isofarm.shrinker.trial.TrialRunner;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -59,8 +58,6 @@ public final class ReplaySeries {
   /** Gives up on a transaction that has not committed in 20 serial runs. */
   private static final SequentialTest SERIAL_TEST =
       SequentialTest.forAbsence(HIGHEST_FLOOR, ERROR_PROBABILITY);
-
-  private static final SequentialTest SINGLE_REPLAY_TEST = SequentialTest.forAbsence(0.5, 0.5);
 
   private final ConsistencyModel model;
   private final Recording stored;
@@ -140,8 +137,10 @@ public final class ReplaySeries {
   private @Nullable String findDoubt(int firstRunCount) throws InterruptedException {
     addRuns(firstRunCount);
     String doubt = addAbsentRuns(1);
-    if (doubt == null && !hasFailed() && failsWhenAccelerated()) {
-      return "the failure occurs only with batches or on a reused instance";
+    if (doubt == null && !hasFailed() && !stored.isRepeated() && !stored.schedule().hasFault()) {
+      // Fuzzing sends batches, so its history may fail only with them.
+      Schedule batched = Insertions.insertBatchStep(stored.schedule());
+      recordFailures(batched, runner.collectFreshReplays(batched, 1).get(0));
     }
     SerialRun serial = new SerialRun(stored.schedule());
     for (int attemptCount = 1; doubt == null && !hasFailed(); attemptCount++) {
@@ -158,13 +157,6 @@ public final class ReplaySeries {
       doubt = SERIAL_TEST.decide(0, attemptCount) == Decision.LOW ? serialDoubt : null;
     }
     return doubt;
-  }
-
-  /** Fuzzing sends batches, and fresh replays do not, so they alone miss a bug in that path. */
-  private boolean failsWhenAccelerated() throws InterruptedException {
-    FailureMatcher matcher = new FailureMatcher(model, stored, Criterion.SIGNATURE);
-    Trial trial = new Trial(stored.schedule(), matcher, SINGLE_REPLAY_TEST, 1);
-    return runner.runTrial(trial, ReplayMode.ACCELERATED).isPresent();
   }
 
   /**

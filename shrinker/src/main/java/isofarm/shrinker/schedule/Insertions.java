@@ -27,6 +27,14 @@ public final class Insertions {
             .toList());
   }
 
+  /** Makes fresh replays send batches too. */
+  public static Schedule insertBatchStep(Schedule schedule) {
+    return insertSteps(
+        schedule,
+        number -> List.of(createStep(0, new Action.Batch())),
+        index -> index == 0 ? 1 : 0);
+  }
+
   /** Sleeps at each context switch. */
   public static Schedule insertSleeps(Schedule schedule, int millis) {
     return insertAtSwitches(schedule, List.of(createStep(0, new Action.Sleep(millis))));

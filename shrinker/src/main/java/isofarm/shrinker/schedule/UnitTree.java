@@ -116,7 +116,8 @@ public final class UnitTree {
         boolean isBackground =
             step.isRequest()
                 || step.action() instanceof Action.Sleep
-                || step.action() instanceof Action.Clear;
+                || step.action() instanceof Action.Clear
+                || step.action() instanceof Action.Batch;
         unit =
             new Unit(
                 isBackground ? Unit.Kind.BACKGROUND : Unit.Kind.FAULT,

@@ -283,6 +283,7 @@ public final class TargetProcess implements AutoCloseable {
       placeholders.close();
       if (tree != null) {
         tree.getSession().releaseIdentifier();
+        cleanAfterStop();
       }
       if (launcher.keepsData()) {
         log.awaitEndOfStream();
@@ -293,6 +294,15 @@ public final class TargetProcess implements AutoCloseable {
     } catch (IOException | UncheckedIOException e) {
       // The launcher's watchdog removes what is left, and may be doing so already.
       LOGGER.debug("cannot clean up {}", directory, e);
+    }
+  }
+
+  /** A paused or slow process ends by SIGKILL too. */
+  private void cleanAfterStop() throws IOException {
+    try {
+      initializer.cleanAfterKill(getDataDirectory());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
   }
 }

@@ -37,7 +37,7 @@ final class RecoveryProbe {
   private boolean isLevelAccepted;
   private String latestError = "";
 
-  boolean awaitCommit(RoutingDriver driver, int node, long deadlineNanos)
+  boolean awaitCommit(RoutingDriver driver, int node, List<Request> operations, long deadlineNanos)
       throws InterruptedException {
     long startNanos = System.nanoTime();
     long timeoutNanos = FIRST_STATEMENT_TIMEOUT_NANOS;
@@ -45,7 +45,11 @@ final class RecoveryProbe {
     while (true) {
       driver.connectSession(--session, node);
       Reply reply =
-          runTransaction(driver, KEY_PREFIX + keyNumber + ":", timeoutNanos, deadlineNanos);
+          runTransaction(
+              driver,
+              operations.isEmpty() ? listOwnOperations(driver, keyNumber) : operations,
+              timeoutNanos,
+              deadlineNanos);
       driver.closeSession(session);
       if (Reply.OK.equals(reply)) {
         return true;
@@ -67,19 +71,28 @@ final class RecoveryProbe {
     }
   }
 
-  /** Returns the reply to COMMIT, or the first error, or null if a statement timed out. */
-  private @Nullable Reply runTransaction(
-      RoutingDriver driver, String keyPrefix, long timeoutNanos, long deadlineNanos)
-      throws InterruptedException {
-    List<Request> requests = new ArrayList<>();
-    requests.add(new Request(Verb.BEGIN, LEVELS.get(levelIndex).toString(), ""));
-    requests.add(new Request(Verb.GET, keyPrefix + 0, ""));
+  private static List<Request> listOwnOperations(RoutingDriver driver, int keyNumber) {
+    String keyPrefix = KEY_PREFIX + keyNumber + ":";
+    List<Request> operations = new ArrayList<>(List.of(new Request(Verb.GET, keyPrefix + 0, "")));
     for (int index = 0;
         driver.getDeployment().getNodeCount() > 1 && index < WRITTEN_KEY_COUNT;
         index++) {
-      requests.add(new Request(Verb.PUT, keyPrefix + index, "1"));
+      operations.add(new Request(Verb.PUT, keyPrefix + index, "1"));
     }
-    requests.add(Request.COMMIT);
+    return operations;
+  }
+
+  /** Returns OK, or the first error, or null if a statement timed out. */
+  private @Nullable Reply runTransaction(
+      RoutingDriver driver, List<Request> operations, long timeoutNanos, long deadlineNanos)
+      throws InterruptedException {
+    boolean writesHistoryKey =
+        operations.stream()
+            .anyMatch(each -> each.verb().isWrite() && !each.first().startsWith(KEY_PREFIX));
+    List<Request> requests = new ArrayList<>();
+    requests.add(new Request(Verb.BEGIN, LEVELS.get(levelIndex).toString(), ""));
+    requests.addAll(operations);
+    requests.add(writesHistoryKey ? Request.ROLLBACK : Request.COMMIT);
     for (Request request : requests) {
       Reply reply =
           driver.callStatement(

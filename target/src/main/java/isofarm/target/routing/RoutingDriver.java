@@ -157,7 +157,13 @@ public final class RoutingDriver implements Driver {
    * timeout}.
    */
   public boolean awaitService(int node, Duration timeout) throws InterruptedException {
-    return probe.awaitCommit(this, node, System.nanoTime() + timeout.toNanos());
+    return awaitService(node, List.of(), timeout);
+  }
+
+  /** Probes with {@code operations}, unless that is empty. Their writes are rolled back. */
+  public boolean awaitService(int node, List<Request> operations, Duration timeout)
+      throws InterruptedException {
+    return probe.awaitCommit(this, node, operations, System.nanoTime() + timeout.toNanos());
   }
 
   /** Returns the node of {@code session}, which must be connected. */
