@@ -222,12 +222,14 @@ final class TimeoutDetector implements QuiescenceDetector {
       barrier.recordBlockedStatement();
     } else if (hasOpenConflict(session)) {
       return; // A target that releases locks early would keep the timeout at its maximum.
+    } else if (session.stepIndex <= lastWakingStepIndex && session.reply instanceof Reply.Failure) {
+      return; // A lock timeout or a deadlock detector has ended the wait.
+    } else if (!isCluster && barrier.isTrusted()) {
+      barrier.recordMissedReply();
     } else if (session.stepIndex > lastWakingStepIndex) {
       timeout.recordSlowStatement();
-      barrier.recordMissedReply();
-    } else if (!(session.reply instanceof Reply.Failure)) {
+    } else {
       timeout.recordLateWakeUp();
-      barrier.recordMissedReply();
     }
   }
 }

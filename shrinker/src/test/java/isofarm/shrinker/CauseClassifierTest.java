@@ -110,6 +110,29 @@ class CauseClassifierTest {
         .isEqualTo("dirty-read+third-transaction");
   }
 
+  @Test
+  void errorReplyAfterDamagedDataIsAVariantOfTheDamage() throws Exception {
+    InMemoryBuild build = InMemoryBuild.withBugs(Bug.LOST_UPDATE).withoutBugs();
+    TargetFailure error = new TargetFailure.ErrorReply("unknown row owner");
+    Replayer damaging =
+        new SynchronousReplayer(
+            (schedule, mode) -> {
+              Replay replay = build.replaySchedule(schedule, mode).join();
+              List<Step> steps = misassignOpenWrites(replay.steps());
+              List<TargetFailure> failures =
+                  steps.equals(replay.steps()) ? List.of() : List.of(error);
+              return new Replay(steps, replay.sourceIndexes(), -1, failures, true, "");
+            });
+    List<Step> script =
+        Scripts.parseScript("1 PUT x 1; 2 PUT y 2; 2 COMMIT; 1 GET x", build.getIsolation());
+    List<Step> steps = damaging.replaySchedule(script, ReplayMode.FRESH).join().steps();
+
+    Cause cause = classifyCase(new Counterexample(steps, error), build, damaging);
+
+    assertThat(cause.key()).isEqualTo("dirty-read+third-transaction");
+    assertThat(cause.variant()).isEqualTo("error-reply");
+  }
+
   /** After a commit, each open write is visible to every session but its own. */
   private static List<Step> misassignOpenWrites(List<Step> steps) {
     List<Step> result = new ArrayList<>();
@@ -160,6 +183,9 @@ class CauseClassifierTest {
         .isEqualTo(classifyFailure(corrupt, Verb.SCAN).key())
         .isEqualTo(CauseClassifier.guessCause(new Counterexample(List.of(), corrupt)).key())
         .isNotEqualTo(classifyFailure(new TargetFailure.ErrorReply("no page"), Verb.DELETE).key());
+    assertThat(classifyFailure(new TargetFailure.ErrorReply("SCAN failed"), Verb.SCAN).key())
+        .isEqualTo(
+            classifyFailure(new TargetFailure.ErrorReply("DELETE failed"), Verb.DELETE).key());
   }
 
   @Test

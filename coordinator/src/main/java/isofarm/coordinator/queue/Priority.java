@@ -8,18 +8,17 @@ package isofarm.coordinator.queue;
 public enum Priority {
   /** The publication of a group's first reliable case, and a campaign's first reductions. */
   FIRST_CASE(0.15, true, 0),
-  /**
-   * The first reduction of a fingerprint key, and a group's first case of an anomaly without a
-   * cycle.
-   */
-  NEW_FINGERPRINT(0.05, true, 10),
+  /** The first reduction of a fingerprint key. */
+  NEW_FINGERPRINT(0.03, true, 10),
   RETEST(0.25, true, 120),
   /** Any further reduction. */
-  SAMPLE(0.08, true, 120),
+  SAMPLE(0.07, true, 120),
   /** The few repeated reductions that a drain waits for. */
-  FIRST_RETRY(0.03, true, 120),
+  FIRST_RETRY(0.02, true, 120),
+  /** A group's first case with a cycle, or its first without one. */
+  SECOND_CASE(0.01, true, 120),
   /** The publication of another variant of a group that has a case. */
-  VARIANT(0.03, false, 0),
+  VARIANT(0.01, false, 0),
   /** A finding whose earlier attempts gave no result. */
   RETRY(0.01, false, 0),
   /** The label of the finding behind a case. */

@@ -97,9 +97,10 @@ final class Backlog {
   private static final class CauseGroup {
     final List<Candidate> candidates = new ArrayList<>();
     final Set<String> reliableVariants = new HashSet<>();
-    final Set<String> anomalyNames = new HashSet<>();
     final Set<String> flakyCaseIds = new HashSet<>();
     final Map<String, Label> labelsByCaseId = new HashMap<>();
+
+    boolean hasAcyclicFinding;
 
     /** The publications that gave no case, or one that 1-minimality moved to another cause. */
     int missCount;
@@ -108,7 +109,7 @@ final class Backlog {
     boolean hasShortCase;
 
     void addCase(FindingRecord finding, Cause cause) {
-      anomalyNames.add(finding.upload.anomaly());
+      hasAcyclicFinding |= !finding.upload.confirmable();
       labelsByCaseId.put(finding.id, finding.getCase().label());
       boolean isShort =
           finding.getCase().schedule().size().operationCount() <= MAX_REPEATED_OPERATION_COUNT;
@@ -257,6 +258,8 @@ final class Backlog {
     // A witnessed case leaves one attempt at a case with a cycle, which can be confirmed.
     boolean needsCycle =
         List.copyOf(group.labelsByCaseId.values()).equals(List.of(Label.WITNESSED));
+    // No case with a cycle shows a symptom such as a duplicate row.
+    boolean needsAcyclic = group.hasShortCase && !group.hasAcyclicFinding;
     group.candidates.sort(Candidate.ORDER);
     for (Candidate candidate : group.candidates) {
       boolean isFirst = servedVariants.isEmpty() && attemptCount < FIRST_RESULT_ATTEMPT_COUNT;
@@ -265,10 +268,11 @@ final class Backlog {
       } else if (!hasFailed(candidate.job())) {
         servedVariants.add(candidate.cause().variant());
         int missCount = candidate.job().missCount;
-        if (needsCycle && group.missCount == 0 && candidate.finding().upload.confirmable()) {
-          isFirst = true;
-          needsCycle = false;
-        }
+        boolean hasCycle = candidate.finding().upload.confirmable();
+        Priority variantPriority =
+            (hasCycle ? needsCycle : needsAcyclic) ? Priority.SECOND_CASE : Priority.VARIANT;
+        needsCycle &= !hasCycle;
+        needsAcyclic &= hasCycle;
         Task task =
             new Task.Publish(
                 0,
@@ -279,12 +283,6 @@ final class Backlog {
                 missCount);
         boolean isRetry =
             missCount > 0 || (group.reliableVariants.isEmpty() && group.missCount > 0);
-        // No case with a cycle shows such a symptom, and there are few of them.
-        boolean isNewSymptom =
-            group.hasShortCase
-                && !candidate.finding().upload.confirmable()
-                && group.anomalyNames.add(candidate.finding().upload.anomaly());
-        Priority variantPriority = isNewSymptom ? Priority.NEW_FINGERPRINT : Priority.VARIANT;
         entries.add(
             new Entry(
                 task,

@@ -173,27 +173,12 @@ final class Analysis {
       return;
     }
     Occurrence plain = new Minimizer(current, test, begin).applyEdits(/* replacesReads= */ true);
-    Set<Kind> keptKinds = collectKinds(plain);
     Set<Kind> lostKinds = collectKinds(current);
-    lostKinds.removeAll(keptKinds);
-    keptKinds.removeAll(Set.of(Kind.OTHER_KEY, Kind.READ_OF_KEY));
-    boolean keepsOtherNeeds = !keptKinds.isEmpty() && lostKinds.equals(Set.of(Kind.SCAN));
+    lostKinds.removeAll(collectKinds(plain));
     areReadsMinimal = lostKinds.stream().noneMatch(Kind::isTrigger);
-    if (lostKinds.contains(Kind.SCAN) && !keepsOtherNeeds && isPhantom()) {
-      CandidateTest scanTest =
-          schedule ->
-              test.testCandidate(schedule).filter(hit -> collectKinds(hit).contains(Kind.SCAN));
-      current = new Minimizer(current, scanTest, begin).applyEdits(/* replacesReads= */ true);
-      areReadsMinimal = true;
-    } else if (areReadsMinimal) {
+    if (areReadsMinimal) {
       current = plain;
     }
-  }
-
-  /** Ranges are protected by other code than absent keys, so a phantom is a bug of its own. */
-  private boolean isPhantom() throws InterruptedException {
-    Optional<List<Step>> preloaded = KeyEdits.preloadPhantoms(current, begin);
-    return preloaded.isPresent() && !isHit(preloaded.get());
   }
 
   /** A rolled back insert often leaves the same tombstone as a delete. */
@@ -213,6 +198,10 @@ final class Analysis {
     }
     if (needs.removeIf(need -> need.kind() == Kind.TASK)) {
       needs.add(findTaskNeed());
+    }
+    Optional<List<Step>> withWrites = OperationEdits.addWritesToReaders(current);
+    if (withWrites.isPresent() && !isHit(withWrites.get())) {
+      needs.add(new Need(Kind.READ_ONLY));
     }
     if (needsUsedProcess) {
       needs.add(new Need(Kind.USED_PROCESS));

@@ -81,6 +81,11 @@ final class Baseline {
         && runProbe(Phenomenon.CYCLE, "r1x r2y r3z w1y c1 w2z c2 w3x c3", replayer);
   }
 
+  /** Returns whether two concurrent transactions read and overwrite one key, and both commit. */
+  boolean losesUpdates(Replayer replayer) throws InterruptedException {
+    return runProbe(Phenomenon.CONCURRENT_WRITES, "r1x r2x w1x c1 w2x c2", replayer);
+  }
+
   private boolean runProbe(Phenomenon phenomenon, String notation, Replayer replayer)
       throws InterruptedException {
     Boolean isUsual = resultsByProbe.get(phenomenon + notation);

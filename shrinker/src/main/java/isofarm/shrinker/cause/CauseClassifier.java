@@ -18,7 +18,6 @@ import isofarm.shrinker.cause.DeviationFinder.Deviation;
 import isofarm.shrinker.cause.phenomenon.Occurrence;
 import isofarm.shrinker.cause.phenomenon.Oracle;
 import isofarm.shrinker.cause.phenomenon.Phenomenon;
-import isofarm.shrinker.cause.phenomenon.PhenomenonDetector;
 import isofarm.shrinker.cause.phenomenon.Trace;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.target.TargetInfo;
@@ -66,22 +65,12 @@ public final class CauseClassifier {
     if (failure instanceof TargetFailure.Crash && failsUnderPlainLoad(failure, replayer)) {
       return CauseFormatter.formatCause(failure, List.of());
     }
-    Optional<Cause> cause = classifyPhenomenon(failure, trace, replayer);
-    if (cause.isPresent()) {
-      return cause.get();
-    }
-    Optional<Explanation> result =
-        analyzeOccurrence(
-            new Occurrence(trace, List.of()),
-            Oracle.forFailure(failure, model),
-            replayer,
-            failure instanceof Anomaly ? Effort.REUSED_PROCESS : Effort.FAILING_PROCESSES);
-    if (result.isEmpty()) {
-      return guessCause(reduced);
-    }
-    // With less concurrency, the minimal schedule can show a phenomenon that was ambiguous.
-    return classifyPhenomenon(failure, result.get().occurrence().trace(), replayer)
-        .orElse(CauseFormatter.formatCause(failure, result.get().needs()));
+    DeviationFinder finder = new DeviationFinder(model, baseline, replayer);
+    Optional<Deviation> deviation =
+        failure instanceof Anomaly ? finder.findDeviation(trace) : Optional.empty();
+    return deviation.isPresent()
+        ? explainDeviation(failure, deviation.get(), finder)
+        : explainFailure(failure, trace, finder);
   }
 
   /**
@@ -114,34 +103,48 @@ public final class CauseClassifier {
     return hit.map(Occurrence::trace).orElseGet(() -> new Trace(reduced.steps()));
   }
 
-  /** Classifies the first phenomenon in {@code trace} that the build usually prevents. */
-  private Optional<Cause> classifyPhenomenon(Failure failure, Trace trace, Replayer replayer)
+  /** Minimizes a failure without a known deviation, which its minimal schedule may then show. */
+  private Cause explainFailure(Failure failure, Trace trace, DeviationFinder finder)
       throws InterruptedException {
-    if (!(failure instanceof Anomaly)) {
-      return Optional.empty();
+    Optional<Explanation> result =
+        analyzeOccurrence(
+            new Occurrence(trace, List.of()),
+            Oracle.forFailure(failure, model),
+            finder.replayer(),
+            failure instanceof Anomaly ? Effort.REUSED_PROCESS : Effort.FAILING_PROCESSES);
+    if (result.isEmpty()) {
+      return CauseFormatter.formatProvisionalCause(failure);
     }
-    PhenomenonDetector detector = new PhenomenonDetector(baseline.findSnapshotTime(replayer));
-    DeviationFinder finder = new DeviationFinder(model, baseline, detector, replayer);
-    Optional<Deviation> first = finder.findDeviation(trace);
-    return first.isEmpty()
-        ? Optional.empty()
-        : Optional.of(
-            CauseFormatter.addAnomalyName(
-                explainDeviation(first.get(), finder), first.get().phenomenon(), failure));
+    Occurrence minimal = result.get().occurrence();
+    Optional<Deviation> deviation =
+        failure instanceof Anomaly ? finder.findDeviation(minimal.trace()) : Optional.empty();
+    if (deviation.isEmpty() && !TargetFailure.FATAL_NAMES.contains(failure.anomaly())) {
+      deviation = finder.findEarlierDamage(minimal, begin);
+    }
+    return deviation.isPresent()
+        ? explainDeviation(failure, deviation.get(), finder)
+        : CauseFormatter.formatCause(failure, result.get().needs());
   }
 
-  private Cause explainDeviation(Deviation first, DeviationFinder finder)
+  private Cause explainDeviation(Failure failure, Deviation first, DeviationFinder finder)
       throws InterruptedException {
     Phenomenon phenomenon = first.phenomenon();
+    String variant = CauseFormatter.formatVariant(failure, first);
     if (phenomenon == Phenomenon.CYCLE && baseline.ignoresAntiDependencies(finder.replayer())) {
-      return CauseFormatter.formatUnprotectedReads(first.occurrence());
+      return CauseFormatter.formatUnprotectedReads(variant);
     }
     Optional<Explanation> analyzed = analyzeDeviation(first, finder);
     if (analyzed.isEmpty()) {
       return CauseFormatter.formatCause(
-          phenomenon, Explanation.forRareOccurrence(first.occurrence()), first.occurrence());
+          phenomenon, Explanation.forRareOccurrence(first.occurrence()), variant);
     }
     Explanation result = analyzed.get();
+    Optional<Deviation> damage = finder.findEarlierDamage(result.occurrence(), begin);
+    analyzed = damage.isPresent() ? analyzeDeviation(damage.get(), finder) : Optional.empty();
+    if (analyzed.isPresent()) {
+      phenomenon = damage.orElseThrow().phenomenon();
+      result = analyzed.get();
+    }
     Set<Phenomenon> visited = EnumSet.of(phenomenon);
     while (true) {
       Optional<Deviation> basic =
@@ -156,25 +159,14 @@ public final class CauseClassifier {
       phenomenon = basic.orElseThrow().phenomenon();
       result = analyzed.get();
     }
-    Optional<Deviation> damage =
-        result.mayFollowDamage()
-            ? finder.findEarlierDamage(result.occurrence(), begin)
-            : Optional.empty();
-    analyzed =
-        damage.isPresent()
-            ? analyzeDeviation(damage.get(), finder).filter(result::followsFrom)
-            : Optional.empty();
-    return analyzed.isPresent()
-        ? CauseFormatter.formatCause(
-            damage.orElseThrow().phenomenon(), analyzed.get(), first.occurrence())
-        : CauseFormatter.formatCause(phenomenon, result, first.occurrence());
+    return CauseFormatter.formatCause(phenomenon, result, variant);
   }
 
   private Optional<Explanation> analyzeDeviation(Deviation deviation, DeviationFinder finder)
       throws InterruptedException {
     return analyzeOccurrence(
         deviation.occurrence(),
-        finder.detector().createOracle(deviation.phenomenon()),
+        finder.createDetector().createOracle(deviation.phenomenon()),
         finder.replayer(),
         Effort.REUSED_PROCESS);
   }

@@ -7,49 +7,43 @@ import isofarm.history.finding.Cause;
 import isofarm.history.proof.Failure;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Verb;
+import isofarm.shrinker.cause.DeviationFinder.Deviation;
 import isofarm.shrinker.cause.Need.Kind;
 import isofarm.shrinker.cause.Need.Rank;
 import isofarm.shrinker.cause.phenomenon.Access;
 import isofarm.shrinker.cause.phenomenon.ConflictGraph;
-import isofarm.shrinker.cause.phenomenon.Occurrence;
 import isofarm.shrinker.cause.phenomenon.Phenomenon;
 import isofarm.shrinker.cause.phenomenon.Phenomenon.Family;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Turns the result of an analysis into a key, a variant and text. */
 final class CauseFormatter {
   private static final Comparator<Need> SIGNIFICANCE = Comparator.comparing(Need::kind);
 
+  private static final String CYCLE_KEY = "cycle";
+
+  /** One defect often fails several kinds of statement. */
+  private static final Pattern VERB_NAME =
+      Pattern.compile(
+          Stream.of(Verb.values()).map(Verb::name).collect(joining("|", "\\b(", ")\\b")));
+
   private CauseFormatter() {}
 
-  /** {@code recorded} is the occurrence before the analysis. */
-  static Cause formatCause(Phenomenon phenomenon, Explanation result, Occurrence recorded) {
+  static Cause formatCause(Phenomenon phenomenon, Explanation result, String variant) {
     List<Need> needs = result.needs();
     String title =
         phenomenon == Phenomenon.CYCLE ? nameCycle(result.occurrence().core()) : phenomenon.title;
     return new Cause(
-        formatKeyHead(phenomenon, title, needs) + joinNames(selectKeyNeeds(needs)),
-        formatVariant(recorded)
+        formatKeyHead(phenomenon, needs) + joinNames(selectKeyNeeds(needs)),
+        variant
             + joinNames(
                 needs.stream().filter(need -> need.kind() == Kind.PARTICULAR_KEYS).toList()),
         formatTitle(title, needs),
         phenomenon.sentence + ". " + describeNeeds(needs));
-  }
-
-  /**
-   * A missed conflict that shows without a cycle, as in a duplicate row, gets a case of its own.
-   */
-  static Cause addAnomalyName(Cause cause, Phenomenon phenomenon, Failure failure) {
-    return phenomenon.family == Family.MISSED_CONFLICT && failure.proof().cycle().isEmpty()
-        ? new Cause(
-            cause.key(),
-            cause.variant() + "+" + failure.anomaly(),
-            cause.title(),
-            cause.description())
-        : cause;
   }
 
   /** Formats a failure that no phenomenon explains, such as a crash. */
@@ -66,8 +60,12 @@ final class CauseFormatter {
             : "The history violates the model";
     return new Cause(
         failure instanceof TargetFailure.ErrorReply error
-            ? error.anomaly() + ":" + Integer.toHexString(error.cause().hashCode())
-            : (failure.proof().cycle().isEmpty() ? failure.anomaly() : "cycle")
+            ? error.anomaly()
+                + ":"
+                + Integer.toHexString(VERB_NAME.matcher(error.cause()).replaceAll("").hashCode())
+            : (failure.proof().cycle().isEmpty() && !failure.anomaly().equals("no-valid-order")
+                    ? failure.anomaly()
+                    : CYCLE_KEY)
                 + joinNames(firstKind),
         failure.anomaly() + joinNames(selectKeyNeeds(needs)),
         formatTitle(failure.anomaly().replace('-', ' '), needs),
@@ -84,19 +82,19 @@ final class CauseFormatter {
   }
 
   /** Returns the cause of every cycle on a build that does not protect reads at all. */
-  static Cause formatUnprotectedReads(Occurrence recorded) {
+  static Cause formatUnprotectedReads(String variant) {
     return new Cause(
-        "unprotected-reads",
-        formatVariant(recorded),
+        CYCLE_KEY,
+        variant,
         "write skew; reads are not protected",
         "A write ignores concurrent reads of its key: plain write skews of two and of three"
             + " transactions commit.");
   }
 
   /** The fewer needs separate bugs, the more precisely the key names the phenomenon. */
-  private static String formatKeyHead(Phenomenon phenomenon, String title, List<Need> needs) {
+  private static String formatKeyHead(Phenomenon phenomenon, List<Need> needs) {
     if (needs.isEmpty()) {
-      return title.replace(' ', '-');
+      return phenomenon.title.replace(' ', '-');
     }
     Kind first = Collections.min(needs, SIGNIFICANCE).kind();
     if (first == Kind.PAUSE_POINT) {
@@ -113,10 +111,21 @@ final class CauseFormatter {
     };
   }
 
-  /** A verb that the analysis replaced may have a bug of its own, so it gets a case of its own. */
-  private static String formatVariant(Occurrence recorded) {
+  /**
+   * Returns what the analysis of {@code first} may replace. That may have a bug of its own, so it
+   * gets a case of its own.
+   */
+  static String formatVariant(Failure failure, Deviation first) {
+    List<Access> core = first.occurrence().core();
+    Family family = first.phenomenon().family;
+    if (failure instanceof TargetFailure
+        || (family == Family.MISSED_CONFLICT && failure.proof().cycle().isEmpty())) {
+      return failure.anomaly();
+    } else if (family == Family.CYCLE && core.size() > 4) {
+      return nameCycle(core).replace(' ', '-');
+    }
     return Stream.of(Verb.GETFORUPDATE, Verb.SCAN, Verb.DELETE)
-        .filter(verb -> recorded.core().stream().anyMatch(access -> access.verb() == verb))
+        .filter(verb -> core.stream().anyMatch(access -> access.verb() == verb))
         .findFirst()
         .map(EnumNames::formatName)
         .orElse("plain");

@@ -5,7 +5,7 @@ import isofarm.execution.replay.Replayer;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
-import isofarm.history.step.Verb;
+import isofarm.history.step.Transaction;
 import isofarm.shrinker.cause.edit.Grafts;
 import isofarm.shrinker.cause.edit.Grafts.Graft;
 import isofarm.shrinker.cause.phenomenon.Occurrence;
@@ -18,19 +18,25 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Finds the point at which a trace leaves the rules that its build usually follows. */
-record DeviationFinder(
-    ConsistencyModel model, Baseline baseline, PhenomenonDetector detector, Replayer replayer) {
+record DeviationFinder(ConsistencyModel model, Baseline baseline, Replayer replayer) {
 
   /** Drift of 10% hides a graft's phenomenon in one of 1,000 classifications. */
   private static final int GRAFT_ATTEMPT_COUNT = 3;
 
+  /** Observing every prefix takes quadratic time. */
+  private static final int MAX_OBSERVED_STEP_COUNT = 40;
+
   /** An occurrence of a phenomenon that the model forbids or that the build usually prevents. */
   record Deviation(Phenomenon phenomenon, Occurrence occurrence) {}
+
+  PhenomenonDetector createDetector() throws InterruptedException {
+    return new PhenomenonDetector(baseline.findSnapshotTime(replayer));
+  }
 
   /** Returns the earliest deviation of a statement, or else the first in declaration order. */
   Optional<Deviation> findDeviation(Trace trace) throws InterruptedException {
     List<Deviation> candidates =
-        streamOccurrences(trace, Phenomenon.values())
+        streamOccurrences(createDetector(), trace, Phenomenon.values())
             .sorted(
                 Comparator.comparingInt(
                     each ->
@@ -65,44 +71,40 @@ record DeviationFinder(
    */
   Optional<Deviation> findEarlierDamage(Occurrence occurrence, Request begin)
       throws InterruptedException {
+    if (occurrence.trace().countSteps() > MAX_OBSERVED_STEP_COUNT) {
+      return Optional.empty();
+    }
+    PhenomenonDetector detector = createDetector();
     Experiments experiments =
         new Experiments(
             replayer,
             ReplayMode.ACCELERATED,
-            replay -> findObservedDamage(new Trace(replay.steps())).map(Deviation::occurrence));
-    for (List<Step> schedule : Grafts.listObservedPrefixes(occurrence.trace(), begin)) {
+            replay ->
+                findObservedDamage(detector, new Trace(replay.steps())).map(Deviation::occurrence));
+    for (List<Step> schedule : Grafts.listObservedPrefixes(occurrence, begin)) {
       Optional<Occurrence> hit = experiments.findHit(schedule, GRAFT_ATTEMPT_COUNT);
       if (hit.isPresent()) {
-        // Otherwise the occurrence is that read already.
-        return findObservedDamage(hit.get().trace())
-            .filter(
-                unused ->
-                    findObservedDamage(occurrence.trace()).isEmpty()
-                        || getReaderId(hit.get()) != getReaderId(occurrence));
+        return findObservedDamage(detector, hit.get().trace());
       }
     }
     return Optional.empty();
   }
 
-  private static int getReaderId(Occurrence occurrence) {
-    return occurrence.core().get(occurrence.core().size() - 1).transaction().id();
-  }
-
   /** A read that waited for a lock may show a bug of its own. */
-  private Optional<Deviation> findObservedDamage(Trace trace) {
+  private static Optional<Deviation> findObservedDamage(PhenomenonDetector detector, Trace trace) {
+    List<Transaction> transactions = trace.listTransactions();
     return streamOccurrences(
-            trace, Phenomenon.DIRTY_READ, Phenomenon.CORRUPT_READ, Phenomenon.STALE_READ)
+            detector, trace, Phenomenon.DIRTY_READ, Phenomenon.CORRUPT_READ, Phenomenon.STALE_READ)
         .filter(
             each ->
-                each.occurrence().core().stream()
-                    .allMatch(
-                        access ->
-                            access.verb().isWrite()
-                                || (access.verb() == Verb.GET && !access.hasWaited())))
+                each.occurrence().isCoreTransaction(transactions.get(transactions.size() - 1))
+                    && each.occurrence().core().stream()
+                        .noneMatch(access -> access.verb().isRead() && access.hasWaited()))
         .findFirst();
   }
 
-  private Stream<Deviation> streamOccurrences(Trace trace, Phenomenon... phenomena) {
+  private static Stream<Deviation> streamOccurrences(
+      PhenomenonDetector detector, Trace trace, Phenomenon... phenomena) {
     return Stream.of(phenomena)
         .flatMap(
             phenomenon ->
@@ -118,7 +120,7 @@ record DeviationFinder(
       return Optional.empty();
     }
     Phenomenon basic = graft.get().phenomenon();
-    return new Experiments(replayer, ReplayMode.ACCELERATED, detector.createOracle(basic))
+    return new Experiments(replayer, ReplayMode.ACCELERATED, createDetector().createOracle(basic))
         .findHit(graft.get().schedule(), GRAFT_ATTEMPT_COUNT)
         .map(hit -> new Deviation(basic, hit));
   }
@@ -133,7 +135,10 @@ record DeviationFinder(
       // A build whose reads wait for writers has write locks, even if a plain bug defeats them.
       case UNBLOCKED_OVERWRITE -> isPrevented(phenomenon) || isPrevented(Phenomenon.UNBLOCKED_READ);
       case FRACTURED_READ -> hasSnapshots;
-      case CONCURRENT_WRITES -> (hasSnapshots && !isSerializable) || isPrevented(phenomenon);
+      case CONCURRENT_WRITES ->
+          (hasSnapshots && !isSerializable)
+              || isPrevented(phenomenon)
+              || (isPrevented(Phenomenon.READ_AFTER_SNAPSHOT) && baseline.losesUpdates(replayer));
       // Only a build with snapshots has a reason to prevent concurrent blind writes.
       case READ_AFTER_SNAPSHOT ->
           isDeviant(Phenomenon.CONCURRENT_WRITES) || isPrevented(phenomenon);

@@ -45,7 +45,7 @@ record Need(Kind kind, String qualifier, String phrase) {
     SCAN(Rank.EVENT, "a scan"),
     LOCKING_READ(Rank.EVENT, "a locking read"),
     APPEND(Rank.EVENT, "an append"),
-    READ_ONLY(Rank.EVENT, "a transaction declared read-only"),
+    READ_ONLY(Rank.EVENT, "a read-only transaction"),
     WEAKER_LEVEL(Rank.EVENT, "a transaction at a weaker level"),
     ACCESS_PATH(Rank.EVENT, "another access path than the primary key"),
     LONG_KEYS(Rank.EVENT, "long keys"),

@@ -208,6 +208,8 @@ final class NeedExtractor {
             .filter(transaction -> !occurrence.isCoreTransaction(transaction))
             .mapToInt(transaction -> Math.max(1, transaction.operations().size()))
             .sum();
+    // Each key of a cycle can need an earlier version.
+    otherCount -= Math.max(0, occurrence.core().size() / 2 - 1);
     // Without core accesses, the operations of the failure itself are counted too.
     if (Math.max(largest.size(), otherCount)
         < MINIMUM_VOLUME * (occurrence.core().isEmpty() ? 3 : 1)) {

@@ -29,9 +29,11 @@ public record Grafts(Trace trace, Access write, Access peer) {
   }
 
   /**
-   * Returns each prefix of {@code trace} that ends with a change, followed by a reader of its keys.
+   * Returns each prefix of {@code occurrence} that ends with a change, followed by a reader of its
+   * keys.
    */
-  public static List<List<Step>> listObservedPrefixes(Trace trace, Request begin) {
+  public static List<List<Step>> listObservedPrefixes(Occurrence occurrence, Request begin) {
+    Trace trace = occurrence.trace();
     List<List<Step>> schedules = new ArrayList<>();
     Set<Request> reads = new LinkedHashSet<>();
     for (int index = 0; index < trace.countSteps(); index++) {

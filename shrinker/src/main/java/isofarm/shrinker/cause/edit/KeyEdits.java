@@ -3,12 +3,9 @@ package isofarm.shrinker.cause.edit;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
-import isofarm.shrinker.cause.phenomenon.Access;
-import isofarm.shrinker.cause.phenomenon.Occurrence;
 import isofarm.shrinker.cause.phenomenon.Trace;
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 
@@ -41,27 +38,6 @@ public final class KeyEdits {
     return editor.buildSchedule();
   }
 
-  /**
-   * Returns the schedule after a transaction that creates each key which a scan of the core did not
-   * return and a concurrent transaction inserted; or nothing if there is no such key.
-   */
-  public static Optional<List<Step>> preloadPhantoms(Occurrence occurrence, Request begin) {
-    List<Access> core = occurrence.core();
-    List<Access> scans =
-        core.stream()
-            .filter(scan -> scan.verb() == Verb.SCAN && scan.value() == null)
-            .filter(scan -> core.stream().anyMatch(write -> isConcurrentInsert(write, scan)))
-            .toList();
-    List<Request> puts =
-        scans.stream().map(Access::key).distinct().map(occurrence.trace()::createPut).toList();
-    return puts.isEmpty()
-        ? Optional.empty()
-        : Optional.of(
-            new ScheduleEditor(occurrence.trace())
-                .insertTransaction(-1, begin, puts)
-                .buildSchedule());
-  }
-
   /** Returns the steps with distinct new values. A value that is empty or long keeps its length. */
   public static List<Step> renameValues(Trace trace) {
     ScheduleEditor editor = new ScheduleEditor(trace);
@@ -80,13 +56,5 @@ public final class KeyEdits {
       }
     }
     return editor.buildSchedule();
-  }
-
-  private static boolean isConcurrentInsert(Access write, Access scan) {
-    return write.verb().isWrite()
-        && write.value() != null
-        && write.key().equals(scan.key())
-        && !write.sharesTransaction(scan)
-        && !write.isCommittedBefore(scan.transaction().id());
   }
 }

@@ -110,6 +110,26 @@ public final class OperationEdits {
     return Optional.empty();
   }
 
+  /** Adds a PUT of an unused key to each read-only transaction of a cycle of three or more. */
+  public static Optional<List<Step>> addWritesToReaders(Occurrence occurrence) {
+    Trace trace = occurrence.trace();
+    List<Integer> commitIndexes =
+        occurrence.core().stream()
+            .filter(Access::isReadOnly)
+            .map(Access::commitIndex)
+            .distinct()
+            .toList();
+    if (occurrence.core().size() <= 4 || commitIndexes.isEmpty()) {
+      return Optional.empty();
+    }
+    ScheduleEditor editor = new ScheduleEditor(trace);
+    for (int index : commitIndexes) {
+      Request put = trace.createPut(trace.findUnusedName() + index);
+      editor.insertBefore(index, ScheduleEditor.createStep(trace.getStep(index).session(), put));
+    }
+    return Optional.of(editor.buildSchedule());
+  }
+
   /** Replaces a read by a GET. Outside the core, it may also change its key or lock by a PUT. */
   static void replaceRead(Candidates candidates, int index) {
     Trace trace = candidates.getTrace();

@@ -47,7 +47,7 @@ public enum Phenomenon {
       Family.MISSED_CONFLICT,
       "missed read conflict",
       "A writing transaction commits although a key that it read was overwritten"),
-  CYCLE(Family.CYCLE, "dependency cycle", "Transactions that have no serial order all commit"),
+  CYCLE(Family.CYCLE, "cycle", "Transactions that have no serial order all commit"),
   FRACTURED_READ(
       Family.WRONG_VERSION,
       "read skew",
