@@ -32,7 +32,7 @@ final class LeaderTransport {
   /** Includes the TLS handshake. Giving up on a busy leader would only add to its load. */
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
 
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration REPLICA_TIMEOUT = Duration.ofSeconds(3);
   private static final long POLL_MILLIS = 100;
 
   /**
@@ -127,13 +127,18 @@ final class LeaderTransport {
 
   /** Sends a call to one replica, once. */
   <T> CompletableFuture<T> sendToReplica(URI endpoint, Call call, Class<T> replyType) {
-    HttpRequest request = buildRequest(endpoint, call, PROBE_TIMEOUT);
-    return http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
-        .thenApply(response -> parseReply(response, replyType));
+    return sendOnce(buildRequest(endpoint, call, REPLICA_TIMEOUT), replyType);
   }
 
+  /** No caller waits for this probe, and a timeout would discard the replica's TLS handshake. */
   private CompletableFuture<ReplicaSummary> probeReplica(URI endpoint) {
-    return sendToReplica(endpoint, Call.GET_REPLICA, ReplicaSummary.class);
+    return sendOnce(
+        buildRequest(endpoint, Call.GET_REPLICA, CONNECT_TIMEOUT), ReplicaSummary.class);
+  }
+
+  private <T> CompletableFuture<T> sendOnce(HttpRequest request, Class<T> replyType) {
+    return http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
+        .thenApply(response -> parseReply(response, replyType));
   }
 
   static String describeFailure(Throwable failure) {

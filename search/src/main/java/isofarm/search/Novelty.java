@@ -2,8 +2,11 @@ package isofarm.search;
 
 import isofarm.history.finding.Fingerprint;
 import isofarm.history.run.KnownGroup;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -21,33 +24,49 @@ public final class Novelty {
   /** Below this size, classifying a sighting costs more than reducing it. */
   private static final double SMALL_STEP_COUNT = 16;
 
-  private Novelty() {}
+  private final List<RankedGroup> groups = new ArrayList<>();
+
+  /** By feature, the number of samples of all groups that have it. */
+  private final Map<String, Integer> sampleCounts = new HashMap<>();
+
+  /** A group's feature counts, highest first. */
+  private record RankedGroup(int sampleCount, List<Map.Entry<String, Integer>> featureCounts) {
+    /** Returns how many samples lack the most frequent feature outside {@code features}. */
+    int countMatches(Set<String> features) {
+      for (Map.Entry<String, Integer> entry : featureCounts) {
+        if (!features.contains(entry.getKey())) {
+          return sampleCount - entry.getValue();
+        }
+      }
+      return sampleCount;
+    }
+  }
+
+  /** Indexes {@code knownGroups}, so that a score takes one lookup for each feature. */
+  public Novelty(Collection<KnownGroup> knownGroups) {
+    for (KnownGroup group : knownGroups) {
+      groups.add(
+          new RankedGroup(
+              group.sampleCount(),
+              group.featureCounts().entrySet().stream()
+                  .sorted(Map.Entry.<String, Integer>comparingByValue().reversed())
+                  .toList()));
+      group
+          .featureCounts()
+          .forEach((feature, count) -> sampleCounts.merge(feature, count, Integer::sum));
+    }
+  }
 
   /**
    * Returns a score in (0, 1]. It is 1 for a small sighting without known groups, and further
    * samples never raise it.
    */
-  public static double scoreFingerprint(Fingerprint fingerprint, Collection<KnownGroup> groups) {
+  public double scoreFingerprint(Fingerprint fingerprint) {
     Set<String> features = new HashSet<>(fingerprint.features());
-    int matchCount = groups.stream().mapToInt(group -> countMatches(features, group)).sum();
+    int matchCount = groups.stream().mapToInt(group -> group.countMatches(features)).sum();
     int rarestCount =
-        features.stream().mapToInt(feature -> countSamples(feature, groups)).min().orElse(0);
+        features.stream().mapToInt(each -> sampleCounts.getOrDefault(each, 0)).min().orElse(0);
     double size = Math.max(1, fingerprint.stepCount() / SMALL_STEP_COUNT);
     return 1 / ((1.0 + matchCount) * Math.sqrt(1.0 + rarestCount) * size);
-  }
-
-  /** Returns how many samples lack the group's most frequent feature outside {@code features}. */
-  private static int countMatches(Set<String> features, KnownGroup group) {
-    int highestCount = 0;
-    for (Map.Entry<String, Integer> entry : group.featureCounts().entrySet()) {
-      if (entry.getValue() > highestCount && !features.contains(entry.getKey())) {
-        highestCount = entry.getValue();
-      }
-    }
-    return group.sampleCount() - highestCount;
-  }
-
-  private static int countSamples(String feature, Collection<KnownGroup> groups) {
-    return groups.stream().mapToInt(group -> group.featureCounts().getOrDefault(feature, 0)).sum();
   }
 }

@@ -39,7 +39,7 @@ class NoveltyTest {
     for (int index = 0; index < 20; index++) {
       group = group.addSample(createFingerprint(knownScript));
     }
-    return Novelty.scoreFingerprint(createFingerprint(script), List.of(group));
+    return new Novelty(List.of(group)).scoreFingerprint(createFingerprint(script));
   }
 
   @Test

@@ -68,7 +68,6 @@ public final class Worker implements AutoCloseable {
         "worker {} starts with {} slots", worker.state.getIdentity().id(), config.slotCount());
     worker.startThread(worker::sendHeartbeats);
     worker.startThread(worker::flushOutbox);
-    worker.startThread(worker::superviseSlots);
     return worker;
   }
 
@@ -91,6 +90,9 @@ public final class Worker implements AutoCloseable {
   }
 
   private void sendHeartbeats() throws InterruptedException {
+    // The first call finds the leader, and creates the TLS session that the slots resume.
+    context.sendHeartbeat();
+    startThread(this::superviseSlots);
     while (!state.isStopping()) {
       if (!context.sendHeartbeat()) {
         Thread.sleep(RETRY_DELAY.toMillis());

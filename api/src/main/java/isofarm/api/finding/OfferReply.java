@@ -9,10 +9,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * One decision for each offered fingerprint, in order.
  *
+ * @param noveltyThreshold a sighting of a key that was sampled out need not be offered unless its
+ *     novelty is higher; 0 while the campaign's storage budget is ample
  * @param knownGroups null if {@code knownGroupsVersion} equals that of the offer
  */
 public record OfferReply(
-    List<Decision> decisions, long knownGroupsVersion, @Nullable List<KnownGroup> knownGroups) {
+    List<Decision> decisions,
+    double noveltyThreshold,
+    long knownGroupsVersion,
+    @Nullable List<KnownGroup> knownGroups) {
 
   /** What the worker does with a sighting. */
   public enum Decision {

@@ -5,13 +5,13 @@ import isofarm.api.report.SeedCounts;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.coordinator.setup.Role;
+import isofarm.history.finding.Counterexample;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -66,7 +66,7 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
   @Option(
       names = "--keys",
       description = "flood: the fingerprint keys of the common bug (default: ${DEFAULT-VALUE}).")
-  private int keyCount = 24;
+  private int keyCount = 8;
 
   @Option(
       names = "--warm-up",
@@ -110,15 +110,14 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
 
   private long runFleet(CoordinatorProcesses cluster, String campaignId)
       throws IOException, InterruptedException, ExecutionException {
-    FloodScenario flood = scenario == Scenario.FLOOD ? new FloodScenario(keyCount, seed) : null;
+    FloodScenario flood = new FloodScenario(keyCount);
+    Counterexample rareHistory =
+        scenario == Scenario.FLOOD && repeatCount > 0
+            ? FloodScenario.recordRareHistory(seed)
+            : null;
     WorkerFleet.RunAction action =
-        (client, task) -> {
-          Thread.sleep(ThreadLocalRandom.current().nextLong(2 * runTime.toMillis() + 1));
-          if (flood != null) {
-            flood.reportCommonSighting(client, task);
-          }
-        };
-    try (WorkerFleet fleet = new WorkerFleet(cluster.directory, workerCount, action)) {
+        scenario == Scenario.STEADY ? (client, task) -> {} : flood::offerCommonSightings;
+    try (WorkerFleet fleet = new WorkerFleet(cluster.directory, workerCount, runTime, action)) {
       System.out.println("start to first lease: " + fleet.startWorkers().formatQuantiles());
       System.out.println(
           "after the start: "
@@ -130,9 +129,9 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
       } else {
         measureSteadyLoad(cluster, fleet);
       }
-      if (flood != null) {
+      if (rareHistory != null) {
         flood.measureRareFindings(
-            cluster.directory.openClient(Role.WORKER), campaignId, repeatCount);
+            cluster.directory.openClient(Role.WORKER), campaignId, rareHistory, repeatCount);
       }
       fleet.stopWorkers();
       System.out.println(
@@ -140,7 +139,7 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
               + fleet.callCount.sum()
               + " calls; replies by status "
               + cluster.countReplies());
-      if (flood != null) {
+      if (rareHistory != null) {
         System.out.printf("restart of all replicas: %.1f s%n", cluster.measureRestartSeconds());
       }
       return fleet.recordedCount.sum();
@@ -174,7 +173,7 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
         System.out.println(
             "SIG"
                 + signal
-                + " to each worker's next acknowledgement: "
+                + " to each worker's next reply: "
                 + fleet.measureResumption(IN_FLIGHT_MARGIN).formatQuantiles());
         cluster.killReplica(leaderId);
         cluster.startReplica(leaderId);

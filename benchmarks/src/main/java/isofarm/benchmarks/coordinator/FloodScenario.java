@@ -10,6 +10,7 @@ import isofarm.base.InconclusiveException;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Fingerprint;
 import isofarm.target.CpuAffinity;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -18,21 +19,35 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** Every run sights a common bug, while a rare bug with a long history appears repeatedly. */
 final class FloodScenario {
-  private static final long OFFER_INTERVAL_MILLIS = 400;
+  private static final int FINGERPRINTS_PER_OFFER = 2;
+
+  /** The novelty threshold suppresses most offers of a real worker. */
+  private static final double OFFER_PROBABILITY = 0.25;
+
+  private static final int FINGERPRINT_COUNT = 10_000;
 
   private static final int COMMON_OPERATION_COUNT = 2_000;
   private static final int RARE_OPERATION_COUNT = 500_000;
 
   private final Counterexample commonHistory = SyntheticData.createHistory(COMMON_OPERATION_COUNT);
-  private final Counterexample rareHistory;
+  private final List<Fingerprint> commonFingerprints = new ArrayList<>();
   private final int keyCount;
   private final LongAdder sightingCount = new LongAdder();
   private final LongAdder uploadCount = new LongAdder();
   private final LongAdder uploadedBytes = new LongAdder();
   private volatile long knownGroupsVersion;
 
-  FloodScenario(int keyCount, long seed) throws InterruptedException, ExecutionException {
+  /** The keys of the common bug follow a skewed distribution. */
+  FloodScenario(int keyCount) {
     this.keyCount = keyCount;
+    for (int seed = 0; seed < FINGERPRINT_COUNT; seed++) {
+      int variant = (int) (keyCount * Math.pow(ThreadLocalRandom.current().nextDouble(), 4));
+      commonFingerprints.add(SyntheticData.createFingerprint("common|" + variant, seed));
+    }
+  }
+
+  static Counterexample recordRareHistory(long seed)
+      throws InterruptedException, ExecutionException {
     // A run is several times faster when it shares one core with its target. Threads inherit the
     // affinity of their creator, so the pinned thread must not be the one that starts the workers.
     FutureTask<Counterexample> recording =
@@ -42,23 +57,33 @@ final class FloodScenario {
               return SyntheticData.recordHistory(RARE_OPERATION_COUNT, seed);
             });
     new Thread(recording, "recorder").start();
-    rareHistory = recording.get();
+    return recording.get();
   }
 
-  /** Settles one sighting whose key follows a skewed distribution. */
-  void reportCommonSighting(CoordinatorClient client, Task.Fuzz task) throws InterruptedException {
-    int variant = (int) (keyCount * Math.pow(ThreadLocalRandom.current().nextDouble(), 4));
-    Fingerprint fingerprint = SyntheticData.createFingerprint("common|" + variant, task.seed());
-    sightingCount.increment();
-    if (settleOffer(client, task.campaignId(), fingerprint) == Decision.UPLOAD) {
-      FindingUpload upload = SyntheticData.createUpload(fingerprint, task.seed(), commonHistory);
-      client.uploadFinding(task.campaignId(), upload);
-      uploadCount.increment();
-      uploadedBytes.add(upload.finding().length);
+  void offerCommonSightings(CoordinatorClient client, Task.Fuzz task) throws InterruptedException {
+    if (ThreadLocalRandom.current().nextDouble() >= OFFER_PROBABILITY) {
+      return;
+    }
+    List<Fingerprint> fingerprints =
+        ThreadLocalRandom.current()
+            .ints(FINGERPRINTS_PER_OFFER, 0, FINGERPRINT_COUNT)
+            .mapToObj(commonFingerprints::get)
+            .toList();
+    sightingCount.add(fingerprints.size());
+    List<Decision> decisions = sendOffer(client, task.campaignId(), fingerprints);
+    for (int index = 0; index < decisions.size(); index++) {
+      if (decisions.get(index) == Decision.UPLOAD) {
+        FindingUpload upload =
+            SyntheticData.createUpload(fingerprints.get(index), task.seed(), commonHistory);
+        client.uploadFinding(task.campaignId(), upload);
+        uploadCount.increment();
+        uploadedBytes.add(upload.finding().length);
+      }
     }
   }
 
-  void measureRareFindings(CoordinatorClient client, String campaignId, int count)
+  void measureRareFindings(
+      CoordinatorClient client, String campaignId, Counterexample rareHistory, int count)
       throws InterruptedException {
     Latencies latencies = new Latencies();
     int byteCount = 0;
@@ -68,7 +93,7 @@ final class FloodScenario {
               SyntheticData.createFingerprint("rare|" + number, number), number, rareHistory);
       byteCount = upload.finding().length;
       long startNanos = System.nanoTime();
-      if (settleOffer(client, campaignId, upload.fingerprint()) != Decision.UPLOAD) {
+      if (sendOffer(client, campaignId, List.of(upload.fingerprint())).get(0) != Decision.UPLOAD) {
         throw new InconclusiveException("a new key was answered as a duplicate");
       }
       client.uploadFinding(campaignId, upload);
@@ -82,16 +107,12 @@ final class FloodScenario {
         sightingCount.sum(), keyCount, uploadCount.sum(), uploadedBytes.sum());
   }
 
-  private Decision settleOffer(CoordinatorClient client, String campaignId, Fingerprint fingerprint)
+  private List<Decision> sendOffer(
+      CoordinatorClient client, String campaignId, List<Fingerprint> fingerprints)
       throws InterruptedException {
-    while (true) {
-      OfferReply reply =
-          client.offerFingerprints(campaignId, new Offer(List.of(fingerprint), knownGroupsVersion));
-      knownGroupsVersion = reply.knownGroupsVersion();
-      if (reply.decisions().get(0) != Decision.ASK_AGAIN) {
-        return reply.decisions().get(0);
-      }
-      Thread.sleep(OFFER_INTERVAL_MILLIS);
-    }
+    OfferReply reply =
+        client.offerFingerprints(campaignId, new Offer(fingerprints, knownGroupsVersion));
+    knownGroupsVersion = reply.knownGroupsVersion();
+    return reply.decisions();
   }
 }

@@ -67,9 +67,8 @@ final class SyntheticData {
           Map.of(),
           false);
 
-  static final Cause CAUSE = new Cause("lost update", "", "lost update", "");
-
-  private static final int FEATURE_COUNT = 40;
+  private static final int CAUSE_COUNT = 10;
+  private static final int FEATURE_COUNT = 80;
 
   private static final Request BEGIN = new Request(Verb.BEGIN, "serializable", "");
   private static final int OPERATIONS_PER_TRANSACTION = 4;
@@ -130,6 +129,11 @@ final class SyntheticData {
     }
   }
 
+  static Cause createCause(String findingId) {
+    String key = "cause " + Math.floorMod(findingId.hashCode(), CAUSE_COUNT);
+    return new Cause(key, "", key, "");
+  }
+
   static Fingerprint createFingerprint(String key, long seed) {
     Random random = new Random(seed);
     return new Fingerprint(
@@ -137,7 +141,8 @@ final class SyntheticData {
         IntStream.range(0, FEATURE_COUNT)
             .mapToObj(index -> "setting" + index + "=" + random.nextInt(3))
             .sorted()
-            .toList());
+            .toList(),
+        random.nextInt(1000));
   }
 
   static FindingUpload createUpload(Fingerprint fingerprint, long seed, Counterexample history) {

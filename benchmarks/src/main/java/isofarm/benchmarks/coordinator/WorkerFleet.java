@@ -24,6 +24,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -42,20 +43,23 @@ final class WorkerFleet implements AutoCloseable {
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<Future<?>> slots = new ArrayList<>();
   private final CountDownLatch startSignal = new CountDownLatch(1);
+  private final Duration runTime;
   private final RunAction action;
   private final int workerCount;
   private volatile Probe probe = new Probe(0, 0, new Latencies());
   private volatile boolean isStopping;
 
-  /** What a worker does between a lease and its result. */
+  /** What a worker does once in each heartbeat interval of a run. */
   interface RunAction {
-    void runSeed(CoordinatorClient client, Task.Fuzz task) throws InterruptedException;
+    void reportSightings(CoordinatorClient client, Task.Fuzz task) throws InterruptedException;
   }
 
   /** Collects each worker's first acknowledgement at least {@code marginNanos} after a start. */
   private record Probe(long startNanos, long marginNanos, Latencies latencies) {}
 
-  WorkerFleet(ClusterDirectory directory, int workerCount, RunAction action) throws IOException {
+  WorkerFleet(ClusterDirectory directory, int workerCount, Duration runTime, RunAction action)
+      throws IOException {
+    this.runTime = runTime;
     this.action = action;
     this.workerCount = workerCount;
     for (int index = 0; index < workerCount; index++) {
@@ -64,7 +68,6 @@ final class WorkerFleet implements AutoCloseable {
               new WorkerIdentity("w" + index, "host" + index, 1),
               directory.openClient(Role.WORKER).withRetryTimeout(Duration.ofMinutes(2)));
       slots.add(threads.submit(worker::runSlot));
-      Future<?> unused = threads.submit(worker::sendHeartbeats);
     }
   }
 
@@ -110,6 +113,7 @@ final class WorkerFleet implements AutoCloseable {
     private final WorkerIdentity identity;
     private final CoordinatorClient client;
     private volatile List<Heartbeat.HeldTask> heldTasks = List.of();
+    private volatile Duration heartbeatInterval = Duration.ZERO;
     private long answeredProbeNanos;
 
     SimulatedWorker(WorkerIdentity identity, CoordinatorClient client) {
@@ -119,6 +123,8 @@ final class WorkerFleet implements AutoCloseable {
 
     boolean runSlot() throws InterruptedException {
       startSignal.await();
+      sendHeartbeat();
+      Future<?> unused = threads.submit(this::sendHeartbeats);
       TaskReport previous = null;
       for (long number = 0; !isStopping; number++) {
         long startNanos = System.nanoTime();
@@ -135,14 +141,31 @@ final class WorkerFleet implements AutoCloseable {
     }
 
     boolean sendHeartbeats() throws InterruptedException {
-      startSignal.await();
-      Duration maxWait = Duration.ZERO;
       while (!isStopping) {
-        maxWait =
-            client.sendHeartbeat(new Heartbeat(identity, heldTasks, 0, 0, maxWait)).interval();
-        callCount.increment();
+        sendHeartbeat();
+        if (!heldTasks.isEmpty()) {
+          answerProbe();
+        }
       }
       return true;
+    }
+
+    private void sendHeartbeat() throws InterruptedException {
+      heartbeatInterval =
+          client
+              .sendHeartbeat(new Heartbeat(identity, heldTasks, 0, 0, heartbeatInterval))
+              .interval();
+      callCount.increment();
+    }
+
+    private void runSeed(Task.Fuzz task) throws InterruptedException {
+      long remainingMillis = ThreadLocalRandom.current().nextLong(2 * runTime.toMillis() + 1);
+      do {
+        long sleepMillis = Math.min(remainingMillis, heartbeatInterval.toMillis());
+        Thread.sleep(sleepMillis);
+        remainingMillis -= sleepMillis;
+        action.reportSightings(client, task);
+      } while (remainingMillis > 0);
     }
 
     private TaskReport runTask(Task task) throws InterruptedException {
@@ -150,12 +173,14 @@ final class WorkerFleet implements AutoCloseable {
       ReplayCounts replays = new ReplayCounts(10, 10);
       TaskResult result = new TaskResult.Replayed(Label.CONFIRMED, replays);
       if (task instanceof Task.Fuzz fuzz) {
-        action.runSeed(client, fuzz);
+        runSeed(fuzz);
         result = SyntheticData.SEED_RESULT;
-      } else if (task instanceof Task.Reduce) {
+      } else if (task instanceof Task.Reduce reduce) {
         Thread.sleep(REDUCE_TIME.toMillis());
-        result = new TaskResult.Reduced(SyntheticData.createHistory(0), SyntheticData.CAUSE);
-      } else if (task instanceof Task.Publish) {
+        result =
+            new TaskResult.Reduced(
+                SyntheticData.createHistory(0), SyntheticData.createCause(reduce.findingId()));
+      } else if (task instanceof Task.Publish publish) {
         Thread.sleep(PUBLISH_TIME.toMillis());
         ShrunkCase shrunk =
             new ShrunkCase(
@@ -164,7 +189,9 @@ final class WorkerFleet implements AutoCloseable {
                 new ReplayCounts(20, 20),
                 new Minimality(0.5, 1e-6),
                 "");
-        result = new TaskResult.Shrunk(shrunk, SyntheticData.CAUSE, null, null);
+        result =
+            new TaskResult.Shrunk(
+                shrunk, SyntheticData.createCause(publish.findingId()), null, null);
       }
       return new TaskReport(identity.id(), task.taskId(), result);
     }
@@ -178,6 +205,10 @@ final class WorkerFleet implements AutoCloseable {
           && status == ResultStatus.RECORDED) {
         recordedCount.increment();
       }
+      answerProbe();
+    }
+
+    private synchronized void answerProbe() {
       Probe current = probe;
       if (answeredProbeNanos != current.startNanos()
           && System.nanoTime() - current.startNanos() >= current.marginNanos()) {

@@ -101,6 +101,8 @@ public final class ApiServer implements AutoCloseable {
       tlsFactory.setSslContext(tls);
       http.addCustomizer(new SecureRequestCustomizer(false));
     }
+    // The cache takes about 100 KB for each connection.
+    http.setHeaderCacheSize(0);
     ServerConnector connector =
         new ServerConnector(server, tlsFactory, new HttpConnectionFactory(http));
     connector.setHost(address.getAddress().getHostAddress());

@@ -19,7 +19,6 @@ import isofarm.history.finding.ReplayCounts;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.proof.Anomaly;
 import isofarm.replication.BlobHash;
-import isofarm.search.Novelty;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -105,7 +104,7 @@ public final class FindingIntake {
     return new Command.AddFinding(
         campaign.id(),
         upload.fingerprint(),
-        Novelty.scoreFingerprint(upload.fingerprint(), admission.knownGroups()),
+        offers.scoreFingerprint(admission, upload.fingerprint()),
         new ScheduleRef(
             BlobHash.computeHash(upload.finding()).hex(),
             ScheduleSize.measureSchedule(counterexample)),

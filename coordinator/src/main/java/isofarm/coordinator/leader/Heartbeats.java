@@ -83,8 +83,10 @@ public final class Heartbeats {
     polls.wakeWaiters(heartbeat -> isNew(heartbeat, createReply(heartbeat)));
   }
 
+  /** Ends every long poll. The next heartbeat of each worker is answered at once. */
   void answerAllPolls() {
     polls.wakeWaiters(heartbeat -> true);
+    lastReplies.clear();
   }
 
   synchronized void removeWorker(String workerId) {

@@ -34,11 +34,13 @@ public final class OfferAdmission {
   private record Reservation(String key, long nanos) {}
 
   private static final class CampaignOffers {
-    final SampleAdmission samples = new SampleAdmission();
     final List<Reservation> reservations = new ArrayList<>();
 
     /** The offered keys without a finding that no tick has carried yet. */
     final Set<String> unloggedKeys = new LinkedHashSet<>();
+
+    List<KnownGroup> knownGroups = List.of();
+    Novelty novelty = new Novelty(knownGroups);
   }
 
   OfferAdmission(ReplicatedState state, SearchSteering steering) {
@@ -54,15 +56,24 @@ public final class OfferAdmission {
     List<OfferReply.Decision> decisions = new ArrayList<>();
     for (Fingerprint fingerprint : offer.fingerprints()) {
       steering.acceptSighting(admission.campaignId(), fingerprint);
-      decisions.add(
-          decideOffer(
-              admission,
-              fingerprint.key(),
-              Novelty.scoreFingerprint(fingerprint, admission.knownGroups())));
+      decisions.add(decideOffer(admission, fingerprint));
     }
     long version = computeVersion(admission.knownGroups());
     return new OfferReply(
-        decisions, version, version == offer.knownGroupsVersion() ? null : admission.knownGroups());
+        decisions,
+        admission.load().computeStorageThreshold(countReservations(admission.campaignId())),
+        version,
+        version == offer.knownGroupsVersion() ? null : admission.knownGroups());
+  }
+
+  synchronized double scoreFingerprint(
+      StateView.AdmissionState admission, Fingerprint fingerprint) {
+    CampaignOffers offers = getOffers(admission.campaignId());
+    if (!offers.knownGroups.equals(admission.knownGroups())) {
+      offers.knownGroups = admission.knownGroups();
+      offers.novelty = new Novelty(offers.knownGroups);
+    }
+    return offers.novelty.scoreFingerprint(fingerprint);
   }
 
   synchronized void releaseReservation(String campaignId, String key) {
@@ -96,7 +107,8 @@ public final class OfferAdmission {
   }
 
   private synchronized OfferReply.Decision decideOffer(
-      StateView.AdmissionState admission, String key, double novelty) {
+      StateView.AdmissionState admission, Fingerprint fingerprint) {
+    String key = fingerprint.key();
     CampaignOffers offers = getOffers(admission.campaignId());
     int storedCount = admission.findingCounts().getOrDefault(key, 0);
     long reservedCount =
@@ -104,27 +116,20 @@ public final class OfferAdmission {
     if (storedCount == 0) {
       offers.unloggedKeys.add(key);
     }
-    if (storedCount > 0
-        && key.startsWith(Fingerprint.RACE_PREFIX)
-        && hasScheduledSample(admission.knownGroups())) {
-      return OfferReply.Decision.DUPLICATE;
-    }
     if (storedCount + reservedCount < SampleAdmission.GUARANTEED_COUNT
         || (storedCount > 0
-            && offers.samples.admitSighting(
-                novelty, admission.load().computePressure(key, offers.reservations.size())))) {
+            && admission
+                .load()
+                .admitsSighting(
+                    key, scoreFingerprint(admission, fingerprint), offers.reservations.size()))) {
       offers.reservations.add(new Reservation(key, state.getClock().getNanos()));
       return OfferReply.Decision.UPLOAD;
     }
     return storedCount == 0 ? OfferReply.Decision.ASK_AGAIN : OfferReply.Decision.DUPLICATE;
   }
 
-  /** An ordinary bug floods races too, so they then get one finding for each key. */
-  private static boolean hasScheduledSample(List<KnownGroup> groups) {
-    return groups.stream()
-        .filter(group -> !group.causeKey().equals(KnownGroup.NOT_REPRODUCED_KEY))
-        .flatMap(group -> group.featureCounts().keySet().stream())
-        .anyMatch(feature -> !feature.startsWith(Fingerprint.RACE_PREFIX));
+  private synchronized int countReservations(String campaignId) {
+    return getOffers(campaignId).reservations.size();
   }
 
   private CampaignOffers getOffers(String campaignId) {

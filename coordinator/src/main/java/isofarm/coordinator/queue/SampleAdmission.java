@@ -1,21 +1,21 @@
 package isofarm.coordinator.queue;
 
-import java.util.Arrays;
 import java.util.Map;
 
 /**
  * Decides which of a campaign's sightings are stored beyond the first few of each fingerprint key.
  *
  * <p>The pressure is the used fraction of the backlog limit, of the storage budget, or of the key's
- * core time, whichever is highest. The higher it is, the higher a sighting's novelty must rank
- * among the recent offers. Capacity is therefore left for an unusual sighting, and a common one is
- * admitted whenever the pressure is low.
+ * core time, whichever is highest. The required novelty grows exponentially with it. The pressure
+ * therefore settles below 1, which leaves capacity for an unusual sighting, and a common one is
+ * admitted whenever the pressure is low. See journal/sample-admission.md.
  */
 public final class SampleAdmission {
   /** This many findings of each fingerprint key are admitted under any pressure. */
   public static final int GUARANTEED_COUNT = 3;
 
-  private static final int WINDOW_SIZE = 1024;
+  /** The required novelty just above {@link #LOW_PRESSURE}. */
+  private static final double LOWEST_THRESHOLD = 1e-6;
 
   /** Below this pressure every sighting is admitted, so that similarity never excludes one. */
   private static final double LOW_PRESSURE = 0.5;
@@ -23,10 +23,12 @@ public final class SampleAdmission {
   /** The backlog limit is one reduction per slot, and at least this. */
   private static final int MIN_BACKLOG_LIMIT = 16;
 
-  /** Permits 700 findings in 2 minutes, and 11,000 in 8 hours. */
-  private static final double FINDINGS_PER_ROOT_SECOND = 64;
+  /**
+   * Permits 880 findings in 2 minutes, and 14,000 in 8 hours. A flood uses about three quarters.
+   */
+  private static final double FINDINGS_PER_ROOT_SECOND = 80;
 
-  /** This many bytes count as one more finding, which limits 8 hours to 700 MB. */
+  /** This many bytes count as one more finding, which limits 8 hours to 900 MB. */
   private static final double BYTES_PER_FINDING = 64 << 10;
 
   /**
@@ -35,8 +37,7 @@ public final class SampleAdmission {
    */
   private static final double KEY_BUDGET = Priority.SAMPLE.getBudget() / 2;
 
-  private final double[] recentScores = new double[WINDOW_SIZE];
-  private long offerCount;
+  private SampleAdmission() {}
 
   /**
    * What a campaign has stored.
@@ -51,33 +52,30 @@ public final class SampleAdmission {
       int slotCount,
       double elapsedSeconds,
       Map<String, Long> reduceMillis) {
-    /**
-     * Returns the pressure once {@code reservedCount} more uploads have arrived; at 1 nothing is
-     * admitted.
-     */
-    public double computePressure(String key, int reservedCount) {
+    /** Returns whether a sighting is admitted while {@code reservedCount} uploads are expected. */
+    public boolean admitsSighting(String key, double novelty, int reservedCount) {
       double keyBudgetMillis =
           KEY_BUDGET
               * Math.max(1, slotCount)
               * (1000 * elapsedSeconds + CampaignQueue.CREDIT_MILLIS);
+      double pressure =
+          Math.max(
+              (double) (backlogCount + reservedCount) / Math.max(MIN_BACKLOG_LIMIT, slotCount),
+              reduceMillis.getOrDefault(key, 0L) / keyBudgetMillis);
+      return novelty > Math.max(computeThreshold(pressure), computeStorageThreshold(reservedCount));
+    }
+
+    /** Returns the novelty that the storage budget requires of every key. */
+    public double computeStorageThreshold(int reservedCount) {
       double storedCount = findingCount + reservedCount + byteCount / BYTES_PER_FINDING;
-      double backlogPressure =
-          (double) (backlogCount + reservedCount) / Math.max(MIN_BACKLOG_LIMIT, slotCount);
-      double storagePressure =
-          storedCount / (FINDINGS_PER_ROOT_SECOND * Math.sqrt(1 + elapsedSeconds));
-      return Math.max(
-          Math.max(backlogPressure, storagePressure),
-          reduceMillis.getOrDefault(key, 0L) / keyBudgetMillis);
+      return computeThreshold(
+          storedCount / (FINDINGS_PER_ROOT_SECOND * Math.sqrt(1 + elapsedSeconds)));
     }
   }
 
-  /** Records an offer with the score {@code novelty}, and returns whether it is admitted. */
-  public boolean admitSighting(double novelty, double pressure) {
-    recentScores[(int) (offerCount++ % WINDOW_SIZE)] = novelty;
-    int scoreCount = (int) Math.min(offerCount, WINDOW_SIZE);
-    long rank =
-        Arrays.stream(recentScores, 0, scoreCount).filter(score -> score >= novelty).count();
-    // Each equal step of the pressure divides the admitted ranks by the same factor.
-    return pressure < 1 && rank <= Math.pow(WINDOW_SIZE, (1 - pressure) / (1 - LOW_PRESSURE));
+  private static double computeThreshold(double pressure) {
+    return pressure <= LOW_PRESSURE
+        ? 0
+        : Math.pow(LOWEST_THRESHOLD, Math.max(0, 1 - pressure) / (1 - LOW_PRESSURE));
   }
 }

@@ -26,8 +26,11 @@ import java.util.Set;
 public final class SchedulingPolicy {
   private static final long MIN_HEARTBEAT_MILLIS = 500;
 
-  /** Limits the leader to 200 heartbeats a second. */
-  private static final long HEARTBEAT_MILLIS_PER_WORKER = 5;
+  /**
+   * Limits the leader's load. A worker suspects a silent leader only after its heartbeat interval,
+   * which is 1.6 s with 1,000 workers.
+   */
+  private static final long MAX_HEARTBEATS_PER_SECOND = 625;
 
   private static final int HEARTBEATS_PER_LEASE_TIMEOUT = 12;
 
@@ -47,7 +50,8 @@ public final class SchedulingPolicy {
     this.state = state;
     this.heartbeatMillis =
         Math.min(
-            Math.max(MIN_HEARTBEAT_MILLIS, HEARTBEAT_MILLIS_PER_WORKER * state.workers.size()),
+            Math.max(
+                MIN_HEARTBEAT_MILLIS, 1000L * state.workers.size() / MAX_HEARTBEATS_PER_SECOND),
             timeouts.lease().toMillis() / HEARTBEATS_PER_LEASE_TIMEOUT);
   }
 

@@ -64,7 +64,7 @@ class AdmissionTest {
 
     assertThat(offerCopies(COMMON, 100))
         .filteredOn(OfferReply.Decision.UPLOAD::equals)
-        .hasSizeLessThan(16);
+        .hasSizeLessThan(20);
     assertThat(offerCopies(UNUSUAL, 1)).containsExactly(OfferReply.Decision.UPLOAD);
   }
 
@@ -143,8 +143,8 @@ class AdmissionTest {
     List<KnownGroup> groups =
         farm.coordinator.offerFingerprints(campaignId, new Offer(List.of(), 0)).knownGroups();
 
-    assertThat(Novelty.scoreFingerprint(COMMON, groups))
-        .isLessThan(Novelty.scoreFingerprint(UNUSUAL, groups));
+    assertThat(new Novelty(groups).scoreFingerprint(COMMON))
+        .isLessThan(new Novelty(groups).scoreFingerprint(UNUSUAL));
   }
 
   @Test

@@ -135,7 +135,7 @@ class QueueSimulationTest {
                 farm.addFinding(
                     campaignId,
                     fingerprint,
-                    Novelty.scoreFingerprint(fingerprint, reply.knownGroups())),
+                    new Novelty(reply.knownGroups()).scoreFingerprint(fingerprint)),
                 bug);
           }
         }

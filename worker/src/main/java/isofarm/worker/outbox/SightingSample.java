@@ -26,6 +26,9 @@ final class SightingSample {
   /** Each retained candidate can keep the steps of a whole run in memory. */
   static final int RETAINED_COUNT = 4;
 
+  /** The leader's threshold falls with time, and only an offer shows by how much. */
+  private static final double THRESHOLD_DECAY = 0.5;
+
   /** Among equally novel sightings, a short one is the cheapest to store and to reduce. */
   private static final Comparator<Candidate> BEST_FIRST =
       Comparator.comparingDouble(Candidate::novelty)
@@ -41,7 +44,9 @@ final class SightingSample {
 
   private final Set<String> seenKeys = new HashSet<>();
   private final Set<String> storedKeys = new HashSet<>();
-  private volatile List<KnownGroup> knownGroups = List.of();
+  private final Set<String> sampledOutKeys = new HashSet<>();
+  private double noveltyThreshold;
+  private volatile Novelty novelty = new Novelty(List.of());
   private long knownGroupsVersion;
 
   /** A sighting that can be uploaded. */
@@ -61,20 +66,25 @@ final class SightingSample {
     }
   }
 
-  /** Returns whether {@code sighting} is the first of its key. */
+  /** Returns whether {@code sighting} is urgent: the first of its key, or above a threshold. */
   boolean addSighting(RunPrefix run, Sighting sighting) {
     Candidate candidate = scoreSighting(run, sighting);
     synchronized (this) {
+      if (candidate.novelty() <= noveltyThreshold && sampledOutKeys.contains(candidate.getKey())) {
+        return false;
+      }
       insertCandidate(
           candidatesByKey.computeIfAbsent(candidate.getKey(), unused -> new ArrayList<>()),
           candidate,
           CANDIDATES_PER_KEY);
-      return seenKeys.add(candidate.getKey());
+      return seenKeys.add(candidate.getKey())
+          || (noveltyThreshold > 0 && storedKeys.contains(candidate.getKey()));
     }
   }
 
   /** Removes and returns the next offer, best first. It is empty without a new candidate. */
   synchronized List<Candidate> takeCandidates() {
+    noveltyThreshold *= THRESHOLD_DECAY;
     if (candidatesByKey.isEmpty()) {
       return List.of();
     }
@@ -88,8 +98,16 @@ final class SightingSample {
     return offer;
   }
 
-  synchronized void retainCandidate(Candidate candidate) {
-    insertCandidate(retained, candidate, RETAINED_COUNT);
+  /** Retains {@code candidate} unless storage is scarce, which unlike a backlog does not pass. */
+  synchronized void recordSampledOut(Candidate candidate) {
+    sampledOutKeys.add(candidate.getKey());
+    if (noveltyThreshold == 0) {
+      insertCandidate(retained, candidate, RETAINED_COUNT);
+    }
+  }
+
+  synchronized void setNoveltyThreshold(double threshold) {
+    noveltyThreshold = threshold;
   }
 
   synchronized int countCandidates() {
@@ -114,7 +132,7 @@ final class SightingSample {
   }
 
   synchronized void setKnownGroups(List<KnownGroup> groups, long version) {
-    knownGroups = groups;
+    novelty = new Novelty(groups);
     knownGroupsVersion = version;
   }
 
@@ -125,8 +143,7 @@ final class SightingSample {
   }
 
   private Candidate scoreSighting(RunPrefix run, Sighting sighting) {
-    return new Candidate(
-        run, sighting, Novelty.scoreFingerprint(sighting.fingerprint(), knownGroups));
+    return new Candidate(run, sighting, novelty.scoreFingerprint(sighting.fingerprint()));
   }
 
   private static void insertCandidate(List<Candidate> best, Candidate candidate, int limit) {

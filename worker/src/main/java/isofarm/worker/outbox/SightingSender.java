@@ -69,7 +69,7 @@ record SightingSender(String campaignId, SightingSample sample, CoordinatorLink 
     if (decision == Decision.UPLOAD) {
       return uploadFinding(candidate.encodeUpload());
     } else if (decision == Decision.DUPLICATE) {
-      sample.retainCandidate(candidate);
+      sample.recordSampledOut(candidate);
     } else {
       sample.addSighting(candidate.run(), candidate.sighting());
     }
@@ -100,10 +100,14 @@ record SightingSender(String campaignId, SightingSample sample, CoordinatorLink 
     Offer offer = new Offer(fingerprints, sample.getKnownGroupsVersion());
     try {
       OfferReply reply = link.tryCall(api -> api.offerFingerprints(campaignId, offer)).orElse(null);
-      if (reply != null && reply.knownGroups() != null) {
+      if (reply == null) {
+        return List.of();
+      }
+      sample.setNoveltyThreshold(reply.noveltyThreshold());
+      if (reply.knownGroups() != null) {
         sample.setKnownGroups(reply.knownGroups(), reply.knownGroupsVersion());
       }
-      return reply == null ? List.of() : reply.decisions();
+      return reply.decisions();
     } catch (ApiException e) {
       CoordinatorLink.rethrowIfAccessDenied(e);
       // Uploads are refused one by one, so that one invalid sighting does not discard the others.

@@ -38,9 +38,28 @@ class SightingSampleTest {
   }
 
   @Test
+  void thresholdSuppressesOffersOfSampledOutKeysUntilItHasDecayed() {
+    sample.setKnownGroups(
+        List.of(new KnownGroup("g").addSample(new Fingerprint("a", List.of("common")))), 1);
+    addSighting("a", "common", 1);
+    List<SightingSample.Candidate> offered = sample.takeCandidates();
+    sample.setNoveltyThreshold(0.6);
+    sample.recordStoredKey("a");
+    offered.forEach(sample::recordSampledOut);
+
+    assertThat(addSighting("a", "common", 2)).isFalse();
+    assertThat(addSighting("a", "rare", 3)).isTrue();
+    assertThat(addSighting("b", "common", 4)).isTrue();
+    assertThat(takeStepCounts()).containsExactly(3, 4);
+
+    addSighting("a", "common", 5);
+    assertThat(takeStepCounts()).containsExactly(5);
+  }
+
+  @Test
   void offersRetainedCandidateOnlyWithNewOnes() {
     addSighting("a", "rare", 1);
-    sample.takeCandidates().forEach(sample::retainCandidate);
+    sample.takeCandidates().forEach(sample::recordSampledOut);
     assertThat(takeStepCounts()).isEmpty();
 
     addSighting("a", "common", 2);
