@@ -45,7 +45,7 @@ final class CandidateSearch {
   /** Returns a fresh recording of the simplest form of {@code start}, if one fails. */
   Optional<Recording> findCandidate(Recording start) throws InterruptedException {
     if (start.schedule().hasFault()) {
-      return Optional.of(new FaultReducer(context, start, unused -> {}).simplifyRecording());
+      return new FaultReducer(context, start, unused -> {}).simplifyRecording();
     }
     if (start.isRepeated()) {
       Optional<Recording> prepared = RaceReducer.prepareCase(context, start);

@@ -18,11 +18,7 @@ import isofarm.shrinker.schedule.Rewrites;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.Unit;
 import isofarm.shrinker.schedule.UnitTree;
-import isofarm.shrinker.statistics.SequentialTest;
-import isofarm.shrinker.trial.BudgetExceededException;
 import isofarm.shrinker.trial.FailureMatcher;
-import isofarm.shrinker.trial.ReplayCost;
-import isofarm.shrinker.trial.Trial;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -40,18 +36,17 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Reduces a finding whose history has faults. Each replay starts every node and waits for the
- * target's timeouts, so this search minimizes their number and not their length. It is
- * probabilistic delta debugging (Wang et al., FSE 2021): each unit has a probability of being
- * needed, each replay removes the set with the highest expected gain, and a miss raises that set's
- * probabilities.
+ * Reduces a finding whose history has faults. Each replay waits for restarts and for the target's
+ * timeouts, so this search minimizes their number and not their length. It is probabilistic delta
+ * debugging (Wang et al., FSE 2021): each unit has a probability of being needed, each replay
+ * removes the set with the highest expected gain, and a miss raises that set's probabilities.
  */
 public final class FaultReducer {
   /** Above this probability a unit is kept. A miss of a single removal gives 1. */
   private static final double SETTLED_PROBABILITY = 0.9;
 
-  /** Allows 150 replays at effort 0. */
-  private static final long FIRST_BUDGET = 150 * ReplayCost.STATEMENTS_PER_START;
+  /** The replays of a reduction at effort 0. The check of 1-minimality continues from there. */
+  private static final int FIRST_REPLAY_LIMIT = 100;
 
   /** From this size on, any anomaly is a hit, as it will be in the check of 1-minimality. */
   private static final int SMALL_OPERATION_COUNT = 10;
@@ -84,72 +79,83 @@ public final class FaultReducer {
   private final SearchContext context;
   private final Consumer<Recording> gainListener;
   private final LongSet triedHashes = new LongOpenHashSet();
+  private ReplayMode mode;
+  private boolean hasHit;
   private Recording current;
 
   public FaultReducer(SearchContext context, Recording start, Consumer<Recording> gainListener) {
     this.context = context;
     this.gainListener = gainListener;
     current = start;
+    // With one node, reuse saves only every second start, and recovery reads the files of earlier
+    // replays.
+    mode =
+        context.effort() == 0
+                && Transactions.splitSteps(start.schedule().getSteps())
+                    .getFaults()
+                    .hasSeveralNodes()
+            ? ReplayMode.ACCELERATED
+            : ReplayMode.FRESH;
   }
 
   /** Returns nothing if no cut reproduces. Stops early at a recording that has no fault. */
   public Optional<Recording> reduceFinding() throws InterruptedException {
-    if (!adoptFirstCut()) {
+    if (!adoptCutWithoutFaults() && !adoptFirstCut()) {
       return Optional.empty();
     }
-    context.runner().setBudget(FIRST_BUDGET * context.getEffortFactor(), 0);
-    try {
-      removeUnits(
-          roots -> {
-            List<Unit> outages = FaultCuts.listOutages(current.schedule(), roots);
-            return outages.size() > 1 ? outages.stream() : Stream.empty();
-          });
-      removeUnits(
-          roots ->
-              roots.stream()
-                  .flatMap(root -> root.isCited() ? root.children().stream() : Stream.of(root)));
-      removeUnits(
-          roots ->
-              roots.stream()
-                  .filter(root -> !root.isCited() && root.children().size() > 1)
-                  .flatMap(root -> root.children().stream()));
-      removeCitedUnits();
-      replaceSpecialSteps();
-    } catch (BudgetExceededException e) {
-      // The check of 1-minimality continues from here.
-    } finally {
-      context.runner().clearBudget();
-    }
+    removeUnits(
+        roots -> {
+          List<Unit> outages = FaultCuts.listOutages(current.schedule(), roots);
+          return outages.size() > 1 ? outages.stream() : Stream.empty();
+        });
+    removeUnits(
+        roots ->
+            roots.stream()
+                .flatMap(root -> root.isCited() ? root.children().stream() : Stream.of(root)));
+    removeUnits(
+        roots ->
+            roots.stream()
+                .filter(root -> !root.isCited() && root.children().size() > 1)
+                .flatMap(root -> root.children().stream()));
+    removeCitedUnits();
+    replaceSpecialSteps();
     return Optional.of(current);
   }
 
-  /** Returns the recording with few nodes and short names, as far as it still fails. */
-  public Recording simplifyRecording() throws InterruptedException {
+  /**
+   * Returns a fresh recording with few nodes and short names, or nothing if no form of the start
+   * fails on a fresh instance.
+   */
+  public Optional<Recording> simplifyRecording() throws InterruptedException {
     if (current.isHang()) {
-      return current;
+      return Optional.of(current);
     }
-    replaceSpecialSteps();
-    boolean isMerged = true;
-    while (isMerged) {
-      isMerged = false;
-      for (Schedule merged : FaultEdits.listNodeMerges(current.schedule())) {
-        isMerged = isMerged || adoptCandidate(merged, 2);
-      }
+    mode = ReplayMode.FRESH;
+    Recording start = current;
+    while (adoptAnyCandidate(FaultEdits.listNodeMerges(current.schedule()))) {
+      // Each merge leaves sessions on one node fewer.
     }
     Schedule renamed =
         Renaming.renameValues(
             Reordering.renumberSessions(current.schedule()),
             write -> write.second().length() <= FaultContext.LONG_VALUE_SIZE);
-    if (!adoptCandidate(Renaming.renameKeys(renamed, key -> true), 2)) {
-      adoptCandidate(renamed, 1);
-    }
-    return current;
+    adoptAnyCandidate(List.of(Renaming.renameKeys(renamed, key -> true), renamed));
+    return current.equals(start) ? context.verifyRecording(start) : Optional.of(current);
   }
 
-  /**
-   * Returns the recording with plain steps where they suffice. The others are part of the cause.
-   */
-  public Recording replaceSpecialSteps() throws InterruptedException {
+  /** A simplification must fail twice, since it is not worth a less reliable case. */
+  private boolean adoptAnyCandidate(List<Schedule> candidates) throws InterruptedException {
+    triedHashes.add(current.schedule().hashActions());
+    for (Schedule candidate : candidates) {
+      if (adoptCandidate(candidate, 2)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Uses plain steps where they suffice. The others are part of the cause. */
+  private void replaceSpecialSteps() throws InterruptedException {
     triedHashes.add(current.schedule().hashActions());
     adoptCandidate(Rewrites.removeRaces(current.schedule()), 1);
     for (Step step : current.schedule().getSteps()) {
@@ -163,47 +169,43 @@ public final class FaultReducer {
     if (current.schedule().getSteps().stream().anyMatch(FaultContext::hasLongValue)) {
       adoptCandidate(Renaming.renameValues(current.schedule(), write -> true), 1);
     }
-    return current;
   }
 
-  private boolean adoptFirstCut() throws InterruptedException {
-    FaultCuts faultCuts = new FaultCuts(current);
-    // A frequent bug that needs no fault is recognized on a reused instance, without a start.
-    Optional<Recording> faultless =
-        !(current.failure() instanceof Anomaly)
-            ? Optional.empty()
-            : context
-                .runner()
-                .runTrial(
-                    new Trial(
-                        faultCuts.cutWithoutFaults(),
-                        new FailureMatcher(
-                            context.model(), current, FailureMatcher.Criterion.OWN_PROOF),
-                        SequentialTest.forAbsence(0.8, Reduction.MISS_PROBABILITY),
-                        1),
-                    ReplayMode.ACCELERATED);
-    if (faultless.isPresent()) {
-      current = faultless.get();
-      return true;
+  /** A frequent bug that needs no fault has sightings next to every fault. */
+  private boolean adoptCutWithoutFaults() throws InterruptedException {
+    if (!(current.failure() instanceof Anomaly)) {
+      return false;
     }
+    Schedule cut = new FaultCuts(current).cutWithoutFaults();
+    Optional<Recording> hit =
+        matchReplay(cut, context.runner().runReplay(cut, ReplayMode.ACCELERATED));
+    current = hit.orElse(current);
+    return hit.isPresent();
+  }
+
+  /**
+   * A cut that fails on a reused instance, but not twice in a row, depends on a role that its own
+   * faults move, such as the leader's. The reduction then uses fresh instances.
+   */
+  private boolean adoptFirstCut() throws InterruptedException {
+    boolean isReused = mode == ReplayMode.ACCELERATED;
+    // On a cluster, the reduction of a dense cut costs as much as those of three other findings.
     List<Supplier<Schedule>> cuts =
-        faultCuts.listCuts(defersDenseCuts() ? -1 : (int) Math.pow(context.getEffortFactor(), 2));
+        new FaultCuts(current)
+            .listCuts(
+                isReused && current.failure() instanceof Anomaly
+                    ? -1
+                    : (int) Math.pow(context.getEffortFactor(), 2));
     for (int attempt = 0; attempt <= context.effort(); attempt++) {
       triedHashes.clear();
       for (Supplier<Schedule> cut : cuts) {
-        if (adoptCandidate(cut.get(), 1)) {
+        if (adoptCandidate(cut.get(), isReused ? 2 : 1)) {
           return true;
         }
       }
     }
-    return false;
-  }
-
-  /** On a cluster, the reduction of a dense cut costs as much as those of three other findings. */
-  private boolean defersDenseCuts() {
-    return context.effort() == 0
-        && current.failure() instanceof Anomaly
-        && Transactions.splitSteps(current.schedule().getSteps()).getFaults().hasSeveralNodes();
+    mode = ReplayMode.FRESH;
+    return isReused && hasHit && adoptFirstCut();
   }
 
   private void removeUnits(Function<List<Unit>, Stream<Unit>> selector)
@@ -283,12 +285,14 @@ public final class FaultReducer {
   /** Adopts {@code edited} if it is new and fails {@code hitCount} times in a row. */
   private boolean adoptCandidate(Schedule edited, int hitCount) throws InterruptedException {
     Schedule candidate = FaultEdits.mergeSleeps(edited);
-    if (!triedHashes.add(candidate.hashActions())) {
+    if (triedHashes.size() > FIRST_REPLAY_LIMIT * context.getEffortFactor()
+        || !triedHashes.add(candidate.hashActions())) {
       return false;
     }
     Optional<Recording> hit = Optional.of(current);
     for (int count = 0; count < hitCount && hit.isPresent(); count++) {
-      hit = matchReplay(candidate, context.runner().collectFreshReplays(candidate, 1).get(0));
+      hit = matchReplay(candidate, context.runner().runReplay(candidate, mode));
+      hasHit |= hit.isPresent();
     }
     hit.ifPresent(
         recording -> {

@@ -3,6 +3,7 @@ package isofarm.shrinker.schedule;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
+import isofarm.history.step.Transactions;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -70,7 +71,7 @@ public final class FaultCuts {
    * Returns the cuts, cheapest first.
    *
    * @param earlierOutageLimit how many outages before the proof's transactions a cut with all
-   *     traffic may have; -1 for no such cut
+   *     traffic may have
    */
   public List<Supplier<Schedule>> listCuts(int earlierOutageLimit) {
     int earlierCount =
@@ -90,6 +91,15 @@ public final class FaultCuts {
               .min()
               .orElse(windowStart);
       cuts.add(() -> cutSparsely(isNear, earlierCount));
+      // Earlier outages may have moved a role, such as the leader's, to another node.
+      int nodeCount = Transactions.splitSteps(history.getSteps()).getFaults().getHighestNode();
+      IntStream.range(1, outages.size() > 1 ? nodeCount : 1)
+          .forEach(
+              offset ->
+                  cuts.add(
+                      () ->
+                          FaultEdits.rotateNodes(
+                              cutSparsely(isNear, earlierCount), offset, nodeCount)));
       // A failure can also need the fault to end before a timeout.
       cuts.add(() -> FaultEdits.scaleWaits(cutSparsely(isNear, earlierCount), 0.5));
       cuts.add(

@@ -115,6 +115,13 @@ public final class TrialRunner {
         decision -> decision == Decision.HIGH);
   }
 
+  public Replay runReplay(Schedule schedule, ReplayMode mode) throws InterruptedException {
+    try (ReplayQueue<Schedule> queue = new ReplayQueue<>(mode)) {
+      queue.submitReplay(schedule, schedule);
+      return queue.awaitReplay().getValue();
+    }
+  }
+
   /** Runs {@code trial} to its end, and returns its first hit if it is accepted. */
   public Optional<Recording> runTrial(Trial trial, ReplayMode mode) throws InterruptedException {
     return searchTrials(List.of(trial).iterator(), mode).flatMap(Trial::findAcceptedHit);

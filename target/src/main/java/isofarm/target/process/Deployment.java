@@ -136,6 +136,7 @@ public final class Deployment implements AutoCloseable {
         if (connection == null) {
           checkProcesses();
         }
+        process.listProcesses();
         return connection;
       }
       changeNodeState(node, NodeState.KILLED);

@@ -133,7 +133,6 @@ public final class RoutingDriver implements Driver {
     NodeClient client = clients.get(node - 1);
     if (client.isStarting()) {
       client.setDriver(deployment.reconnectNode(node, connector, timeout));
-      deployment.listProcessIds();
     }
     return client.findReadyDriver() != null;
   }
@@ -321,10 +320,13 @@ public final class RoutingDriver implements Driver {
     }
     routes.clear();
     undeliveredReplies.clear();
-    keyPrefix = hasReset ? KeyPrefix.NONE : KeyPrefix.forReset(++resetCount);
+    if (!hasReset) {
+      keyPrefix = KeyPrefix.forReset(++resetCount);
+      return true;
+    }
     for (NodeClient client : clients) {
       client.forgetSessions();
-      if (hasReset && !requireNonNull(client.findReadyDriver()).resetData()) {
+      if (!requireNonNull(client.findReadyDriver()).resetData()) {
         return false;
       }
     }
