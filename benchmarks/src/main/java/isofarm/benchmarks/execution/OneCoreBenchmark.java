@@ -44,11 +44,9 @@ public final class OneCoreBenchmark implements Callable<Integer> {
   private List<String> standinOptions = new ArrayList<>();
 
   @Option(
-      names = "--command",
-      split = ",",
-      description =
-          "A target to run instead of the stand-in; --engine then only selects the level.")
-  private List<String> targetCommand = List.of();
+      names = "--campaign",
+      description = "A campaign file to run instead of the stand-in's engines.")
+  private @Nullable Path campaignFile;
 
   @Option(names = "--duration", description = "The fuzzing time on each engine (default: 180s).")
   private Duration duration = Duration.ofMinutes(3);
@@ -86,7 +84,7 @@ public final class OneCoreBenchmark implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     List<Integer> allowedCores = CpuAffinity.listAllowedCores();
     int workerCore = core != null ? core : allowedCores.get(allowedCores.size() - 1);
-    for (String engine : engines) {
+    for (String engine : campaignFile == null ? engines : List.of(campaignFile.toString())) {
       Path directory = Files.createTempDirectory("isofarm-benchmark");
       try {
         double firstRoofline = measureRoofline(workerCore);
@@ -128,7 +126,7 @@ public final class OneCoreBenchmark implements Callable<Integer> {
     try (SingleWorkerCluster cluster = new SingleWorkerCluster(launcher, directory)) {
       Process submission =
           cluster.startCampaign(
-              writeCampaign(directory, engine), directory.resolve("out"), workerCore);
+              campaignFile == null ? writeCampaign(directory, engine) : campaignFile.toAbsolutePath(), duration, directory.resolve("out"), workerCore);
       while (!submission.waitFor(POLL_MILLIS, TimeUnit.MILLISECONDS)) {
         Sample sample = Files.exists(report) ? Sample.readReport(report) : Sample.START;
         // The clock stops at the duration, while the last run may still be executing.
@@ -151,9 +149,8 @@ public final class OneCoreBenchmark implements Callable<Integer> {
     command.addAll(List.of("--port", "{port}", "--data-dir", "{data_dir}", "--engine", engine));
     command.addAll(standinOptions);
     Map<String, Object> campaign = new LinkedHashMap<>();
-    campaign.put("target", Map.of("command", targetCommand.isEmpty() ? command : targetCommand));
+    campaign.put("target", Map.of("command", command));
     campaign.put("isolation", engine.equals("snapshot") ? "snapshot-isolation" : "serializable");
-    campaign.put("duration", duration.toSeconds() + "s");
     if (operationCount != null) {
       campaign.put("operations", operationCount);
     }

@@ -1,5 +1,6 @@
 package isofarm.benchmarks.execution;
 
+import java.time.Duration;
 import isofarm.base.InconclusiveException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,7 +24,7 @@ final class SingleWorkerCluster implements AutoCloseable {
    * Starts the cluster and returns the process that submits {@code campaign} and follows it. The
    * worker's JVM sees only {@code workerCore}, as on a one-core machine.
    */
-  Process startCampaign(Path campaign, Path outputDirectory, int workerCore)
+  Process startCampaign(Path campaign, Duration duration, Path outputDirectory, int workerCore)
       throws IOException, InterruptedException {
     if (startProcess(launcher, "init", "--replicas", 1).waitFor() != 0) {
       throw new InconclusiveException("init failed:\n" + readLog());
@@ -31,7 +32,7 @@ final class SingleWorkerCluster implements AutoCloseable {
     startProcess(launcher, "coordinator", "--exit-on-stdin-close");
     startProcess(
         "taskset", "-c", workerCore, launcher, "worker", "--slots", 1, "--exit-on-stdin-close");
-    return startProcess(launcher, "submit", campaign, "--wait", "--out", outputDirectory);
+    return startProcess(launcher, "submit", campaign, "--duration", duration.toSeconds() + "s", "--wait", "--out", outputDirectory);
   }
 
   String readLog() throws IOException {

@@ -38,6 +38,10 @@ public abstract class Transaction {
     return sessionId;
   }
 
+  public final boolean isWaitingForLock() {
+    return awaitedLock != null;
+  }
+
   public final boolean isFinished() {
     return isFinished;
   }

@@ -97,7 +97,7 @@ public final class Database {
     List<Integer> pairs = new ArrayList<>();
     for (Session session : sessions.values()) {
       Transaction waiter = session.getTransaction();
-      if (waiter != null) {
+      if (waiter != null && waiter.isWaitingForLock()) {
         for (Transaction blocker : engine.getLockTable().findBlockers(waiter)) {
           pairs.add(waiter.getSessionId());
           pairs.add(blocker.getSessionId());
