@@ -44,6 +44,9 @@ public final class Lookahead implements StatementSource {
     @Nullable IntConsumer indexConsumer;
     boolean isAssumed;
 
+    /** Whether this disconnect is to cancel a lock wait, and so must not be held behind one. */
+    boolean isCancellation;
+
     Entry(Release release, SessionView session) {
       this.release = release;
       this.session = session;
@@ -55,6 +58,7 @@ public final class Lookahead implements StatementSource {
     Verb plannedVerb = Verb.ROLLBACK;
     boolean hasYieldsOn;
     String pausePoint = "";
+    boolean isAwaitingReply;
 
     // The state of the target.
     Verb releasedVerb = Verb.ROLLBACK;
@@ -138,7 +142,7 @@ public final class Lookahead implements StatementSource {
         entry.indexConsumer.accept(releaseCount);
         entry.indexConsumer = null;
       }
-      if (entry.session.hasHiddenWait()) {
+      if (entry.session.hasHiddenWait() && !entry.isCancellation) {
         if (!entry.isAssumed) {
           source.acceptHeldRequest(entry.release.session());
         }
@@ -178,6 +182,7 @@ public final class Lookahead implements StatementSource {
       window.add(entry);
       if (release.action() instanceof Action.Disconnect) {
         predictor.endTransaction(release.session());
+        entry.isCancellation = entry.session.isAwaitingReply;
       }
       entry.isAssumed = release.isRequest() && predictSuccess(entry);
       if (!entry.isAssumed) {
@@ -194,6 +199,7 @@ public final class Lookahead implements StatementSource {
     if (request.verb() != Verb.RESUME) {
       session.plannedVerb = request.verb();
     }
+    session.isAwaitingReply = true;
     session.hasYieldsOn |= request.verb() == Verb.YIELDS;
     entry.context =
         predictor.addRequest(
@@ -272,6 +278,7 @@ public final class Lookahead implements StatementSource {
 
   private void forwardReply(Entry entry, Reply reply) {
     SessionView session = entry.session;
+    session.isAwaitingReply = false;
     if (reply instanceof Reply.Status status && Reply.isYield(reply)) {
       session.pausePoint = status.text();
     } else if (reply instanceof Reply.Failure

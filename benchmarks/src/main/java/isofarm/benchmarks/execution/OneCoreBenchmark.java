@@ -126,7 +126,12 @@ public final class OneCoreBenchmark implements Callable<Integer> {
     try (SingleWorkerCluster cluster = new SingleWorkerCluster(launcher, directory)) {
       Process submission =
           cluster.startCampaign(
-              campaignFile == null ? writeCampaign(directory, engine) : campaignFile.toAbsolutePath(), duration, directory.resolve("out"), workerCore);
+              campaignFile == null
+                  ? writeCampaign(directory, engine)
+                  : campaignFile.toAbsolutePath(),
+              duration,
+              directory.resolve("out"),
+              workerCore);
       while (!submission.waitFor(POLL_MILLIS, TimeUnit.MILLISECONDS)) {
         Sample sample = Files.exists(report) ? Sample.readReport(report) : Sample.START;
         // The clock stops at the duration, while the last run may still be executing.

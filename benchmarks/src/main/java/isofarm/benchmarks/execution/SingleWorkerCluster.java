@@ -1,10 +1,10 @@
 package isofarm.benchmarks.execution;
 
-import java.time.Duration;
 import isofarm.base.InconclusiveException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -32,7 +32,15 @@ final class SingleWorkerCluster implements AutoCloseable {
     startProcess(launcher, "coordinator", "--exit-on-stdin-close");
     startProcess(
         "taskset", "-c", workerCore, launcher, "worker", "--slots", 1, "--exit-on-stdin-close");
-    return startProcess(launcher, "submit", campaign, "--duration", duration.toSeconds() + "s", "--wait", "--out", outputDirectory);
+    return startProcess(
+        launcher,
+        "submit",
+        campaign,
+        "--duration",
+        duration.toSeconds() + "s",
+        "--wait",
+        "--out",
+        outputDirectory);
   }
 
   String readLog() throws IOException {

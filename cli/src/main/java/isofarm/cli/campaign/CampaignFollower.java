@@ -4,6 +4,7 @@ import isofarm.api.ApiException;
 import isofarm.api.CoordinatorClient;
 import isofarm.api.CoordinatorUnavailableException;
 import isofarm.api.report.CampaignReport;
+import isofarm.api.report.CampaignSummary;
 import isofarm.report.ReportWriter;
 import isofarm.report.ci.FailOn;
 import isofarm.report.ci.ReportVerdict;
@@ -110,9 +111,16 @@ public final class CampaignFollower {
         return report;
       }
       display.showReport(report);
-      // A long campaign needs no fast refresh.
-      Thread.sleep(POLL_INTERVAL.toMillis() * (report.summary().elapsedSeconds() < 120 ? 1 : 4));
+      Thread.sleep(choosePollInterval(report.summary()).toMillis());
     }
+  }
+
+  /** A campaign without findings ends just after its duration. A long one needs no fast refresh. */
+  private static Duration choosePollInterval(CampaignSummary summary) {
+    if (Math.abs(summary.elapsedSeconds() - summary.duration().toMillis() / 1e3) < 0.5) {
+      return POLL_INTERVAL.dividedBy(5);
+    }
+    return POLL_INTERVAL.multipliedBy(summary.elapsedSeconds() < 120 ? 1 : 4);
   }
 
   static Instant computeOutageDeadline(Instant start, @Nullable Instant campaignDeadline) {

@@ -213,10 +213,8 @@ public final class Dispatcher implements StatementSource {
   /** The executor answers the blocked statement with {@link Reply#CLOSED}. */
   private void drawBlockedDisconnect(RunningProgram task) {
     // A BEGIN can seem blocked because a lookahead assumed the reply to its session's last COMMIT.
-    Injector injector = task.getInjector();
-    if (injector.observesLockWaits()
-        && task.getNextStatement().request().verb() != Verb.BEGIN
-        && injector.drawBlockedDisconnect(task.program)) {
+    if (task.getNextStatement().request().verb() != Verb.BEGIN
+        && task.getInjector().drawBlockedDisconnect(task.program)) {
       pendingActions.add(
           new Release(Objects.requireNonNull(task.session).number, new Action.Disconnect()));
     }

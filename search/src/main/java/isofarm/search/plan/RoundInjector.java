@@ -118,12 +118,10 @@ final class RoundInjector implements Injector {
   }
 
   @Override
-  public boolean observesLockWaits() {
-    return isWaiterDisconnectPending;
-  }
-
-  @Override
   public boolean drawBlockedDisconnect(Program blocked) {
+    if (!isWaiterDisconnectPending) {
+      return false;
+    }
     isWaiterDisconnectPending = random.drawChance(50);
     return !isWaiterDisconnectPending;
   }
