@@ -89,7 +89,32 @@ class ParallelismTest {
     Shrunk result = Shrunk.shrinkFinding(faulty.recordFinding(script + LOST_UPDATE), replayer);
 
     assertThat(result.counterexample().countOperations()).isEqualTo(104);
-    assertThat(result.cost().freshReplayCount()).isLessThan(500);
+    assertThat(result.cost().freshReplayCount()).isLessThan(150);
+  }
+
+  @Test
+  void versionsOfACitedKeyBecomeIdenticalTransactions() throws Exception {
+    InMemoryBuild faulty = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
+    InMemoryBuild correct = faulty.withoutBugs();
+    Replayer replayer =
+        new SynchronousReplayer(
+            (schedule, mode) -> {
+              long versionCount =
+                  schedule.stream()
+                      .filter(step -> step.hasVerb(Verb.PUT) && step.request().coversKey("account"))
+                      .count();
+              return (versionCount > 100 ? faulty : correct).replaySchedule(schedule, mode).join();
+            });
+    String script =
+        IntStream.range(100, 300)
+            .mapToObj(value -> "3 PUT account " + value + "; 3 COMMIT\n")
+            .collect(Collectors.joining());
+
+    Shrunk result = Shrunk.shrinkFinding(faulty.recordFinding(script + LOST_UPDATE), replayer);
+
+    assertThat(result.counterexample().countOperations()).isEqualTo(103);
+    assertThat(result.counterexample().steps().stream().map(Step::action).distinct())
+        .hasSizeLessThan(10);
   }
 
   @Test

@@ -4,8 +4,10 @@ import isofarm.history.finding.Minimality;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.run.ReplayMode;
 import isofarm.shim.Feature;
+import isofarm.shrinker.reduction.Reduction;
 import isofarm.shrinker.reduction.SearchContext;
 import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Reordering;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.Unit;
 import isofarm.shrinker.schedule.UnitTree;
@@ -13,18 +15,22 @@ import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.shrinker.trial.Trial;
+import isofarm.shrinker.trial.TrialRunner;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Looks for a single removal after which a schedule still shows a failure of any type. The stated
- * bound rests only on replays of the exact removal on fresh instances, so it assumes nothing about
- * keys, resets or processes.
+ * bound rests on replays of the exact removal on fresh instances. Only where hundreds of distinct
+ * rows would each need a start do most of them run after RESET, between two replays of the case.
  */
 final class RemovalCheck {
   private static final double ERROR_PROBABILITY = 1e-3;
@@ -58,6 +64,9 @@ final class RemovalCheck {
 
   /** A removal that 70% of the replays leave undisturbed exceeds this less than once in 10^5. */
   private static final int UNCOUNTED_RUN_LIMIT = 24;
+
+  /** At least this many uncited units are removed on fresh instances. */
+  private static final int FRESH_SAMPLE_SIZE = 32;
 
   private final SearchContext context;
   private final Recording recording;
@@ -100,7 +109,7 @@ final class RemovalCheck {
             SCREENING_ERROR_PROBABILITY);
     return context
         .runner()
-        .searchTrials(createTrials(unit -> test), ReplayMode.ACCELERATED)
+        .searchTrials(createTrials(units, unit -> test), ReplayMode.ACCELERATED)
         .flatMap(Trial::findAcceptedHit);
   }
 
@@ -113,13 +122,53 @@ final class RemovalCheck {
             : UNCITED_RUN_COUNT;
     double sharedFloor = 1 - Math.pow(ERROR_PROBABILITY, uncitedCount / sharedRunCount);
     double uncitedFloor = Math.min(floor, Math.max(RACE_RATE, sharedFloor));
-    return context
-        .runner()
-        .rejectTrials(
-            createTrials(
-                unit ->
-                    SequentialTest.forAbsence(
-                        unit.isCited() ? floor : uncitedFloor, ERROR_PROBABILITY)));
+    Function<Unit, SequentialTest> chooseTest =
+        unit -> SequentialTest.forAbsence(unit.isCited() ? floor : uncitedFloor, ERROR_PROBABILITY);
+    List<Unit> bulk = listBulkUnits();
+    List<Unit> others = new ArrayList<>(units);
+    others.removeAll(Set.copyOf(bulk));
+    TrialRunner runner = context.runner();
+    Optional<Trial> unrejected = runner.rejectTrials(createTrials(others, chooseTest));
+    boolean isDecided =
+        unrejected.isPresent()
+            || bulk.isEmpty()
+            || (failsAfterReset()
+                && runner
+                    .rejectTrials(createTrials(bulk, chooseTest), ReplayMode.ACCELERATED)
+                    .isEmpty()
+                && failsAfterReset());
+    return isDecided ? unrejected : runner.rejectTrials(createTrials(bulk, chooseTest));
+  }
+
+  /** Returns the uncited operations and transactions of a long case, except an even sample. */
+  private List<Unit> listBulkUnits() {
+    List<Unit> uncited =
+        units.stream()
+            .filter(
+                unit -> unit.kind() == Unit.Kind.TRANSACTION || unit.kind() == Unit.Kind.OPERATION)
+            .filter(unit -> !unit.isCited())
+            .toList();
+    int stride = Math.max(1, uncited.size() / FRESH_SAMPLE_SIZE);
+    return IntStream.range(0, uncited.size())
+        .filter(index -> index % stride != 0)
+        .mapToObj(uncited::get)
+        .toList();
+  }
+
+  /** Returns whether the case itself fails after RESET, as it does on a fresh instance. */
+  private boolean failsAfterReset() throws InterruptedException {
+    return rate == 1
+        && context.target().features().contains(Feature.RESET)
+        && context
+            .runner()
+            .runTrial(
+                new Trial(
+                    recording.schedule(),
+                    new FailureMatcher(context.model(), recording, Criterion.SIGNATURE),
+                    Reduction.DETERMINISM_TEST,
+                    UNCOUNTED_RUN_LIMIT),
+                ReplayMode.ACCELERATED)
+            .isPresent();
   }
 
   private boolean isScreeningAffordable() {
@@ -127,10 +176,11 @@ final class RemovalCheck {
         >= SCREENING_RUN_COUNT * units.size();
   }
 
-  private Iterator<Trial> createTrials(Function<Unit, SequentialTest> chooseTest) {
+  private Iterator<Trial> createTrials(
+      List<Unit> removed, Function<Unit, SequentialTest> chooseTest) {
     FailureMatcher matcher = new FailureMatcher(context.model(), recording, Criterion.ANY);
     LongSet hashes = new LongOpenHashSet();
-    return units.stream()
+    return removed.stream()
         .map(
             unit ->
                 new Trial(
@@ -139,7 +189,9 @@ final class RemovalCheck {
                     isStabilizing(unit) ? createStabilityTest() : chooseTest.apply(unit),
                     UNCOUNTED_RUN_LIMIT * context.getEffortFactor()))
         .filter(
-            trial -> mayFail(trial.getSchedule()) && hashes.add(trial.getSchedule().hashActions()))
+            trial ->
+                mayFail(trial.getSchedule())
+                    && hashes.add(Reordering.renumberSessions(trial.getSchedule()).hashActions()))
         .iterator();
   }
 

@@ -64,6 +64,12 @@ public final class Simplifier {
   /** Shortens the keys and values on which the failure does not depend. */
   private void simplifyNames() throws InterruptedException {
     boolean isShort = reduction.getSchedule().isShort();
+    if (!isShort) {
+      Recording current = reduction.getCurrent();
+      adoptSmallerCandidate(
+          Stream.of(true, false)
+              .map(mergesKeys -> Renaming.unifyUncitedOperations(current, mergesKeys)));
+    }
     if (!applyRewrite(schedule -> Renaming.renameKeys(schedule, key -> true)) && isShort) {
       for (String key : Renaming.listKeys(reduction.getSchedule())) {
         applyRewrite(schedule -> Renaming.renameKeys(schedule, key::equals));

@@ -3,6 +3,8 @@ package isofarm.shrinker.schedule;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,6 +12,7 @@ import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Edits that give keys and values short names. */
 public final class Renaming {
@@ -64,6 +67,45 @@ public final class Renaming {
     }
     String digits = Integer.toString(index);
     return "k" + "0".repeat(Integer.toString(keyCount - 1).length() - digits.length()) + digits;
+  }
+
+  /**
+   * Makes the operations that the proof does not cite identical, so that one removal stands for
+   * all: each write of a value becomes the same PUT. If {@code mergesKeys}, those on uncited keys
+   * also get one key.
+   */
+  public static Schedule unifyUncitedOperations(Recording recording, boolean mergesKeys) {
+    Schedule schedule = recording.schedule();
+    List<Unit> operations =
+        UnitTree.listUnits(recording).stream()
+            .filter(unit -> unit.kind() == Unit.Kind.OPERATION)
+            .sorted(Comparator.comparingInt(Unit::getFirstIndex))
+            .toList();
+    BitSet uncitedIndexes = new BitSet();
+    // A cited read must still identify the version before it.
+    IntStream.range(1, operations.size())
+        .filter(next -> !operations.get(next - 1).isCited() && !operations.get(next).isCited())
+        .forEach(next -> uncitedIndexes.set(operations.get(next - 1).getFirstIndex()));
+    SortedSet<String> uncitedKeys =
+        new TreeSet<>(Comparator.comparingInt(String::length).thenComparing(key -> key));
+    uncitedIndexes.stream()
+        .forEach(index -> uncitedKeys.add(schedule.getStep(index).request().first()));
+    recording.failure().proof().listEvidence().forEach(cited -> uncitedKeys.remove(cited.key()));
+    Schedule.Builder builder = schedule.createBuilder();
+    for (int index = 0; index < schedule.countSteps(); index++) {
+      Step step = schedule.getStep(index);
+      if (uncitedIndexes.get(index) && !step.hasVerb(Verb.SCAN)) {
+        String key = step.request().first();
+        key = mergesKeys && uncitedKeys.contains(key) ? uncitedKeys.first() : key;
+        Request request =
+            step.hasVerb(Verb.PUT) || step.hasVerb(Verb.APPEND)
+                ? new Request(Verb.PUT, key, "0")
+                : new Request(step.request().verb(), key, "");
+        step = new Step(step.session(), request, step.reply(), step.delay(), step.raced(), null);
+      }
+      builder.replaceStep(index, step);
+    }
+    return builder.build();
   }
 
   /** Returns the distinct PUT and APPEND requests in release order. */

@@ -132,9 +132,14 @@ public final class TrialRunner {
    * Returns the first that ends otherwise.
    */
   public Optional<Trial> rejectTrials(Iterator<Trial> trials) throws InterruptedException {
+    return rejectTrials(trials, ReplayMode.FRESH);
+  }
+
+  public Optional<Trial> rejectTrials(Iterator<Trial> trials, ReplayMode mode)
+      throws InterruptedException {
     return runTrials(
         trials,
-        ReplayMode.FRESH,
+        mode,
         () -> Math.max(MINIMUM_BATCH_WIDTH, 2L * getParallelism()),
         decision -> decision != Decision.LOW);
   }

@@ -25,7 +25,7 @@ public final class SlotInstances implements AutoCloseable {
   /** A run amortizes its start, so a larger batch would only occupy memory. */
   private static final int MAX_BATCH_FOR_RUNS = 2;
 
-  private static final int MAX_BATCH_FOR_REPLAYS = 8;
+  private static final int MAX_BATCH_FOR_REPLAYS = 16;
 
   private final Build build;
   private final StartConcurrency startConcurrency;

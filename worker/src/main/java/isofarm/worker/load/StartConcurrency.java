@@ -11,6 +11,9 @@ public final class StartConcurrency {
   /** The count doubles after a batch with a lower busy share, and halves after any other. */
   private static final double TARGET_BUSY_SHARE = 0.8;
 
+  /** Below this share it doubles twice. On two cores, a new coordinator alone takes half. */
+  private static final double LOW_BUSY_SHARE = 0.65;
+
   private final DoubleSupplier busyShare;
   private final DoubleSupplier memoryShare;
   private int nextCount = 1;
@@ -47,9 +50,10 @@ public final class StartConcurrency {
     var unused = busyShare.getAsDouble();
     int startedCount = starter.startInstances(overlaps ? count : 1);
     if (startedCount > 0) {
+      double share = busyShare.getAsDouble();
       nextCount =
-          busyShare.getAsDouble() < TARGET_BUSY_SHARE
-              ? Math.max(nextCount, 2 * startedCount)
+          share < TARGET_BUSY_SHARE
+              ? Math.max(nextCount, (share < LOW_BUSY_SHARE ? 4 : 2) * startedCount)
               : Math.max(1, startedCount / 2);
     }
   }
