@@ -48,7 +48,7 @@ public record ReplayCommand(
     if (hasCluster) {
       commands.add(
           new Fact(
-              "Anywhere, with ISOFARM_CONFIG set", formatCommand(INSTALLED_PROGRAM, id, null)));
+              "From the cluster of ISOFARM_CONFIG", formatCommand(INSTALLED_PROGRAM, id, null)));
     }
     return commands;
   }
