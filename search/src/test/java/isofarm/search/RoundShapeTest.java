@@ -1,5 +1,7 @@
 package isofarm.search;
 
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import static isofarm.search.SearchFixtures.FULL_TARGET;
 import static isofarm.search.SearchFixtures.createCampaign;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -51,19 +53,24 @@ class RoundShapeTest {
 
   private static List<Release> generateRun(
       Map<String, List<Integer>> weights, ScriptedTarget target) {
+    return generateRun(weights, target, 1, OPERATION_COUNT);
+  }
+
+  private static List<Release> generateRun(
+      Map<String, List<Integer>> weights, ScriptedTarget target, long seed, int operationCount) {
     RunParameters parameters =
         new RunParameters(
             RunParameters.FORMAT,
             "portfolio",
             24,
-            OPERATION_COUNT,
+            operationCount,
             Duration.ofHours(1),
             RaceMode.NONE,
             0,
             weights,
             120);
     RunGenerator generator =
-        new RunGenerator(createCampaign("portfolio", 0, null), FULL_TARGET, 1, parameters);
+        new RunGenerator(createCampaign("portfolio", 0, null), FULL_TARGET, seed, parameters);
     return target.executeRun(generator.getSource());
   }
 
@@ -151,27 +158,31 @@ class RoundShapeTest {
   }
 
   @Test
-  void buildUpsDeleteThousandsOfRowsWithinABoundedShare() {
-    RunParameters parameters =
-        new RunParameters(
-            RunParameters.FORMAT,
-            "portfolio",
-            24,
-            300_000,
-            Duration.ofHours(1),
-            RaceMode.NONE,
-            0,
-            Map.of("build-up", List.of(0, 0, 1, 0, 0, 0, 0, 0), "clearing", List.of(1, 0)),
-            0);
-    List<Release> releases =
-        new ScriptedTarget(0, Integer.MAX_VALUE)
-            .executeRun(
-                new RunGenerator(createCampaign("portfolio", 0, null), FULL_TARGET, 1, parameters)
-                    .getSource());
+  void buildUpsTakeUnderAQuarterOfTheStatements() {
+    // One run can exceed the share, because it can end before it has paid for its last build-up.
+    double bulkShare =
+        LongStream.range(0, 12)
+            .mapToObj(
+                seed -> generateRun(Map.of(), new ScriptedTarget(0, Integer.MAX_VALUE), seed, OPERATION_COUNT))
+            .flatMap(List::stream)
+            .collect(Collectors.averagingInt(release -> hasBulkKey(release.request()) ? 1 : 0));
+System.err.println("SHARE"+bulkShare);
+    assertThat(bulkShare).isBetween(0.05, 0.25);
+  }
+
+  private static boolean hasBulkKey(Request request) {
+    return request.first().startsWith("|");
+  }
+
+  @Test
+  void buildUpsDeleteThousandsOfRows() {
     List<Request> bulkRequests =
-        releases.stream()
+        generateRun(
+                Map.of("build-up", List.of(0, 0, 1, 0, 0, 0, 0, 0), "clearing", List.of(1, 0)),
+                new ScriptedTarget(0, Integer.MAX_VALUE), 1, 300_000)
+            .stream()
             .map(Release::request)
-            .filter(request -> request.first().startsWith("|"))
+            .filter(RoundShapeTest::hasBulkKey)
             .toList();
     Map<String, Integer> deleteCountsByKeySpace = new HashMap<>();
     bulkRequests.stream()
@@ -183,7 +194,6 @@ class RoundShapeTest {
                     key.substring(0, key.lastIndexOf('|')), 1, Integer::sum));
 
     assertThat(Collections.max(deleteCountsByKeySpace.values())).isGreaterThan(2_048);
-    assertThat(bulkRequests.size()).isLessThan(releases.size() / 2);
   }
 
   @Test

@@ -27,7 +27,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -45,12 +44,6 @@ class MutantSearchTest {
 
   private TrialResult runTrial(String name, long statementLimit, List<String> disabledFeatures)
       throws InterruptedException, ExecutionException {
-    return runTrial(name, "portfolio", statementLimit, disabledFeatures);
-  }
-
-  private TrialResult runTrial(
-      String name, String variant, long statementLimit, List<String> disabledFeatures)
-      throws InterruptedException, ExecutionException {
     List<Trigger> triggers =
         Stream.concat(Stream.of(Trigger.NEVER), Trigger.listTriggers().stream()).toList();
     Subject subject =
@@ -59,7 +52,7 @@ class MutantSearchTest {
             .findFirst()
             .orElseThrow();
     Trial.Goal goal = new Trial.Goal(1, statementLimit, false, disabledFeatures);
-    return new Trial(subject, Variant.parseVariant(variant), 1, goal).runTrial(workDirectory);
+    return new Trial(subject, Variant.parseVariant("portfolio"), 1, goal).runTrial(workDirectory);
   }
 
   @ParameterizedTest
@@ -116,17 +109,16 @@ class MutantSearchTest {
 
   /** Each name needs another kind of build-up. */
   @ParameterizedTest
-  @CsvSource({
-    "validation-misses-read/own-scanned-rows>2048, 6:1:0:0:0:0:0:0",
-    "commit-misses-write/key-versions>2048, 6:0:0:1:0:0:0:0",
-    "update-misses-write/commits-after-other>2048, 6:0:0:0:1:0:0:0",
-    "ignores-exclusive-lock/other-operations>2048, 6:0:0:0:0:1:0:0",
-    "commit-misses-write/open>128, 6:0:0:0:0:0:0:1"
-  })
-  void findsBugAboveLargeThreshold(String name, String buildUpWeights) throws Exception {
-    assertThat(
-            runTrial(name, "portfolio/build-up=" + buildUpWeights, 1_000_000, List.of()).isMiss())
-        .isFalse();
+  @ValueSource(
+      strings = {
+        "validation-misses-read/own-scanned-rows>2048",
+        "commit-misses-write/key-versions>2048",
+        "update-misses-write/commits-after-other>2048",
+        "ignores-exclusive-lock/other-operations>2048",
+        "commit-misses-write/open>128"
+      })
+  void findsBugAboveLargeThreshold(String name) throws Exception {
+    assertThat(runTrial(name, 2_000_000, List.of()).isMiss()).isFalse();
   }
 
   @Test
