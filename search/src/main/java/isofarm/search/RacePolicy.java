@@ -22,8 +22,8 @@ final class RacePolicy {
   /** One core finds most races several times faster, so only one race run in this many has more. */
   private static final int MULTICORE_PERIOD = 4;
 
-  /** Puts the first race run before the middle of its period. */
-  private static final double PHASE = 0.55;
+  /** Makes the fourth run the first that races, so that four slots start one at once. */
+  private static final double PHASE = 0.65;
 
   private final @Nullable Double requestedShare;
   private final boolean hasDefaultShare;
@@ -52,7 +52,7 @@ final class RacePolicy {
     double defaultShare = isTargetSerial ? SERIAL_TARGET_SHARE : DEFAULT_SHARE;
     double share = Objects.requireNonNullElse(requestedShare, hasDefaultShare ? defaultShare : 0);
     if (isSelected(index, share)) {
-      return isSerialOnOneCore || countSelected(index, share) % MULTICORE_PERIOD == 2
+      return isSerialOnOneCore || countSelected(index, share) % MULTICORE_PERIOD == 3
           ? RaceMode.MULTICORE
           : RaceMode.STATEMENTS;
     }

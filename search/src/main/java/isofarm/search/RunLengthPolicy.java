@@ -37,8 +37,10 @@ final class RunLengthPolicy {
 
   private static final double FIRST_RUN_SECONDS = 1;
 
-  /** Every replay of a case repeats its sleep. This one exceeds timers of 5 s. */
-  private static final int MAXIMUM_SLEEP_MILLIS = 5_500;
+  /** A race run reports each sighting at once, so it gains nothing from being short. */
+  private static final double MINIMUM_RACE_SECONDS = 10;
+
+  private static final int CAMPAIGN_TO_RACE_RATIO = 6;
 
   private final Campaign campaign;
   private int runCount;
@@ -66,16 +68,27 @@ final class RunLengthPolicy {
     operationCount = DECAY * operationCount + feedback.operationCount();
   }
 
-  /**
-   * Returns the time in which a run with {@code races} uses as much core time as an ordinary one.
-   */
-  Duration estimateTime(RunLength length, RaceMode races) {
-    double coreRatio =
-        (double) campaign.target().getCoreCount() / races.countCores(campaign.target());
-    return runCount == 0
-        ? length.timeLimit()
-        : Duration.ofNanos(
-            (long) (1e9 * coreRatio * length.operationCount() * runSeconds / operationCount));
+  Duration estimateTime(RunLength length) {
+    double seconds =
+        runCount == 0 ? FIRST_RUN_SECONDS : length.operationCount() * runSeconds / operationCount;
+    return Duration.ofNanos((long) (1e9 * seconds));
+  }
+
+  /** Returns the length of a run with {@code races} that replaces one of length {@code ordinary}. */
+  RunLength chooseRaceLength(RunLength ordinary, RaceMode races) {
+    if (campaign.search().operations() != null) {
+      return ordinary;
+    }
+    double coreSeconds =
+        campaign.target().getCoreCount()
+            * Math.max(
+                estimateTime(ordinary).toMillis() / 1e3,
+                Math.min(
+                    MINIMUM_RACE_SECONDS,
+                    campaign.duration().toMillis() / 1e3 / CAMPAIGN_TO_RACE_RATIO));
+    return new RunLength(
+        MAXIMUM_OPERATION_COUNT,
+        Duration.ofMillis((long) (1e3 * coreSeconds / races.countCores(campaign.target()))));
   }
 
   RunLength chooseLength(SeededRandom random) {
@@ -103,13 +116,5 @@ final class RunLengthPolicy {
     return new RunLength(
         (int) Math.max(MINIMUM_OPERATION_COUNT, Math.min(count, MAXIMUM_OPERATION_COUNT)),
         Duration.ofSeconds((long) (TIME_LIMIT_FACTOR * seconds)));
-  }
-
-  /** Returns a sleep of at least a hundredth of the run's time, and about 4% of it on average. */
-  int chooseSleepMillis(RunLength length, SeededRandom random) {
-    double seconds =
-        runCount == 0 ? FIRST_RUN_SECONDS : length.operationCount() * runSeconds / operationCount;
-    int runMillis = (int) Math.min((long) (1000 * seconds), campaign.duration().toMillis());
-    return random.drawPareto(runMillis / 100, Math.min(MAXIMUM_SLEEP_MILLIS, runMillis / 3));
   }
 }

@@ -1,5 +1,6 @@
 package isofarm.search;
 
+import java.time.Duration;
 import isofarm.base.InvalidInputException;
 import isofarm.config.Campaign;
 import isofarm.config.SearchSettings;
@@ -25,6 +26,7 @@ public final class SearchGuide {
   private static final int AVOIDING_PERCENT = 80;
 
   private final SearchSettings settings;
+  private final Duration duration;
   private final RunLengthPolicy lengthPolicy;
   private final RacePolicy racePolicy;
 
@@ -44,6 +46,7 @@ public final class SearchGuide {
   private SearchGuide(Campaign campaign, boolean allowsDefaultRaces) {
     racePolicy = new RacePolicy(campaign, allowsDefaultRaces);
     settings = campaign.search();
+    duration = campaign.duration();
     lengthPolicy = new RunLengthPolicy(campaign);
   }
 
@@ -64,17 +67,23 @@ public final class SearchGuide {
         random.drawInteger(settings.sessions().minimum(), settings.sessions().maximum());
     RaceMode races = racePolicy.chooseMode(seed);
     boolean avoidsKnownBugs = random.drawChance(AVOIDING_PERCENT);
-    RunLength length = lengthPolicy.chooseLength(random);
+    RunLength ordinary = lengthPolicy.chooseLength(random);
+    RunLength length =
+        races.racesStatements() ? lengthPolicy.chooseRaceLength(ordinary, races) : ordinary;
+    int sleepMillis =
+        races.racesStatements()
+            ? 0
+            : SleepPolicy.drawSleepMillis(lengthPolicy.estimateTime(length), duration, random);
     return new RunParameters(
         RunParameters.FORMAT,
         strategy.toString(),
         sessionCount,
         length.operationCount(),
-        races.racesStatements() ? lengthPolicy.estimateTime(length, races) : length.timeLimit(),
+        length.timeLimit().plusMillis(sleepMillis),
         races,
         spanLimit,
         avoidsKnownBugs ? BugAvoidance.chooseWeights(knownGroups, random) : Map.of(),
-        lengthPolicy.chooseSleepMillis(length, random));
+        sleepMillis);
   }
 
   public void acceptFeedback(RunParameters parameters, RunFeedback feedback) {

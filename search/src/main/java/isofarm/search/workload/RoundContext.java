@@ -95,6 +95,14 @@ public final class RoundContext {
         drawChance(Parameter.LOCKING_READS) ? Verb.GETFORUPDATE : Verb.GET, key.name, "");
   }
 
+  /** Returns whether writes of {@code key} can mix verbs or repeat a value. */
+  boolean hasSpecialWrites(Key key) {
+    return !key.isList
+        && (settings.isEnabled(Parameter.EQUAL_VALUES)
+            ? key == keys.get(0)
+            : settings.isEnabled(Parameter.MIXED_WRITES));
+  }
+
   /** Returns an append, a put or a delete. */
   Request createWrite(Key key) {
     // Deleting an absent key is a distinct code path, but it rarely creates a dependency.

@@ -10,6 +10,8 @@ final class TransactionBuilder {
   private static final Statement COMMIT = new Statement(Request.COMMIT);
   private static final Statement ROLLBACK = new Statement(Request.ROLLBACK);
 
+  private static final int REWRITE_PERCENT = 25;
+
   private final RoundContext round;
   private final List<Statement> statements = new ArrayList<>();
   private final List<Key> accessedKeys = new ArrayList<>();
@@ -33,7 +35,11 @@ final class TransactionBuilder {
     boolean isUnordered = !accessedKeys.contains(key) && !key.isList && key.isWritten;
     accessedKeys.add(key);
     int index = addStatement(new Statement(round.createWrite(key), key, 0, 0));
-    if (isUnordered && round.settings.isEnabled(Parameter.REPEATS)) {
+    if (round.hasSpecialWrites(key) && round.random.drawChance(REWRITE_PERCENT)) {
+      // A write buffer merges the two, such as a delete and an append, or a change and its reversal.
+      addStatement(new Statement(round.createWrite(key), key, 0, 0));
+      addRead(key);
+    } else if (isUnordered && round.settings.isEnabled(Parameter.REPEATS)) {
       // Such a write gives no edge, but a read shows whether it replaced a concurrent version.
       addRead(key);
     }
