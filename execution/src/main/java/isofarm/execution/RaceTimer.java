@@ -48,9 +48,10 @@ public final class RaceTimer {
    * About as many suspensions find their statement completed as in user code. If the former exceed
    * this ratio by {@link #LATE_SURPLUS_LIMIT}, the timer fails to preempt the target.
    */
-  private static final int LATE_RATIO = 4;
+  private static final int LATE_RATIO = 8;
 
-  private static final int LATE_SURPLUS_LIMIT = 12;
+  private static final int LATE_SURPLUS_LIMIT = 20;
+  private static final int NICE_DECAY_PERIOD = 100;
 
   private final Instance instance;
   private final Sessions sessions;
@@ -200,13 +201,15 @@ public final class RaceTimer {
       lateSurplus++;
     } else if (thread.isInUserCode()) {
       suspensionState = State.IN_USER_CODE;
-      lateSurplus = Math.max(-LATE_SURPLUS_LIMIT, lateSurplus - LATE_RATIO);
+      lateSurplus = Math.max(0, lateSurplus - LATE_RATIO);
     } else {
       suspensionState = State.IN_SYSTEM_CALL;
     }
     if (lateSurplus == LATE_SURPLUS_LIMIT) {
       lateSurplus = 0;
-      priorities.increaseGroupNice();
+      ThreadPriorities.increaseGroupNice();
+    } else if (suspensionCount % NICE_DECAY_PERIOD == 0) {
+      ThreadPriorities.decreaseGroupNice();
     }
   }
 

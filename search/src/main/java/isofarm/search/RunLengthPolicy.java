@@ -74,7 +74,9 @@ final class RunLengthPolicy {
     return Duration.ofNanos((long) (1e9 * seconds));
   }
 
-  /** Returns the length of a run with {@code races} that replaces one of length {@code ordinary}. */
+  /**
+   * Returns the length of a run with {@code races} that replaces one of length {@code ordinary}.
+   */
   RunLength chooseRaceLength(RunLength ordinary, RaceMode races) {
     if (campaign.search().operations() != null) {
       return ordinary;

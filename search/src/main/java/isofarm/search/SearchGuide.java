@@ -1,6 +1,5 @@
 package isofarm.search;
 
-import java.time.Duration;
 import isofarm.base.InvalidInputException;
 import isofarm.config.Campaign;
 import isofarm.config.SearchSettings;
@@ -12,6 +11,7 @@ import isofarm.search.RunLengthPolicy.RunLength;
 import isofarm.search.feedback.BugAvoidance;
 import isofarm.search.strategy.StrategyName;
 import isofarm.search.swarm.SeededRandom;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;

@@ -8,8 +8,10 @@ import isofarm.config.SearchSettings;
 import isofarm.history.run.RaceMode;
 import isofarm.history.run.RunFeedback;
 import isofarm.history.run.RunParameters;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -23,6 +25,17 @@ class RacePolicyTest {
         .contains(RaceMode.values())
         .filteredOn(RaceMode::racesStatements)
         .hasSize(100);
+  }
+
+  @Test
+  void fourthRunRacesForTenSecondsWhileOtherRunsAreShort() {
+    SearchGuide guide = SearchGuide.forFarm(DEFAULTS.withDuration(Duration.ofMinutes(1)));
+
+    RunParameters fourth = LongStream.range(0, 4).mapToObj(guide::chooseParameters).toList().get(3);
+
+    assertThat(fourth.races()).isEqualTo(RaceMode.STATEMENTS);
+    assertThat(fourth.timeLimit()).hasSeconds(10);
+    assertThat(fourth.operationCount()).isEqualTo(RunLengthPolicy.MAXIMUM_OPERATION_COUNT);
   }
 
   @Test

@@ -1,7 +1,5 @@
 package isofarm.search;
 
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import static isofarm.search.SearchFixtures.FULL_TARGET;
 import static isofarm.search.SearchFixtures.createCampaign;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,6 +29,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -163,10 +163,12 @@ class RoundShapeTest {
     double bulkShare =
         LongStream.range(0, 12)
             .mapToObj(
-                seed -> generateRun(Map.of(), new ScriptedTarget(0, Integer.MAX_VALUE), seed, OPERATION_COUNT))
+                seed ->
+                    generateRun(
+                        Map.of(), new ScriptedTarget(0, Integer.MAX_VALUE), seed, OPERATION_COUNT))
             .flatMap(List::stream)
             .collect(Collectors.averagingInt(release -> hasBulkKey(release.request()) ? 1 : 0));
-System.err.println("SHARE"+bulkShare);
+
     assertThat(bulkShare).isBetween(0.05, 0.25);
   }
 
@@ -179,7 +181,9 @@ System.err.println("SHARE"+bulkShare);
     List<Request> bulkRequests =
         generateRun(
                 Map.of("build-up", List.of(0, 0, 1, 0, 0, 0, 0, 0), "clearing", List.of(1, 0)),
-                new ScriptedTarget(0, Integer.MAX_VALUE), 1, 300_000)
+                new ScriptedTarget(0, Integer.MAX_VALUE),
+                1,
+                300_000)
             .stream()
             .map(Release::request)
             .filter(RoundShapeTest::hasBulkKey)

@@ -114,7 +114,7 @@ class MutantSearchTest {
         "validation-misses-read/own-scanned-rows>2048",
         "commit-misses-write/key-versions>2048",
         "update-misses-write/commits-after-other>2048",
-        "ignores-exclusive-lock/other-operations>2048",
+        "commit-misses-write/other-operations>2048",
         "commit-misses-write/open>128"
       })
   void findsBugAboveLargeThreshold(String name) throws Exception {

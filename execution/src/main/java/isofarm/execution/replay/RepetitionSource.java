@@ -40,6 +40,7 @@ public final class RepetitionSource implements StatementSource {
   /** Starts a repetition of {@code steps}, and returns the sessions that it uses. */
   List<Integer> startRepetition(List<Step> steps, ReplayObserver observer) {
     block = new ScheduleSource(steps, observer, false);
+    block.limitToOneRace();
     prefix = KeyPrefix.forRepetition(repetitionCount++);
     releases.clear();
     isExhausted = false;

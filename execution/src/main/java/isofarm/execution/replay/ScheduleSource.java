@@ -49,6 +49,7 @@ final class ScheduleSource implements StatementSource {
   private int highestReleasedIndex = -1;
   private int releasedIndex;
   private boolean isRacing;
+  private int remainingRaceCount = Integer.MAX_VALUE;
 
   ScheduleSource(List<Step> schedule, ReplayObserver observer, boolean sendsBatches) {
     this.sendsBatches = sendsBatches;
@@ -60,6 +61,11 @@ final class ScheduleSource implements StatementSource {
       highestSession = Math.max(highestSession, session);
     }
     readyScripts.addAll(scripts.values());
+  }
+
+  /** Once a blocked statement has ended the first race, later raced steps start no second one. */
+  void limitToOneRace() {
+    remainingRaceCount = 1;
   }
 
   /**
@@ -151,7 +157,8 @@ final class ScheduleSource implements StatementSource {
     isRacing =
         action instanceof Request
             && scheduleIndex != ADDED_STEP
-            && schedule.get(scheduleIndex).raced();
+            && schedule.get(scheduleIndex).raced()
+            && (isRacing || remainingRaceCount-- > 0);
     Release release = new Release(script.getSession(), action, isRacing);
     if (action instanceof Action.Connect connect) {
       script.acceptConnect(connect.node());

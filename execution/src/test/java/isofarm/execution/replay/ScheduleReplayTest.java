@@ -12,6 +12,8 @@ import isofarm.execution.RandomTransactionSource;
 import isofarm.execution.TestTargets;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Action;
+import isofarm.history.step.RaceBlock;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
@@ -307,6 +309,33 @@ class ScheduleReplayTest {
     Replay replay = replayOnStandin("--engine locking", "1 BEGIN\n1 PUT x 1 ~1 &\n1 COMMIT ~1 &");
 
     assertThat(replay.steps()).isEqualTo(parseSteps("1 BEGIN\n1 PUT x 1\n1 COMMIT"));
+  }
+
+  @Test
+  void blockStartsNoSecondRaceAfterABlockedStatement() throws Exception {
+    List<Step> steps =
+        parseSteps(
+            """
+            1 BEGIN
+            2 BEGIN
+            3 BEGIN
+            1 PUT x 1
+            1 PUT y 2 &
+            2 PUT x 3 &
+            2 COMMIT &
+            3 PUT z 4 &
+            1 COMMIT
+            3 COMMIT
+            """);
+    RaceBlock block = new RaceBlock(steps, new Action.Repeat(5, 1, 0));
+
+    Replay replay = replaySteps(createStandinSpec("--engine locking"), block.toSchedule());
+
+    assertThat(replay.listTraces())
+        .flatMap(trace -> trace.replay().steps())
+        .filteredOn(Step::raced)
+        .extracting(Step::session)
+        .containsOnly(1);
   }
 
   @Test

@@ -36,7 +36,8 @@ final class TransactionBuilder {
     accessedKeys.add(key);
     int index = addStatement(new Statement(round.createWrite(key), key, 0, 0));
     if (round.hasSpecialWrites(key) && round.random.drawChance(REWRITE_PERCENT)) {
-      // A write buffer merges the two, such as a delete and an append, or a change and its reversal.
+      // A write buffer merges the two, such as a delete and an append, or a change and its
+      // reversal.
       addStatement(new Statement(round.createWrite(key), key, 0, 0));
       addRead(key);
     } else if (isUnordered && round.settings.isEnabled(Parameter.REPEATS)) {

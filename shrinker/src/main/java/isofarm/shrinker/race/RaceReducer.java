@@ -13,7 +13,6 @@ import isofarm.shrinker.schedule.Rewrites;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.Unit;
 import isofarm.shrinker.schedule.UnitTree;
-import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.Trial;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -36,8 +35,6 @@ public final class RaceReducer {
 
   /** A serial order gets more replays, because its wrong rejection reports a race that is none. */
   private static final int SERIAL_REPLAY_COUNT = 3;
-
-  private static final SequentialTest SINGLE_REPLAY_TEST = SequentialTest.forAbsence(0.9, 0.1);
 
   private final SearchContext context;
 
@@ -79,25 +76,20 @@ public final class RaceReducer {
     }
     reducer.removeUncitedUnits();
     reducer.narrowRace();
-    return reducer.findSerialFailure(RaceBlock::expandSteps).or(() -> Optional.of(reducer.current));
+    return reducer.findSerialFailure().or(() -> Optional.of(reducer.current));
   }
 
   /**
-   * Returns {@code block} without the units that a few replays show to be needless for any failure,
-   * and with the count of a case. A removal that is found later wastes a whole labeling series.
+   * Returns {@code block} with the count of a case, or a schedule without repetitions if a removal
+   * has exposed another bug, which needs no race.
    */
   public static Optional<Recording> prepareCase(SearchContext context, Recording block)
       throws InterruptedException {
-    RaceReducer reducer = new RaceReducer(context, block);
-    while (reducer.removeAnyUnit()) {
-      // The new failure can cite other units.
-    }
-    // A removal can have exposed another bug, which needs no race.
-    Optional<Recording> serial =
-        reducer.current.equals(block)
-            ? Optional.empty()
-            : reducer.findSerialFailure(RaceBlock::steps);
-    return serial.isPresent() ? serial : RepeatCountSearch.sizeForCase(context, reducer.current);
+    Optional<Recording> plain =
+        RepeatCountSearch.getBlock(block).listRacingSteps().isEmpty()
+            ? Optional.of(removeRepetitions(block))
+            : findPlainSchedule(context, block);
+    return plain.isPresent() ? plain : RepeatCountSearch.sizeForCase(context, block);
   }
 
   /**
@@ -126,24 +118,6 @@ public final class RaceReducer {
         .runner()
         .searchTrials(trials.iterator(), ReplayMode.ACCELERATED)
         .flatMap(Trial::findAcceptedHit);
-  }
-
-  private boolean removeAnyUnit() throws InterruptedException {
-    FailureMatcher matcher =
-        new FailureMatcher(context.model(), current, FailureMatcher.Criterion.ANY);
-    Stream<Trial> trials =
-        UnitTree.listUnits(current).stream()
-            .map(
-                unit ->
-                    new Trial(
-                        current.schedule().removeUnits(List.of(unit)),
-                        matcher,
-                        SINGLE_REPLAY_TEST,
-                        0));
-    Optional<Recording> hit =
-        context.runner().rejectTrials(trials.iterator()).flatMap(Trial::findAcceptedHit);
-    current = hit.orElse(current);
-    return hit.isPresent();
   }
 
   /** A pause point of the target inside the race's window makes the failure deterministic. */
@@ -210,8 +184,7 @@ public final class RaceReducer {
    * A bug that depends on chance, a timer or earlier commits also fails in repetitions without a
    * race.
    */
-  private Optional<Recording> findSerialFailure(Function<RaceBlock, List<Step>> createSchedule)
-      throws InterruptedException {
+  private Optional<Recording> findSerialFailure() throws InterruptedException {
     RaceBlock block = RepeatCountSearch.getBlock(current);
     if (block.listRacingSteps().isEmpty()) {
       return Optional.of(removeRepetitions(current));
@@ -219,7 +192,7 @@ public final class RaceReducer {
     for (List<Step> order : block.listSerialOrders()) {
       HitSample sample = new HitSample(context, current);
       sample.addReplays(
-          Schedule.fromSteps(createSchedule.apply(block.withSteps(order))), SERIAL_REPLAY_COUNT);
+          Schedule.fromSteps(block.withSteps(order).expandSteps()), SERIAL_REPLAY_COUNT);
       if (sample.getHitCount() > 0) {
         return sample.findFirstHit();
       }

@@ -7,8 +7,9 @@ import java.io.FileWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Lowers the priority of threads of a target. Otherwise a thread on its client's core completes a
@@ -25,20 +26,29 @@ public final class ThreadPriorities {
   private static final int MAXIMUM_GROUP_NICE = 19;
   private static final double WEIGHT_RATIO_PER_NICE = 1.25;
 
-  private final Set<Integer> loweredThreadIds = new HashSet<>();
+  private static final int GROUP_NICE_INCREMENT = 4;
 
   /**
    * With autogroups, see sched(7), each session has one weight. A target has a session of its own,
-   * whereas isofarm's weight is divided among its cores. This value gives the target a third of
-   * that weight: at an equal one, 40% of the timers are late.
+   * whereas isofarm's weight is divided among its cores. This value puts the target a little below
+   * that: at an equal weight, 40% of the timers are late.
    */
-  private long groupNice =
-      NICE_INCREMENT
-          + Math.round(
-              Math.log(CpuAffinity.listAllowedCores().size()) / Math.log(WEIGHT_RATIO_PER_NICE));
+  private static final int MINIMUM_GROUP_NICE =
+      Math.min(
+          MAXIMUM_GROUP_NICE,
+          3
+              + (int)
+                  (Math.log(CpuAffinity.listAllowedCores().size())
+                      / Math.log(WEIGHT_RATIO_PER_NICE)));
+
+  /** Depends on the load of this process's session, so all its targets share it. */
+  private static final AtomicInteger GROUP_NICE = new AtomicInteger(MINIMUM_GROUP_NICE);
+
+  private final Map<Integer, Integer> groupNicesByThreadId = new HashMap<>();
 
   public void lowerPriority(int threadId) {
-    if (loweredThreadIds.contains(threadId)) {
+    int groupNice = GROUP_NICE.get();
+    if (groupNicesByThreadId.getOrDefault(threadId, 0) == groupNice) {
       return;
     }
     Libc.sched_setscheduler(threadId, SCHED_BATCH, new int[1]);
@@ -48,20 +58,22 @@ public final class ThreadPriorities {
       if (Files.isWritable(autogroup)) {
         // Files.write would throw an unchecked exception for EAGAIN.
         try (var output = new FileWriter(autogroup.toFile(), US_ASCII)) {
-          output.write(Long.toString(Math.min(groupNice, MAXIMUM_GROUP_NICE)));
+          output.write(Integer.toString(groupNice));
         }
       }
-      loweredThreadIds.add(threadId);
+      groupNicesByThreadId.put(threadId, groupNice);
     } catch (IOException e) {
       // The kernel allows ten such writes a second, so the next call repeats this one.
     }
   }
 
   /** Lowers the threads further, for a session that also keeps cores of other processes busy. */
-  public void increaseGroupNice() {
-    if (groupNice < MAXIMUM_GROUP_NICE) {
-      groupNice += NICE_INCREMENT;
-      loweredThreadIds.clear();
-    }
+  public static void increaseGroupNice() {
+    GROUP_NICE.updateAndGet(nice -> Math.min(nice + GROUP_NICE_INCREMENT, MAXIMUM_GROUP_NICE));
+  }
+
+  /** Undoes part of an increase, since any other thread on its core starves such a target. */
+  public static void decreaseGroupNice() {
+    GROUP_NICE.updateAndGet(nice -> Math.max(nice - 1, MINIMUM_GROUP_NICE));
   }
 }
