@@ -1,9 +1,13 @@
 package isofarm.benchmarks.fault;
 
+import static java.util.Objects.requireNonNull;
+
 import isofarm.base.Json;
 import isofarm.benchmarks.fault.check.Verdict;
 import isofarm.benchmarks.shrinker.CaseAudit;
+import isofarm.benchmarks.shrinker.SampledAudit;
 import isofarm.checker.verifier.ProofVerifier;
+import isofarm.config.TargetSpec;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Label;
@@ -14,85 +18,126 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 
-/** Replays what {@link StateObserver} saved on new stand-in processes, with a plain RESP client. */
+/** Replays what {@link StateObserver} saved on new stand-in processes. */
 final class ScheduleAudit {
   private static final Set<String> BUILD_OPTIONS =
-      Set.of("--data-dir", "--engine", "--bug", "--features");
+      Set.of("--data-dir", "--engine", "--bug", "--features", "--node", "--peer-port", "--peers");
+  private static final String FAILURE_RULE = "P5 a published case fails";
+  private static final String MINIMALITY_RULE = "P5 a published case is 1-minimal";
+
+  /** A case at the promised rate has fewer hits in 10 replays once in 600 audits. */
+  private static final int MIN_LABELED_HIT_COUNT = 6;
+
+  /** The replays in which an intermittent schedule must fail once. */
+  private static final int INTERMITTENT_RUN_COUNT = 100;
 
   private ScheduleAudit() {}
 
-  private record Outcome(String rule, boolean holds, Path file) {}
+  private record Outcome(String rule, boolean holds, Object evidence) {}
 
   static void auditSchedules(Path recordDirectory, Verdict verdict) throws IOException {
     Map<String, Case> caseByCampaign = new HashMap<>();
-    List<Callable<Outcome>> audits = new ArrayList<>();
+    List<Callable<List<Outcome>>> audits = new ArrayList<>();
+    List<Outcome> outcomes = new ArrayList<>();
     for (Path file : listFiles(recordDirectory, StateObserver.CASE_DIRECTORY)) {
       Case published = CaseFormat.readCase(file);
       caseByCampaign.put(parseCampaignId(file), published);
-      CaseAudit audit = new CaseAudit(published);
-      List<String> command = buildCommandWithoutNoise(published);
-      Counterexample schedule = published.counterexample();
-      verdict.checkRule(
-          "P2 the verifier accepts a case's proof",
-          ProofVerifier.verifyProof(
-                  schedule.steps(), published.origin().model(), (Anomaly) schedule.failure())
-              .isEmpty(),
-          file);
+      verdict.checkRule("P2 the verifier accepts a case's proof", hasValidProof(published), file);
       verdict.checkRule(
           "P2 a confirmed case has a cycle of read and write edges",
-          published.label() != Label.CONFIRMED || schedule.failure().isConfirmable(),
+          published.label() != Label.CONFIRMED
+              || published.counterexample().failure().isConfirmable(),
           file);
-      audits.add(() -> new Outcome("P5 a published case fails", audit.failsOn(command), file));
-      audits.add(
-          () -> new Outcome("P5 a published case is 1-minimal", audit.isMinimalOn(command), file));
+      if (SampledAudit.isRequiredFor(published)) {
+        // Concurrent audits would change the rates.
+        outcomes.addAll(sampleCase(published, file, verdict));
+      } else {
+        audits.add(() -> auditCase(published, file));
+      }
     }
+    Set<Counterexample> checkpoints = new HashSet<>();
     for (Path file : listFiles(recordDirectory, StateObserver.CHECKPOINT_DIRECTORY)) {
       // A checkpoint has no origin, but every case of its campaign has the same target and model.
       Case sibling = caseByCampaign.get(parseCampaignId(file));
+      Counterexample schedule = Json.MAPPER.readValue(file.toFile(), Counterexample.class);
       if (sibling == null) {
         verdict.countEvents("checkpoints not replayed, because their campaign has no case", 1);
-      } else {
-        Counterexample checkpoint = Json.MAPPER.readValue(file.toFile(), Counterexample.class);
-        CaseAudit audit =
-            new CaseAudit(
-                new Case(
-                    sibling.id(),
-                    "",
-                    sibling.origin(),
-                    checkpoint,
-                    Label.FLAKY,
-                    sibling.replays(),
-                    null,
-                    0,
-                    ""));
+      } else if (checkpoints.add(schedule)) {
+        Case checkpoint =
+            new Case(
+                "", "", sibling.origin(), schedule, Label.FLAKY, sibling.replays(), null, 0, "");
         verdict.checkRule(
-            "P2 the verifier accepts a checkpoint's proof",
-            ProofVerifier.verifyProof(
-                    checkpoint.steps(), sibling.origin().model(), (Anomaly) checkpoint.failure())
-                .isEmpty(),
-            file);
+            "P2 the verifier accepts a checkpoint's proof", hasValidProof(checkpoint), file);
         audits.add(
             () ->
-                new Outcome(
-                    "P5 a stored checkpoint fails",
-                    audit.provesOn(
-                            buildCommandWithoutNoise(sibling), (Anomaly) checkpoint.failure())
-                        || (sibling.origin().target().command().contains("--background-gc")
-                            && audit.provesWithTimer(
-                                buildCommandWithoutNoise(sibling), (Anomaly) checkpoint.failure())),
-                    file));
+                List.of(
+                    new Outcome("P5 a stored checkpoint fails", isReproducible(checkpoint), file)));
       }
     }
-    audits.parallelStream()
-        .map(ScheduleAudit::runAudit)
-        .toList()
-        .forEach(outcome -> verdict.checkRule(outcome.rule(), outcome.holds(), outcome.file()));
+    audits.parallelStream().map(ScheduleAudit::runAudit).forEachOrdered(outcomes::addAll);
+    outcomes.forEach(each -> verdict.checkRule(each.rule(), each.holds(), each.evidence()));
+  }
+
+  private static boolean hasValidProof(Case stored) {
+    Counterexample schedule = stored.counterexample();
+    return !(schedule.failure() instanceof Anomaly anomaly)
+        || ProofVerifier.verifyProof(schedule.steps(), stored.origin().model(), anomaly).isEmpty();
+  }
+
+  private static List<Outcome> auditCase(Case published, Path file) throws IOException {
+    CaseAudit audit = new CaseAudit(published);
+    List<String> command = buildCommandWithoutNoise(published);
+    return List.of(
+        new Outcome(FAILURE_RULE, audit.failsOn(command), file),
+        new Outcome(MINIMALITY_RULE, audit.isMinimalOn(command), file));
+  }
+
+  private static List<Outcome> sampleCase(Case published, Path file, Verdict verdict) {
+    try (SampledAudit audit = new SampledAudit(published, buildCommandWithoutNoise(published))) {
+      int hitCount = audit.countHits();
+      int removalHitCount = audit.countRemovalHits();
+      double floor = requireNonNull(published.minimality()).reproductionFloor();
+      String counts =
+          "%s, %d hits of %d, and %d after a removal"
+              .formatted(published.label(), hitCount, SampledAudit.RUN_COUNT, removalHitCount);
+      verdict.countEvents("sampled cases: " + counts, 1);
+      String evidence = file + ": " + counts;
+      return List.of(
+          new Outcome(
+              FAILURE_RULE,
+              hitCount > 0 || audit.failsWithin(INTERMITTENT_RUN_COUNT, audit::hasSignature),
+              evidence),
+          new Outcome(
+              "P3 a case that is not flaky shows in most new replays",
+              published.label() == Label.FLAKY || hitCount >= MIN_LABELED_HIT_COUNT,
+              evidence),
+          new Outcome(MINIMALITY_RULE, removalHitCount < floor * SampledAudit.RUN_COUNT, evidence));
+    }
+  }
+
+  private static boolean isReproducible(Case checkpoint) throws IOException {
+    List<String> command = buildCommandWithoutNoise(checkpoint);
+    TargetSpec target = checkpoint.origin().target();
+    if (SampledAudit.isRequiredFor(checkpoint)) {
+      try (SampledAudit audit = new SampledAudit(checkpoint, command)) {
+        if (audit.failsWithin(INTERMITTENT_RUN_COUNT, any -> true)) {
+          return true;
+        }
+      }
+    }
+    CaseAudit audit = new CaseAudit(checkpoint);
+    return target.nodes() == 1
+        && checkpoint.counterexample().failure() instanceof Anomaly anomaly
+        && (audit.provesOn(command, anomaly)
+            || (target.command().contains("--background-gc")
+                && audit.provesWithTimer(command, anomaly)));
   }
 
   /** Noise could hide the anomaly of a removal, and so pass a case that is not 1-minimal. */
@@ -106,7 +151,7 @@ final class ScheduleAudit {
     return command;
   }
 
-  private static Outcome runAudit(Callable<Outcome> audit) {
+  private static List<Outcome> runAudit(Callable<List<Outcome>> audit) {
     try {
       return audit.call();
     } catch (Exception e) {
@@ -123,7 +168,7 @@ final class ScheduleAudit {
       return paths
           .filter(
               path ->
-                  Files.isRegularFile(path)
+                  path.toString().endsWith(".json")
                       && path.resolveSibling(".").normalize().endsWith(directoryName))
           .sorted()
           .toList();

@@ -7,30 +7,31 @@ import isofarm.checker.Checker;
 import isofarm.checker.verifier.ProofVerifier;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.finding.Case;
-import isofarm.history.format.CaseFormat;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.step.Step;
 import isofarm.history.step.StepParser;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Tests the claims of a case file with {@link PlainReplay}; only the checker is shared. */
 public final class CaseAudit {
   private static final Set<String> SINGLE_STEP_COMMANDS =
       Set.of("GET", "GETFORUPDATE", "PUT", "APPEND", "DELETE", "SCAN", "MAINTAIN");
   private static final Set<String> TRANSACTION_BOUNDARIES = Set.of("BEGIN", "MAINTAIN", "YIELDS");
+  private static final Set<String> RECOVERIES = Set.of("start", "resume", "heal", "reset");
 
   private final List<JsonNode> steps = new ArrayList<>();
   private final String signature;
   private final ConsistencyModel model;
 
-  public CaseAudit(Case published) throws IOException {
-    JsonNode file = Json.MAPPER.readTree(CaseFormat.encodeCase(published));
-    file.path("steps").forEach(steps::add);
+  public CaseAudit(Case published) {
+    published.counterexample().steps().forEach(step -> steps.add(Json.MAPPER.valueToTree(step)));
     signature = published.counterexample().failure().signature();
-    model = ConsistencyModel.parseName(file.path("model").asText());
+    model = published.origin().model();
   }
 
   public boolean failsOn(List<String> standinCommand) throws IOException {
@@ -99,24 +100,49 @@ public final class CaseAudit {
     return schedules;
   }
 
-  /**
-   * Returns whether no removal of one operation, transaction or maintenance step leaves an anomaly
-   * of any type.
-   */
+  /** Returns whether no removal leaves an anomaly of any type. */
   public boolean isMinimalOn(List<String> standinCommand) throws IOException {
-    for (int index = 0; index < steps.size(); index++) {
-      String command = getCommand(steps.get(index));
-      List<JsonNode> remaining = new ArrayList<>(steps);
-      if (command.equals("BEGIN")) {
-        removeTransaction(remaining, index);
-      } else if (SINGLE_STEP_COMMANDS.contains(command) || steps.get(index).has("action")) {
-        remaining.remove(index);
-      }
-      if (remaining.size() < steps.size() && !listSignatures(standinCommand, remaining).isEmpty()) {
+    for (List<JsonNode> removal : listRemovals()) {
+      if (!listSignatures(standinCommand, removal).isEmpty()) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Returns the schedules that lack one operation, transaction, maintenance step or fault. */
+  Set<List<JsonNode>> listRemovals() {
+    Set<List<JsonNode>> removals = new LinkedHashSet<>();
+    for (int index = 0; index < steps.size(); index++) {
+      String command = getCommand(steps.get(index));
+      String action = steps.get(index).path("action").asText();
+      List<JsonNode> remaining = new ArrayList<>(steps);
+      if (command.equals("BEGIN")) {
+        removeTransaction(remaining, index);
+      } else if (Set.of("kill", "pause", "stall").contains(action)) {
+        removeFault(remaining, index);
+      } else if (SINGLE_STEP_COMMANDS.contains(command)
+          || Set.of("sleep", "disconnect", "clear").contains(action)) {
+        remaining.remove(index);
+      }
+      if (remaining.size() < steps.size()) {
+        removals.add(remaining);
+      }
+    }
+    return removals;
+  }
+
+  private static void removeFault(List<JsonNode> remaining, int faultIndex) {
+    JsonNode fault = remaining.remove(faultIndex);
+    for (int index = faultIndex; index < remaining.size(); index++) {
+      JsonNode step = remaining.get(index);
+      if (RECOVERIES.contains(step.path("action").asText())
+          && Stream.of("node", "from", "to")
+              .allMatch(field -> step.path(field).equals(fault.path(field)))) {
+        remaining.remove(index);
+        return;
+      }
+    }
   }
 
   private static void removeTransaction(List<JsonNode> remaining, int beginIndex) {
@@ -142,8 +168,14 @@ public final class CaseAudit {
 
   static List<Step> replaySchedule(List<String> standinCommand, List<JsonNode> schedule)
       throws IOException {
+    return parseSteps(PlainReplay.replaySteps(standinCommand, schedule));
+  }
+
+  /** Ignores each {@code delay}, because a removal invalidates it. */
+  static List<Step> parseSteps(List<? extends JsonNode> steps) {
     return StepParser.resolveDelays(
-        PlainReplay.replaySteps(standinCommand, schedule).stream()
+        steps.stream()
+            .map(step -> step.<ObjectNode>deepCopy().<ObjectNode>without("delay"))
             .map(step -> Json.MAPPER.convertValue(step, Step.class))
             .toList());
   }

@@ -6,8 +6,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import isofarm.benchmarks.PlainRespClient;
+import isofarm.cli.TemporaryDirectory;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,16 +24,20 @@ import org.jspecify.annotations.Nullable;
  * It makes only the repairs that the case format documents, and shares no code with the replayer.
  */
 final class PlainReplay {
-  private final int port;
-  private final PlainRespClient probe;
+  private final ProcessBuilder builder;
+  private final Set<Integer> killedSessions = new HashSet<>();
   private final Map<Integer, Connection> connections = new TreeMap<>();
   private final List<ObjectNode> history = new ArrayList<>();
+  private @Nullable Server server;
+
+  private record Server(Process process, int port, PlainRespClient probe) {}
 
   private static final class Connection {
     final PlainRespClient client;
     final int id;
     @Nullable ObjectNode outstanding;
     boolean isPaused;
+    boolean hasTransaction;
 
     Connection(int port) throws IOException {
       client = new PlainRespClient(port);
@@ -39,9 +45,8 @@ final class PlainReplay {
     }
   }
 
-  private PlainReplay(int port) throws IOException {
-    this.port = port;
-    probe = new PlainRespClient(port);
+  private PlainReplay(List<String> command) {
+    builder = new ProcessBuilder(command).redirectErrorStream(true);
   }
 
   /** Returns the released steps with their replies, in the case file's form. */
@@ -49,19 +54,38 @@ final class PlainReplay {
       throws IOException {
     List<String> command = new ArrayList<>(standinCommand);
     command.set(command.indexOf("{port}"), "0");
-    command.removeAll(List.of("--data-dir", "{data_dir}"));
-    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
-    try {
-      PlainReplay replay = new PlainReplay(Integer.parseInt(process.inputReader(UTF_8).readLine()));
-      replay.releaseSteps(new ArrayList<>(steps));
-      for (Connection connection : replay.connections.values()) {
-        connection.client.close();
+    try (TemporaryDirectory directory = new TemporaryDirectory("isofarm-audit")) {
+      Collections.replaceAll(command, "{data_dir}", directory.getPath().toString());
+      PlainReplay replay = new PlainReplay(command);
+      try {
+        replay.startServer();
+        replay.releaseSteps(new ArrayList<>(steps));
+        return replay.history;
+      } finally {
+        replay.killServer();
       }
-      replay.probe.close();
-      return replay.history;
-    } finally {
-      process.destroyForcibly();
     }
+  }
+
+  private void startServer() throws IOException {
+    if (server == null) {
+      Process process = builder.start();
+      int port = Integer.parseInt(process.inputReader(UTF_8).readLine());
+      server = new Server(process, port, new PlainRespClient(port));
+    }
+  }
+
+  private void killServer() throws IOException {
+    if (server != null) {
+      server.process().destroyForcibly().onExit().join();
+      server.probe().close();
+      server = null;
+    }
+    for (Connection connection : connections.values()) {
+      connection.client.close();
+    }
+    killedSessions.addAll(connections.keySet());
+    connections.clear();
   }
 
   /** Always releases the first remaining step whose session has no outstanding request. */
@@ -73,9 +97,14 @@ final class PlainReplay {
         continue;
       }
       int session = remaining.get(index).path("session").asInt();
+      if (server == null || killedSessions.contains(session)) {
+        ObjectNode step = remaining.remove(index--).deepCopy();
+        history.add(step.retain("session", "request").put("reply", "-CLOSED"));
+        continue;
+      }
       Connection connection = connections.get(session);
       if (connection == null) {
-        connection = new Connection(port);
+        connection = new Connection(server.port());
         connections.put(session, connection);
       }
       if (connection.outstanding != null) {
@@ -97,6 +126,20 @@ final class PlainReplay {
     while (finishPausedStatement()) {
       // Finishing one statement can unblock and pause another.
     }
+    if (!remaining.isEmpty() && rollBackIdleTransaction()) {
+      releaseSteps(remaining);
+    }
+  }
+
+  /** The removal of a kill leaves transactions open, whose locks can block the remaining steps. */
+  private boolean rollBackIdleTransaction() throws IOException {
+    for (Map.Entry<Integer, Connection> entry : connections.entrySet()) {
+      if (entry.getValue().hasTransaction && entry.getValue().outstanding == null) {
+        releaseRequest(entry.getKey(), entry.getValue(), List.of("ROLLBACK"));
+        return true;
+      }
+    }
+    return false;
   }
 
   private void performAction(JsonNode step) throws IOException {
@@ -110,6 +153,12 @@ final class PlainReplay {
         if (connection != null) {
           connection.client.close();
         }
+      }
+      case "kill" -> killServer();
+      case "start" -> startServer();
+      case "connect", "await-recovery", "batch", "clear", "repeat" -> {
+        // A session connects on first use, and the server prints its port after its recovery.
+        // A race block runs once, on an empty store.
       }
       default ->
           throw new IllegalArgumentException(
@@ -135,14 +184,17 @@ final class PlainReplay {
     step.put("reply", "-CLOSED");
     history.add(step);
     connection.outstanding = step;
+    if (Set.of("BEGIN", "COMMIT", "ROLLBACK").contains(request.get(0))) {
+      connection.hasTransaction = request.get(0).equals("BEGIN");
+    }
     connection.client.sendRequest(request);
     waitForQuiescence();
   }
 
   private void waitForQuiescence() throws IOException {
     boolean isQuiescent = false;
-    while (!isQuiescent) {
-      JsonNode waits = probe.callCommand("WAITS");
+    while (!isQuiescent && server != null) {
+      JsonNode waits = server.probe().callCommand("WAITS");
       Set<Integer> waiters = new HashSet<>();
       for (int index = 0; index < waits.size(); index += 2) {
         waiters.add(waits.get(index).asInt());

@@ -24,26 +24,6 @@ class ClusterFaultIT {
   private static final Duration LEASE_TIMEOUT =
       Duration.ofSeconds(Integer.getInteger("isofarm.faultLeaseSeconds", 8));
   private static final int SHRINK_KILL_COUNT = Integer.getInteger("isofarm.faultShrinkKills", 0);
-  private static final String BUGS =
-      System.getProperty("isofarm.faultBugs", "lost-update,read-skew,gc-ignores-readers");
-  private static final String NOISE = System.getProperty("isofarm.faultNoise", "--drift,0");
-  private static final Integer MAX_INSTANCES = Integer.getInteger("isofarm.faultMaxInstances");
-  private static final String CAMPAIGN =
-      """
-      target:
-        command: ["%s", standin, --port, "{port}", --data-dir, "{data_dir}", --engine, snapshot, --bug, "%s", %s]
-        %s
-      isolation: snapshot-isolation
-      duration: %s
-      operations: %d
-      """
-          .formatted(
-              FarmProcess.LAUNCHER,
-              BUGS,
-              NOISE,
-              MAX_INSTANCES == null ? "" : "max_instances: " + MAX_INSTANCES,
-              System.getProperty("isofarm.faultDuration", "5s"),
-              Integer.getInteger("isofarm.faultOperations", 300));
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
@@ -53,7 +33,7 @@ class ClusterFaultIT {
     System.out.println("logs and record: " + directory);
     Random random = new Random(SEED);
     try (FaultRun run = new FaultRun(directory, REPLICA_COUNT, SLOT_COUNT, LEASE_TIMEOUT, SEED)) {
-      run.startLoad(CAMPAIGN);
+      run.startLoad();
       for (int round = 0; round < ROUND_COUNT; round++) {
         List<Executable> faults = listFaults(run, round);
         Collections.shuffle(faults, random);
@@ -76,6 +56,9 @@ class ClusterFaultIT {
             .isPositive();
       }
       assertThat(verdict.listSeconds(RecordChecker.REASSIGNMENT_TIME)).isNotEmpty();
+      if (FaultCampaigns.IS_BACKDATING) {
+        run.checkBackdatings(verdict);
+      }
     }
   }
 

@@ -1,6 +1,5 @@
 package isofarm.benchmarks.fault;
 
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -14,7 +13,8 @@ import isofarm.api.report.FindingSummary;
 import isofarm.api.status.WorkerSummary;
 import isofarm.benchmarks.fault.check.RecordChecker;
 import isofarm.benchmarks.fault.check.Verdict;
-import isofarm.config.CampaignFile;
+import isofarm.cli.campaign.BundleUpload;
+import isofarm.config.Campaign;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +23,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -47,7 +49,7 @@ final class FaultRun implements AutoCloseable {
       Set.of(FindingState.NOT_REPRODUCED, FindingState.NOT_MINIMAL);
 
   private final Path recordDirectory;
-  private final Path campaignFile;
+  private final FaultCampaigns campaigns;
   private final Duration leaseTimeout;
   private final Random random;
   private final ReplicaGroup group;
@@ -55,7 +57,8 @@ final class FaultRun implements AutoCloseable {
   private final List<RecordedWorker> workers = new ArrayList<>();
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<Future<?>> backgroundTasks = new ArrayList<>();
-  private final List<String> campaignIds = new ArrayList<>();
+  private final Map<String, Submission> resumptionsById = new LinkedHashMap<>();
+  private final Map<String, String> brokenIdsByCorrectId = new LinkedHashMap<>();
   private final Set<String> resumedIds = new HashSet<>();
   private final UploadLoad uploadLoad;
   private volatile boolean isLoadStopped;
@@ -65,7 +68,7 @@ final class FaultRun implements AutoCloseable {
     this.leaseTimeout = leaseTimeout;
     random = new Random(seed);
     recordDirectory = Files.createDirectories(directory.resolve("record"));
-    campaignFile = directory.resolve("campaign.yaml");
+    campaigns = new FaultCampaigns(directory);
     group = new ReplicaGroup(directory, replicaCount, leaseTimeout);
     client = group.getClient();
     uploadLoad = new UploadLoad(client, recordDirectory, "c1");
@@ -81,13 +84,12 @@ final class FaultRun implements AutoCloseable {
   }
 
   /** Starts every process and the load, and keeps a copy of each disk for {@code OLD_DISK}. */
-  void startLoad(String campaignText) throws IOException, InterruptedException {
-    Files.writeString(campaignFile, campaignText);
+  void startLoad() throws IOException, InterruptedException {
     for (RecordedWorker worker : workers) {
       worker.getProcess().startProcess();
     }
     group.startReplicas();
-    submitCampaign();
+    submitCampaign(campaigns.createUploadCampaign("campaign-0"));
     runInBackground(
         () -> {
           uploadLoad.uploadCopies(UPLOAD_INTERVAL, () -> isLoadStopped);
@@ -109,13 +111,27 @@ final class FaultRun implements AutoCloseable {
             .filter(state -> !state.hasEnded())
             .toList();
     if (states.size() < 2 && states.stream().allMatch(state -> state == CampaignState.DRAINING)) {
-      submitCampaign();
+      // A name of its own keeps a campaign from retesting the earlier ones' cases.
+      String name = "campaign-" + resumptionsById.size();
+      String correctId =
+          FaultCampaigns.IS_BACKDATING
+              ? submitCampaign(campaigns.createCorrectCampaign(name))
+              : null;
+      String brokenId = submitCampaign(campaigns.createBrokenCampaign(name));
+      if (correctId != null) {
+        brokenIdsByCorrectId.put(correctId, brokenId);
+      }
     }
   }
 
-  private void submitCampaign() throws IOException, InterruptedException {
-    String id = client.submitCampaign(createSubmission(campaignIds.size(), false));
-    campaignIds.add(id);
+  private String submitCampaign(Campaign campaign) throws IOException, InterruptedException {
+    int index = resumptionsById.size();
+    String key = "campaign-" + index;
+    long baseSeed = 1_000_000L * index;
+    String bundleHash = BundleUpload.uploadBundle(client, campaign.target(), recordDirectory);
+    String id =
+        client.submitCampaign(new Submission(key, campaign, baseSeed, bundleHash, false, false));
+    resumptionsById.put(id, new Submission(key, campaign, baseSeed, bundleHash, false, true));
     runInBackground(
         () -> {
           try (StateObserver observer = new StateObserver(client, recordDirectory, id)) {
@@ -125,15 +141,7 @@ final class FaultRun implements AutoCloseable {
           }
           return null;
         });
-  }
-
-  private Submission createSubmission(int index, boolean resumes) throws IOException {
-    // A name of its own keeps a campaign from retesting the earlier ones' cases.
-    String name = "campaign-" + index;
-    Path file =
-        Files.copy(campaignFile, campaignFile.resolveSibling(name + ".yaml"), REPLACE_EXISTING);
-    return new Submission(
-        name, CampaignFile.readCampaign(file), 1_000_000L * index, null, false, resumes);
+    return id;
   }
 
   /** Runs the jobs that a drain does not wait for: variants, retries and the labels of findings. */
@@ -141,20 +149,20 @@ final class FaultRun implements AutoCloseable {
     logEvent("resuming " + id);
     resumedIds.add(id);
     try (TrafficLog log = TrafficLog.openLog(recordDirectory.resolve("resumptions.jsonl"))) {
-      client.withTrafficLog(log).submitCampaign(createSubmission(campaignIds.indexOf(id), true));
+      client.withTrafficLog(log).submitCampaign(resumptionsById.get(id));
     }
   }
 
   /** Resumes the smallest finished campaign with a case, unless a resumed one is draining. */
   private void maintainResumedCampaign() throws IOException, InterruptedException {
-    List<CampaignSummary> campaigns = client.listCampaigns();
-    if (campaigns.stream()
+    List<CampaignSummary> summaries = client.listCampaigns();
+    if (summaries.stream()
         .anyMatch(each -> resumedIds.contains(each.id()) && !each.state().hasEnded())) {
       return;
     }
     // The upload load keeps reopening the first campaign.
     Optional<CampaignSummary> finished =
-        campaigns.stream()
+        summaries.stream()
             .skip(1)
             .filter(
                 each ->
@@ -265,7 +273,7 @@ final class FaultRun implements AutoCloseable {
       task.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     }
     awaitDrains();
-    for (String id : campaignIds) {
+    for (String id : resumptionsById.keySet()) {
       if (resumedIds.contains(id)
           || client.listFindings(id).stream()
               .anyMatch(finding -> RETRIED_STATES.contains(finding.state()))) {
@@ -276,7 +284,7 @@ final class FaultRun implements AutoCloseable {
     for (RecordedWorker worker : workers) {
       worker.getProcess().killProcess();
     }
-    for (String id : campaignIds) {
+    for (String id : resumptionsById.keySet()) {
       try (StateObserver observer = new StateObserver(client, recordDirectory, id)) {
         observer.captureFinalState();
       }
@@ -288,6 +296,20 @@ final class FaultRun implements AutoCloseable {
     ScheduleAudit.auditSchedules(recordDirectory, verdict);
     verdict.printVerdict(System.out);
     return verdict;
+  }
+
+  /** Asserts that no correct build has a finding, and that each backdating names one of them. */
+  void checkBackdatings(Verdict verdict) throws InterruptedException {
+    long expectedCount = 0;
+    for (Map.Entry<String, String> ids : brokenIdsByCorrectId.entrySet()) {
+      assertThat(client.listFindings(ids.getKey())).isEmpty();
+      expectedCount +=
+          verdict.getEventCount(
+              RecordChecker.BACKDATING_FORMAT.formatted(ids.getKey(), ids.getValue()));
+    }
+    assertThat(verdict.getEventCount(RecordChecker.BACKDATINGS))
+        .isPositive()
+        .isEqualTo(expectedCount);
   }
 
   /** A finding from a killed worker's spool reopens its campaign. */

@@ -53,23 +53,53 @@ class CaseAuditIT {
         .isFalse();
   }
 
-  /** {@code script} has steps of a session and a request, separated by semicolons. */
+  @Test
+  void rejectsCaseWithUnnecessaryKill() throws IOException {
+    StandinBuild durable = StandinBuild.forBugs(StandinBuild.parseBug("rollback-replayed"));
+    String script =
+        "1 BEGIN serializable;1 PUT x 1;1 ROLLBACK;1 BEGIN serializable;1 PUT y 2;1 COMMIT;"
+            + "kill;start;2 BEGIN serializable;2 GET x;2 COMMIT";
+    CaseAudit minimal = new CaseAudit(recordCase(durable, script));
+    CaseAudit padded = new CaseAudit(recordCase(durable, script + ";kill;start"));
+
+    assertThat(minimal.isMinimalOn(durable.buildCommand())).isTrue();
+    assertThat(padded.isMinimalOn(durable.buildCommand())).isFalse();
+  }
+
+  @Test
+  void samplesRatesOfCaseAndRemovals() throws IOException {
+    Case padded = recordCase(LOST_UPDATE.replace("1 GET x", "1 GET y;1 GET x"));
+    try (SampledAudit faulty = new SampledAudit(padded, FAULTY.buildCommand());
+        SampledAudit correct = new SampledAudit(padded, CORRECT.buildCommand())) {
+      assertThat(faulty.countRemovalHits()).isEqualTo(SampledAudit.RUN_COUNT);
+      assertThat(faulty.failsWithin(1, faulty::hasSignature)).isTrue();
+      assertThat(correct.failsWithin(1, correct::hasSignature)).isFalse();
+    }
+  }
+
   private static Case recordCase(String script) throws IOException {
+    return recordCase(FAULTY, script);
+  }
+
+  /** {@code script} has steps separated by semicolons: a session and a request, or an action. */
+  private static Case recordCase(StandinBuild build, String script) throws IOException {
     List<JsonNode> schedule = new ArrayList<>();
     for (String step : script.split(";", -1)) {
       List<String> words = List.of(step.split(" ", -1));
       schedule.add(
           Json.MAPPER.valueToTree(
-              Map.of("session", words.get(0), "request", words.subList(1, words.size()))));
+              words.size() == 1
+                  ? Map.of("action", step, "node", 1)
+                  : Map.of("session", words.get(0), "request", words.subList(1, words.size()))));
     }
-    var steps = CaseAudit.replaySchedule(FAULTY.buildCommand(), schedule);
+    var steps = CaseAudit.replaySchedule(build.buildCommand(), schedule);
     Counterexample counterexample =
         new Counterexample(
-            steps, Checker.checkSteps(steps, FAULTY.createCampaign().model()).anomalies().get(0));
+            steps, Checker.checkSteps(steps, build.createCampaign().model()).anomalies().get(0));
     return new Case(
         "c1-1",
         "g1",
-        FAULTY.createFinding(1, counterexample).origin(),
+        build.createFinding(1, counterexample).origin(),
         counterexample,
         Label.CONFIRMED,
         new ReplayCounts(20, 20),

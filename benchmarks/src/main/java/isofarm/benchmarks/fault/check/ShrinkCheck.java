@@ -8,6 +8,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** P5: a finding's best schedule never grows, and a published case stays. */
 final class ShrinkCheck {
@@ -31,10 +34,11 @@ final class ShrinkCheck {
   }
 
   void checkShrinks(List<RecordedLease> leases) {
-    Map<String, Long> firstCheckpointMicros = new HashMap<>();
+    Map<String, List<RecordedCall>> checkpoints = groupReplies(RecordedCall.CHECKPOINT);
+    Map<String, List<RecordedCall>> downloads = groupReplies(RecordedCall.GET_BEST);
+    Map<String, JsonNode> reducedSizes = new HashMap<>();
     for (RecordedCall call : record.listReplies(RecordedCall.CHECKPOINT)) {
       addSize(call.id(), call, call.reply(), true);
-      firstCheckpointMicros.merge(call.id(), call.repliedMicros(), Math::min);
       verdict.checkRule(
           "P5 a checkpoint is stored unless a smaller one is, or the case is published",
           SIZE_ORDER.compare(call.reply(), call.request().at("/counterexample/size")) <= 0
@@ -60,17 +64,55 @@ final class ShrinkCheck {
                       report.call(),
                       report.result().at("/shrunk_case/counterexample/size"),
                       false));
-      long checkpointMicros =
-          firstCheckpointMicros.getOrDefault(lease.getFindingId(), RecordedCall.NEVER);
-      if (lease.isShrink() && record.isBefore(checkpointMicros, lease.grant().sentMicros())) {
-        verdict.checkRule(
-            "P5 a reassigned shrink resumes from the checkpoint",
-            lease.getTask().path("has_checkpoint").asBoolean(),
-            lease.getTask());
+      String findingId = lease.getFindingId();
+      lease
+          .findPossiblyRecorded("reduced")
+          .map(report -> report.result().at("/reduced/size"))
+          .ifPresent(size -> reducedSizes.merge(findingId, size, BinaryOperator.minBy(SIZE_ORDER)));
+      if (lease.isShrink()) {
+        checkResumption(
+            lease, checkpoints.getOrDefault(findingId, List.of()), reducedSizes.get(findingId));
+        checkDownload(lease, downloads.getOrDefault(findingId, List.of()));
       }
     }
     checkCases();
     sizeReplies.forEach(this::checkSizes);
+  }
+
+  private Map<String, List<RecordedCall>> groupReplies(String route) {
+    return record.listReplies(route).stream().collect(Collectors.groupingBy(RecordedCall::id));
+  }
+
+  /** A publication starts from the reduced schedule if that is smaller than every checkpoint. */
+  private void checkResumption(
+      RecordedLease lease, List<RecordedCall> checkpoints, @Nullable JsonNode reducedSize) {
+    checkpoints.stream()
+        .filter(call -> record.isBefore(call.repliedMicros(), lease.grant().sentMicros()))
+        .map(RecordedCall::reply)
+        .min(SIZE_ORDER)
+        .ifPresent(
+            size ->
+                verdict.checkRuleOnCompleteRecord(
+                    "P5 a reassigned shrink resumes from the checkpoint, or a smaller schedule",
+                    lease.getTask().path("has_checkpoint").asBoolean()
+                        || (lease.getType().equals("publish")
+                            && reducedSize != null
+                            && SIZE_ORDER.compare(reducedSize, size) < 0),
+                    lease.getTask()));
+  }
+
+  private void checkDownload(RecordedLease lease, List<RecordedCall> downloads) {
+    if (lease.getTask().path("has_checkpoint").asBoolean()
+        && lease.findRecorded("reduced").or(() -> lease.findRecorded("shrunk")).isPresent()) {
+      verdict.checkRule(
+          "P5 a worker downloads the checkpoint of its task",
+          downloads.stream()
+              .anyMatch(
+                  call ->
+                      call.process().equals(lease.grant().process())
+                          && call.sentMicros() >= lease.grant().repliedMicros()),
+          lease.getTask());
+    }
   }
 
   private boolean isPublishedSize(String findingId, JsonNode size) {

@@ -35,7 +35,8 @@ class RecordCheckerTest {
       b | 71 | POST /v1/results | {task_id:3,result:{type:'fuzzed',sighting_counts:{s:1},statistics:{statement_count:10}}} | 'recorded'
       a | 72 | POST /v1/results | {task_id:1,result:{type:'fuzzed',statistics:{statement_count:12}}} | 'fenced'
       b | 73 | POST /v1/leases | {} | {task:{type:'publish',task_id:4,campaign_id:'c1',finding_id:'f',has_checkpoint:true}}
-      b | 74 | POST /v1/results | {task_id:4,result:{type:'shrunk',cause:{key:'k',variant:'v'},shrunk_case:{counterexample:{size:{operation_count:4}},minimality:{},replays:{runs:20,hits:20}}}} | 'recorded'
+      b | 74 | GET /v1/findings/f/best | {} | {size:{operation_count:6}}
+      b | 75 | POST /v1/results | {task_id:4,result:{type:'shrunk',cause:{key:'k',variant:'v'},shrunk_case:{counterexample:{size:{operation_count:4}},minimality:{},replays:{runs:20,hits:20}}}} | 'recorded'
       o | 80 | GET /v1/campaigns/c1/seeds | {} | {counts:{issued:1,completed:1},ranges:[{first_seed:7,count:1,state:'completed'}]}
       o | 81 | GET /v1/campaigns/c1/report | {} | {summary:{id:'c1',state:'finished',totals:{seed_count:1,statistics:{statement_count:10}}},cases:[{id:'f',label:'confirmed',size:{operation_count:4},replays:{runs:20,hits:20}}]}
       o | 82 | GET /v1/campaigns/c1/findings | {} | [{id:'f',campaign_id:'c1',history_hash:'h',state:'published',best_size:{operation_count:4},confirmation:{label:'confirmed',replays:{runs:10,hits:9}}},{id:'d',campaign_id:'c1',history_hash:'i',state:'duplicate'}]
@@ -48,6 +49,22 @@ class RecordCheckerTest {
   @Test
   void acceptsCorrectRecord() throws IOException {
     assertThat(findViolations(CALLS)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 0", "6, 1"})
+  void acceptsPublicationWithoutCheckpointOnlyAfterSmallerReduction(
+      int operationCount, int expectedViolationCount) throws IOException {
+    String reduction =
+        """
+        c | 6 | POST /v1/leases | {} | {task:{type:'reduce',task_id:0,campaign_id:'c1',finding_id:'f',has_checkpoint:true}}
+        c | 7 | GET /v1/findings/f/best | {} | {size:{operation_count:6}}
+        c | 8 | POST /v1/results | {task_id:0,result:{type:'reduced',reduced:{size:{operation_count:%d}}}} | 'recorded'
+        """
+            .formatted(operationCount);
+
+    assertThat(findViolations(reduction + CALLS.replace(",has_checkpoint:true", "")))
+        .hasSize(expectedViolationCount);
   }
 
   @ParameterizedTest(name = "{2}")
@@ -72,6 +89,7 @@ class RecordCheckerTest {
       b | 70 | => b | 50 | => P4 a seed is reassigned only after the lease timeout
       'publish',task_id:4 => 'publish',task_id:3 => P4 a task id is leased once
       has_checkpoint:true => has_checkpoint:false => P5 a reassigned shrink resumes from the checkpoint
+      b | 74 | GET => o | 74 | GET => P5 a worker downloads the checkpoint
       best_size:{operation_count:4} => best_size:{operation_count:5} => P5 the best schedule or case never grows
       } | {operation_count:6} => } | {operation_count:9} => P5 a checkpoint is stored unless
       state:'published' => state:'queued' => P5 a resumed campaign has shrunk

@@ -1,0 +1,93 @@
+package isofarm.benchmarks.shrinker;
+
+import isofarm.cli.replay.LocalTarget;
+import isofarm.config.TargetSpec;
+import isofarm.history.finding.Case;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.Failure;
+import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Action;
+import isofarm.history.step.Step;
+import isofarm.shrinker.trial.Failures;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * Measures reproduction rates where {@link PlainReplay} cannot: for races, batches, several nodes,
+ * crashes and hangs. It uses the product's replayer on fresh instances, with the removals of {@link
+ * CaseAudit}.
+ */
+public final class SampledAudit implements AutoCloseable {
+  public static final int RUN_COUNT = 10;
+
+  /** A removal gets {@link #RUN_COUNT} replays only if one of this many fails. */
+  private static final int SCREENING_RUN_COUNT = 2;
+
+  private final Case published;
+  private final LocalTarget target;
+
+  public SampledAudit(Case published, List<String> standinCommand) {
+    this.published = published;
+    TargetSpec original = published.origin().target();
+    TargetSpec spec =
+        TargetSpec.forCommand(standinCommand)
+            .withNodesAndFaults(original.nodes(), original.faults());
+    target = LocalTarget.openTemporary(spec, 1, 0);
+  }
+
+  public static boolean isRequiredFor(Case published) {
+    return published.origin().target().nodes() > 1
+        || !(published.counterexample().failure() instanceof Anomaly)
+        || published.counterexample().steps().stream()
+            .anyMatch(step -> step.raced() || step.action() instanceof Action.Batch);
+  }
+
+  /** Returns how many of {@link #RUN_COUNT} replays show the signature. */
+  public int countHits() {
+    return countFailingRuns(published.counterexample().steps(), RUN_COUNT, this::hasSignature);
+  }
+
+  /** Returns whether one of {@code runCount} replays has a failure that is {@code expected}. */
+  public boolean failsWithin(int runCount, Predicate<Failure> expected) {
+    return IntStream.range(0, runCount)
+        .anyMatch(unused -> showsFailure(published.counterexample().steps(), expected));
+  }
+
+  /** Returns the most replays, of {@link #RUN_COUNT}, in which one removal has any failure. */
+  public int countRemovalHits() {
+    return new CaseAudit(published)
+        .listRemovals().stream()
+            .map(CaseAudit::parseSteps)
+            .filter(removal -> countFailingRuns(removal, SCREENING_RUN_COUNT, any -> true) > 0)
+            .mapToInt(removal -> countFailingRuns(removal, RUN_COUNT, any -> true))
+            .max()
+            .orElse(0);
+  }
+
+  public boolean hasSignature(Failure failure) {
+    return failure.signature().equals(published.counterexample().failure().signature());
+  }
+
+  private int countFailingRuns(List<Step> schedule, int runCount, Predicate<Failure> expected) {
+    return (int)
+        IntStream.range(0, runCount).filter(unused -> showsFailure(schedule, expected)).count();
+  }
+
+  private boolean showsFailure(List<Step> schedule, Predicate<Failure> expected) {
+    return target
+        .getReplayer()
+        .replaySchedule(schedule, ReplayMode.FRESH)
+        .join()
+        .listTraces()
+        .stream()
+        .flatMap(
+            trace -> Failures.listFailures(trace.replay(), published.origin().model()).stream())
+        .anyMatch(expected);
+  }
+
+  @Override
+  public void close() {
+    target.close();
+  }
+}
