@@ -1,5 +1,6 @@
 package isofarm.cli.sql;
 
+import isofarm.history.proof.Failure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -38,11 +39,7 @@ final class SqlCases {
   /** The name under which {@link #fuzzUntil} returns a read skew that can become a lost update. */
   static final String READ_SKEW_WITH_WRITE_CONFLICT = "read-skew-with-write-conflict";
 
-  /** 1-minimality can leave a cycle with one key, or a scan without its row, which renames it. */
-  private static final Map<String, List<String>> NAMES_AFTER_SHRINKING =
-      Map.of(
-          "read-skew", List.of("read-skew", "lost-update", "non-repeatable-read", "phantom"),
-          "write-skew", List.of("write-skew", "phantom-write-skew"));
+  
 
   private static final int OPERATIONS_PER_RUN = 4_000;
 
@@ -135,13 +132,22 @@ final class SqlCases {
             output);
     assertThat(result.exitCode()).as(result.stderr()).isEqualTo(1);
     JsonNode row = Json.MAPPER.readTree(output.resolve("report.json").toFile()).get("cases").get(0);
-    String anomaly = finding.counterexample().failure().anomaly();
+    
     assertThat(row.get("anomaly").asText())
-        .isIn(NAMES_AFTER_SHRINKING.getOrDefault(anomaly, List.of(anomaly)));
+        .isIn(listNamesAfterShrinking(finding.counterexample().failure()));
     assertThat(List.of(row.get("label").asText(), row.get("minimal").asText()))
         .containsExactly(
             finding.counterexample().failure().isConfirmable() ? "confirmed" : "witnessed", "true");
     return output.resolve(row.get("file").asText());
+  }
+
+  /** 1-minimality can leave a read skew with one key, or remove the row that a scan had read. */
+  private static List<String> listNamesAfterShrinking(Failure failure) {
+    boolean citesScan = failure.proof().listEvidence().stream().anyMatch(cited -> cited.verb() == Verb.SCAN);
+    if (failure.anomaly().equals("read-skew")) {
+      return List.of("read-skew", "lost-update", "non-repeatable-read", "phantom");
+    }
+    return failure.anomaly().equals("write-skew") && citesScan ? List.of("write-skew", "phantom-write-skew") : List.of(failure.anomaly());
   }
 
   /** Returns {@code steps}, which must have an anomaly, as a case. */

@@ -32,9 +32,11 @@ public final class OwnModels {
   public OwnModels(List<Step> steps, List<Transaction> transactions) {
     this.steps = steps;
     Map<String, Row> rows = new HashMap<>();
-    for (Step step : steps) {
-      if (step.hasVerb(Verb.DELETE) && step.reply().equals(Reply.ROW_DELETED)) {
-        rows.put(step.request().first(), new Row());
+    for (Transaction transaction : transactions) {
+      for (Statement operation : transaction.operations()) {
+        if (operation.request().verb() == Verb.DELETE && operation.reply().equals(Reply.ROW_DELETED)) {
+          rows.put(operation.request().first(), new Row());
+        }
       }
     }
     if (!rows.isEmpty()) {

@@ -1,5 +1,6 @@
 package isofarm.shrinker.schedule;
 
+import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
@@ -38,6 +39,11 @@ public final class FaultCuts {
     roots = UnitTree.listRoots(finding);
     outages = listOutages(history, roots);
     finding.failure().proof().listEvidence().forEach(cited -> citedKeys.add(cited.key()));
+    if (finding.failure() instanceof TargetFailure) {
+      // The last operation most likely failed, and its key may have been written many outages ago.
+      history.getSteps().stream().filter(Step::isOperation).reduce((earlier, later) -> later)
+          .ifPresent(last -> citedKeys.add(last.request().first()));
+    }
     anchors = roots.stream().filter(Unit::isCited).toList();
     windowStart =
         anchors.stream().mapToInt(Unit::getFirstIndex).min().orElse(history.countSteps() - 1);

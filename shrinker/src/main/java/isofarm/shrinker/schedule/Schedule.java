@@ -1,5 +1,6 @@
 package isofarm.shrinker.schedule;
 
+import isofarm.history.step.Reply;
 import isofarm.execution.replay.Replay;
 import isofarm.history.step.Action;
 import isofarm.history.step.Request;
@@ -172,7 +173,9 @@ public final class Schedule {
               ? sessions.contains(step.session()) || (hasKill && isNodeMarker(step))
               : indexes.get(index);
       if (step.action() instanceof Action.AwaitRecovery await) {
-        isKept = awaitedNodes != null && awaitedNodes.add(await.node());
+        // After a failed request, the step probes that transaction's keys.
+        boolean followsFailure = index > 0 && indexes.get(index - 1) && steps.get(index - 1).reply() instanceof Reply.Failure;
+        isKept = awaitedNodes != null && (awaitedNodes.add(await.node()) || followsFailure);
       } else if (isKept && !step.action().listNodes().isEmpty()) {
         awaitedNodes = new IntOpenHashSet();
       }
