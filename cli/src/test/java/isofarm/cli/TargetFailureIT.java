@@ -4,6 +4,7 @@ import static isofarm.cli.IsofarmProcess.runIsofarm;
 import static isofarm.cli.IsofarmProcess.startIsofarm;
 import static isofarm.cli.IsofarmProcess.writeStandinCampaign;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -133,7 +134,8 @@ class TargetFailureIT {
     assertThat(report.at("/groups/0/anomaly").asText()).isEqualTo("crash");
     assertThat(report.get("target_failures")).hasSize(1);
     assertThat(report.at("/target_failures/0/count").asInt())
-        .isEqualTo(report.at("/totals/seed_count").asInt())
+        // The early stop can end the last run of each slot before its crash.
+        .isCloseTo(report.at("/totals/seed_count").asInt() - 1, within(1))
         .isGreaterThanOrEqualTo(20);
     assertThat(report.at("/target_failures/0/log").asText()).contains("injected crash");
     assertThat(directory.resolve("out/failures")).isNotEmptyDirectory();

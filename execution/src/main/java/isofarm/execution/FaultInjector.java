@@ -156,17 +156,16 @@ final class FaultInjector implements FaultState {
     return hasClosedSession;
   }
 
-  /** A target that serves new keys may still refuse the older ones. */
+  /** Probes each operation alone, since a correct target may refuse a large transaction. */
   private void requireRefusedOperations(int node) throws InterruptedException {
-    if (refusedOperations.isEmpty()) {
-      return;
-    }
-    closeActiveSessions();
-    if (!driver.awaitService(node, refusedOperations, getRecoveryTimeout())) {
-      throw new TargetFailureException(
-          new TargetFailure.Hang(
-              "the target refused a key for %s, without an active fault or another transaction"
-                  .formatted(Durations.formatDuration(getRecoveryTimeout()))));
+    for (Request operation : refusedOperations) {
+      closeActiveSessions();
+      if (!driver.awaitService(node, List.of(operation), getRecoveryTimeout())) {
+        throw new TargetFailureException(
+            new TargetFailure.Hang(
+                "the target refused a key for %s, without an active fault or another transaction"
+                    .formatted(Durations.formatDuration(getRecoveryTimeout()))));
+      }
     }
     refusedOperations = List.of();
   }

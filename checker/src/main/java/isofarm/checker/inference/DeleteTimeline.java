@@ -31,7 +31,7 @@ final class DeleteTimeline {
             history.getStartPosition(writer),
             history.isCommitted(writer) ? history.getEndPosition(writer) : Integer.MAX_VALUE,
             Math::max);
-      } else if (history.isCommitted(writer) && !history.isPartial(writer)) {
+      } else if (history.isCommitted(writer)) {
         latestWrites.merge(history.getEndPosition(writer), write, this::selectLaterWrite);
       }
     }

@@ -153,13 +153,22 @@ class RealAnomaliesIT {
         SqlExample.H2, SqlCases.shrinkFinding(SqlExample.H2, finding, directory.resolve("out")));
   }
 
-  /** MariaDB 10.11.19 violates snapshot isolation through secondary indexes, but not serializability. */
+  /**
+   * MariaDB 10.11.19 violates snapshot isolation through secondary indexes, but not
+   * serializability.
+   */
   @ParameterizedTest
   @EnumSource(names = {"POSTGRESQL", "MARIADB", "MARIADB_SNAPSHOT_ISOLATION"})
   void correctDatabaseHasNoAnomaly(SqlExample example) throws InterruptedException {
     boolean isSnapshot = example == SqlExample.MARIADB_SNAPSHOT_ISOLATION;
-    Campaign campaign = isSnapshot ? example.requireCampaign()
-        : Campaign.forTarget("serializable", example.requireCampaign().target(), IsolationLevel.SERIALIZABLE, ConsistencyModel.SERIALIZABLE);
+    Campaign campaign =
+        isSnapshot
+            ? example.requireCampaign()
+            : Campaign.forTarget(
+                "serializable",
+                example.requireCampaign().target(),
+                IsolationLevel.SERIALIZABLE,
+                ConsistencyModel.SERIALIZABLE);
     List<String> disabledFeatures = isSnapshot ? List.of("access-paths") : List.of();
     AtomicInteger runCount = new AtomicInteger();
     assertThat(

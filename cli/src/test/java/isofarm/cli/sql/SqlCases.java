@@ -1,6 +1,5 @@
 package isofarm.cli.sql;
 
-import isofarm.history.proof.Failure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -14,11 +13,13 @@ import isofarm.history.finding.Finding;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.format.FindingFormat;
 import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.Failure;
 import isofarm.history.run.RunParameters;
 import isofarm.history.step.Request;
 import isofarm.history.step.Statement;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transactions;
+import isofarm.history.step.Verb;
 import isofarm.search.RunListener;
 import isofarm.search.RunResult;
 import isofarm.search.SearchGuide;
@@ -38,8 +39,6 @@ import java.util.function.Predicate;
 final class SqlCases {
   /** The name under which {@link #fuzzUntil} returns a read skew that can become a lost update. */
   static final String READ_SKEW_WITH_WRITE_CONFLICT = "read-skew-with-write-conflict";
-
-  
 
   private static final int OPERATIONS_PER_RUN = 4_000;
 
@@ -132,7 +131,7 @@ final class SqlCases {
             output);
     assertThat(result.exitCode()).as(result.stderr()).isEqualTo(1);
     JsonNode row = Json.MAPPER.readTree(output.resolve("report.json").toFile()).get("cases").get(0);
-    
+
     assertThat(row.get("anomaly").asText())
         .isIn(listNamesAfterShrinking(finding.counterexample().failure()));
     assertThat(List.of(row.get("label").asText(), row.get("minimal").asText()))
@@ -143,11 +142,14 @@ final class SqlCases {
 
   /** 1-minimality can leave a read skew with one key, or remove the row that a scan had read. */
   private static List<String> listNamesAfterShrinking(Failure failure) {
-    boolean citesScan = failure.proof().listEvidence().stream().anyMatch(cited -> cited.verb() == Verb.SCAN);
+    boolean citesScan =
+        failure.proof().listEvidence().stream().anyMatch(cited -> cited.verb() == Verb.SCAN);
     if (failure.anomaly().equals("read-skew")) {
       return List.of("read-skew", "lost-update", "non-repeatable-read", "phantom");
     }
-    return failure.anomaly().equals("write-skew") && citesScan ? List.of("write-skew", "phantom-write-skew") : List.of(failure.anomaly());
+    return failure.anomaly().equals("write-skew") && citesScan
+        ? List.of("write-skew", "phantom-write-skew")
+        : List.of(failure.anomaly());
   }
 
   /** Returns {@code steps}, which must have an anomaly, as a case. */

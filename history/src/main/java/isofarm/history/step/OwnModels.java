@@ -34,7 +34,8 @@ public final class OwnModels {
     Map<String, Row> rows = new HashMap<>();
     for (Transaction transaction : transactions) {
       for (Statement operation : transaction.operations()) {
-        if (operation.request().verb() == Verb.DELETE && operation.reply().equals(Reply.ROW_DELETED)) {
+        if (operation.request().verb() == Verb.DELETE
+            && operation.reply().equals(Reply.ROW_DELETED)) {
           rows.put(operation.request().first(), new Row());
         }
       }

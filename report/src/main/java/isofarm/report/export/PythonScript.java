@@ -93,7 +93,12 @@ public final class PythonScript {
       finalReplies[transactions.getStatementStart(index)] = steps.get(index).reply();
     }
     boolean emptiesStore = steps.stream().anyMatch(step -> step.action() instanceof Action.Clear);
-    boolean needsBatches = steps.stream().anyMatch(step -> step.action() instanceof Action.Batch);
+    // The script sends no batches, and its wait for recovery does not probe refused keys.
+    boolean hasUnsupportedStep =
+        steps.stream().anyMatch(step -> step.action() instanceof Action.Batch)
+            || (steps.size() > 1
+                && steps.get(steps.size() - 1).action() instanceof Action.AwaitRecovery
+                && steps.get(steps.size() - 2).reply() instanceof Reply.Failure);
     Optional<RaceBlock> block = RaceBlock.fromSchedule(steps);
     StringBuilder data =
         new StringBuilder(header)
@@ -104,8 +109,8 @@ public final class PythonScript {
                     + block.map(RaceBlock::count).orElse(0)
                     + "\nCORE_COUNT = "
                     + block.map(RaceBlock::coreCount).orElse(1)
-                    + "\nNEEDS_BATCHES = "
-                    + (needsBatches ? "True" : "False")
+                    + "\nHAS_UNSUPPORTED_STEP = "
+                    + (hasUnsupportedStep ? "True" : "False")
                     + "\nEMPTIES_STORE = "
                     + (emptiesStore ? "True" : "False")
                     + "\nSTEPS = [\n");

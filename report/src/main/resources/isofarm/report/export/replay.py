@@ -62,7 +62,7 @@ START_TIMEOUT = 0.0
 NODE_TOTAL = 1
 REPEAT_COUNT = 0
 CORE_COUNT = 1
-NEEDS_BATCHES = False
+HAS_UNSUPPORTED_STEP = False
 EMPTIES_STORE = False
 STEPS: list[Step] = []
 # END CASE
@@ -604,8 +604,8 @@ def replay_case(arguments: argparse.Namespace) -> int:
         # The repeat count was sized for the timing of isofarm, which this script only approximates.
         print("inconclusive: only `isofarm replay` can show that a race is absent", file=sys.stderr)
         return 3
-    if NEEDS_BATCHES:
-        print("inconclusive: only `isofarm replay` sends BATCH", file=sys.stderr)
+    if HAS_UNSUPPORTED_STEP:
+        print("inconclusive: only `isofarm replay` can run every step of this case", file=sys.stderr)
         return 3
     print(f"not reproduced: no {ANOMALY} in {arguments.runs} runs")
     return 0

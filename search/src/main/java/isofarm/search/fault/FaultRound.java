@@ -21,6 +21,7 @@ final class FaultRound {
   private static final int DIRECT_REPEAT_PERCENT = 25;
   private static final int DURING_RECOVERY_PERCENT = 25;
   private static final int AUDIT_UPDATE_LIMIT = 48;
+  private static final int AUDIT_WRITE_PERCENT = 25;
   private static final int AUDIT_RETRY_COUNT = 2;
 
   final FaultTarget target;
@@ -212,22 +213,28 @@ final class FaultRound {
     for (int node : target.listNodes()) {
       transactions
           .createAudit(node == firstNode ? keys : sharedKeys)
-          .forEach(reader -> addRetriedReader(node, reader, AUDIT_RETRY_COUNT));
+          .forEach(reader -> addRetriedClient(node, reader, AUDIT_RETRY_COUNT));
+    }
+    if (!sharedKeys.isEmpty() && random.drawChance(AUDIT_WRITE_PERCENT)) {
+      // A lock that outlived its holder may refuse only writers.
+      List<Request> writes = transactions.openTransaction(List.of(), sharedKeys);
+      addRetriedClient(
+          firstNode, RoundTransactions.appendRequest(writes, Request.ROLLBACK), AUDIT_RETRY_COUNT);
     }
   }
 
   /**
-   * The target may abort readers until it has resolved an interrupted commit. A wait for recovery
-   * ends when it serves their keys again, and fails the target if it never does.
+   * The target may abort transactions until it has resolved an interrupted commit. A wait for
+   * recovery ends when it serves their keys again, and fails the target if it never does.
    */
-  private void addRetriedReader(int node, List<Request> requests, int retryCount) {
+  private void addRetriedClient(int node, List<Request> requests, int retryCount) {
     ScriptClient client = script.addClient(node, requests);
     script.addReplyWait();
     script.addInstruction(
         () -> {
           if (client.hasFailed() && retryCount > 0) {
             script.addAction(new Action.AwaitRecovery(node, 0));
-            addRetriedReader(node, requests, retryCount - 1);
+            addRetriedClient(node, requests, retryCount - 1);
           }
         });
   }

@@ -41,7 +41,9 @@ public final class FaultCuts {
     finding.failure().proof().listEvidence().forEach(cited -> citedKeys.add(cited.key()));
     if (finding.failure() instanceof TargetFailure) {
       // The last operation most likely failed, and its key may have been written many outages ago.
-      history.getSteps().stream().filter(Step::isOperation).reduce((earlier, later) -> later)
+      history.getSteps().stream()
+          .filter(Step::isOperation)
+          .reduce((earlier, later) -> later)
           .ifPresent(last -> citedKeys.add(last.request().first()));
     }
     anchors = roots.stream().filter(Unit::isCited).toList();

@@ -1,8 +1,8 @@
 package isofarm.shrinker.schedule;
 
-import isofarm.history.step.Reply;
 import isofarm.execution.replay.Replay;
 import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
@@ -174,7 +174,10 @@ public final class Schedule {
               : indexes.get(index);
       if (step.action() instanceof Action.AwaitRecovery await) {
         // After a failed request, the step probes that transaction's keys.
-        boolean followsFailure = index > 0 && indexes.get(index - 1) && steps.get(index - 1).reply() instanceof Reply.Failure;
+        boolean followsFailure =
+            index > 0
+                && indexes.get(index - 1)
+                && steps.get(index - 1).reply() instanceof Reply.Failure;
         isKept = awaitedNodes != null && (awaitedNodes.add(await.node()) || followsFailure);
       } else if (isKept && !step.action().listNodes().isEmpty()) {
         awaitedNodes = new IntOpenHashSet();

@@ -1,12 +1,12 @@
 package isofarm.shrinker.schedule;
 
-import isofarm.history.step.Request;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.config.IsolationLevel;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.Scripts;
@@ -110,16 +110,21 @@ class EditTest {
   @Test
   void waitAfterARefusedTransactionIsRemovedWithIt() {
     Step await = new Step(0, new Action.AwaitRecovery(1, 0), Reply.OK, 0);
-    Schedule schedule = Schedule.fromSteps(List.of(
-        new Step(0, new Action.Kill(1), Reply.OK, 0), await,
-        new Step(1, new Request(Verb.BEGIN, "serializable", ""), Reply.OK, 0),
-        new Step(1, new Request(Verb.GET, "x", ""), new Reply.Failure("ABORTED locked"), 0), await));
+    Schedule schedule =
+        Schedule.fromSteps(
+            List.of(
+                new Step(0, new Action.Kill(1), Reply.OK, 0),
+                await,
+                new Step(1, new Request(Verb.BEGIN, "serializable", ""), Reply.OK, 0),
+                new Step(1, new Request(Verb.GET, "x", ""), new Reply.Failure("ABORTED locked"), 0),
+                await));
 
     assertThat(removeUnits(schedule).getSteps()).isEqualTo(schedule.getSteps());
-    assertThat(removeUnits(schedule, 1).getSteps()).hasSize(2);
+    assertThat(removeUnits(schedule, 2).getSteps()).hasSize(2);
   }
 
-  @Test void onlyTransactionsBetweenIdenticalOnesAreRepeated() {
+  @Test
+  void onlyTransactionsBetweenIdenticalOnesAreRepeated() {
     Schedule schedule = parseSchedule("1 PUT x 0; 1 COMMIT;".repeat(4) + "1 PUT x 1; 1 COMMIT");
 
     assertThat(listUnits(schedule))
