@@ -67,7 +67,7 @@ final class CampaignRecord {
   final SightingLedger sightings = new SightingLedger();
 
   /** The fingerprints of the reductions that missed. They would otherwise stay novel for ever. */
-  KnownGroup missedSamples = new KnownGroup(KnownGroup.NOT_REPRODUCED_KEY);
+  KnownGroup missedSamples = new KnownGroup("not-reproduced");
 
   final SeedLedger seeds = new SeedLedger();
   final CampaignCounters counters = new CampaignCounters();

@@ -10,9 +10,6 @@ import java.util.TreeMap;
  * @param featureCounts for each feature, how many of the {@code sampleCount} fingerprints have it
  */
 public record KnownGroup(String causeKey, int sampleCount, Map<String, Integer> featureCounts) {
-  /** The key of the findings that no replay has reproduced. */
-  public static final String NOT_REPRODUCED_KEY = "not-reproduced";
-
   public KnownGroup(String causeKey) {
     this(causeKey, 0, Map.of());
   }

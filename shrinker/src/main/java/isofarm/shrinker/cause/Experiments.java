@@ -11,6 +11,7 @@ import isofarm.shrinker.cause.phenomenon.Occurrence;
 import isofarm.shrinker.cause.phenomenon.Oracle;
 import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.statistics.SequentialTest.Decision;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,10 +26,14 @@ final class Experiments {
   /** Separates a deterministic schedule under drift from one that depends on chance. */
   private static final SequentialTest RELIABILITY = new SequentialTest(0.5, 0.95, 0.01, 0.002);
 
+  /** A replay of a dozen statements takes this long only on a slow target. */
+  private static final Duration SLOW_REPLAY_TIME = Duration.ofMillis(400);
+
   private final Replayer replayer;
   private final ReplayMode mode;
   private final Oracle oracle;
   private final Map<List<Map.Entry<Integer, Action>>, Integer> missCounts = new HashMap<>();
+  private long fastestNanos = Long.MAX_VALUE;
 
   Experiments(Replayer replayer, ReplayMode mode, Oracle oracle) {
     this.replayer = replayer;
@@ -49,7 +54,7 @@ final class Experiments {
             ? replaySchedule(schedule).or(() -> hit)
             : hit;
       }
-      missCounts.merge(releases, 1, Integer::sum);
+      missCounts.merge(releases, getReplayWeight(), Integer::sum);
     }
     return Optional.empty();
   }
@@ -67,7 +72,8 @@ final class Experiments {
     Optional<Occurrence> lastHit = Optional.empty();
     int hitCount = 0;
     int missCount = 0;
-    while (test.decide(hitCount, missCount) == Decision.UNDECIDED) {
+    while (test.decide(getReplayWeight() * hitCount, getReplayWeight() * missCount)
+        == Decision.UNDECIDED) {
       Optional<Occurrence> hit = replaySchedule(schedules.apply(hitCount + missCount));
       if (hit.isPresent()) {
         lastHit = hit;
@@ -93,11 +99,17 @@ final class Experiments {
     return (hitCount + 1.0) / (runCount + 2);
   }
 
+  /** A slow replay counts twice, which takes the root of each decision's error probability. */
+  private int getReplayWeight() {
+    return mode == ReplayMode.ACCELERATED && fastestNanos > SLOW_REPLAY_TIME.toNanos() ? 2 : 1;
+  }
+
   private static long countFailures(List<Step> steps) {
     return steps.stream().filter(step -> step.reply() instanceof Reply.Failure).count();
   }
 
   private Optional<Occurrence> replaySchedule(List<Step> schedule) throws InterruptedException {
+    long startNanos = System.nanoTime();
     CompletableFuture<Replay> replay = replayer.replaySchedule(schedule, mode);
     try {
       return oracle.findOccurrence(replay.get());
@@ -105,6 +117,7 @@ final class Experiments {
       throw e.getCause() instanceof RuntimeException cause ? cause : new CompletionException(e);
     } finally {
       replay.cancel(false);
+      fastestNanos = Math.min(fastestNanos, System.nanoTime() - startNanos);
     }
   }
 }
