@@ -120,7 +120,8 @@ final class RemovalCheck {
         context.target().features().contains(Feature.RESET) && isScreeningAffordable()
             ? UNCITED_RUN_COUNT / 2
             : UNCITED_RUN_COUNT;
-    double sharedFloor = 1 - Math.pow(ERROR_PROBABILITY, uncitedCount / sharedRunCount);
+    long affordableCount = Math.max(1, context.runner().countAffordableReplays(ReplayMode.FRESH));
+    double sharedFloor = 1 - Math.pow(ERROR_PROBABILITY, uncitedCount / Math.min(sharedRunCount, (double) affordableCount));
     double uncitedFloor = Math.min(floor, Math.max(RACE_RATE, sharedFloor));
     Function<Unit, SequentialTest> chooseTest =
         unit -> SequentialTest.forAbsence(unit.isCited() ? floor : uncitedFloor, ERROR_PROBABILITY);

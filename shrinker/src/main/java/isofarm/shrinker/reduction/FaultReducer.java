@@ -130,7 +130,6 @@ public final class FaultReducer {
     if (current.isHang()) {
       return Optional.of(current);
     }
-    mode = ReplayMode.FRESH;
     Recording start = current;
     while (adoptAnyCandidate(FaultEdits.listNodeMerges(current.schedule()))) {
       // Each merge leaves sessions on one node fewer.
@@ -139,14 +138,13 @@ public final class FaultReducer {
         Renaming.renameValues(
             Reordering.renumberSessions(current.schedule()),
             write -> write.second().length() <= FaultContext.LONG_VALUE_SIZE);
-    adoptAnyCandidate(List.of(Renaming.renameKeys(renamed, key -> true), renamed));
-    return current.equals(start) ? context.verifyRecording(start) : Optional.of(current);
+    mode = ReplayMode.FRESH;
+    return adoptAnyCandidate(List.of(Renaming.renameKeys(renamed, key -> true), renamed))
+        ? Optional.of(current) : context.verifyRecording(start);
   }
 
   /** A simplification must fail twice, since it is not worth a less reliable case. */
-  private boolean adoptAnyCandidate(List<Schedule> candidates) throws InterruptedException {
-    triedHashes.add(current.schedule().hashActions());
-    for (Schedule candidate : candidates) {
+  private boolean adoptAnyCandidate(List<Schedule> candidates) throws InterruptedException { triedHashes.clear(); for (Schedule candidate : candidates) {
       if (adoptCandidate(candidate, 2)) {
         return true;
       }

@@ -99,15 +99,11 @@ public final class FaultCuts {
               .min()
               .orElse(windowStart);
       cuts.add(() -> cutSparsely(isNear, earlierCount));
-      // Earlier outages may have moved a role, such as the leader's, to another node.
+      // The omitted statements may have been slow, and earlier outages may have moved a role, such
+      // as the leader's, to another node.
       int nodeCount = Transactions.splitSteps(history.getSteps()).getFaults().getHighestNode();
-      IntStream.range(1, outages.size() > 1 ? nodeCount : 1)
-          .forEach(
-              offset ->
-                  cuts.add(
-                      () ->
-                          FaultEdits.rotateNodes(
-                              cutSparsely(isNear, earlierCount), offset, nodeCount)));
+      IntStream.range(0, outages.size() > 1 ? nodeCount : 1)
+          .forEach(offset -> cuts.add(() -> FaultEdits.rotateNodes(FaultEdits.scaleWaits(cutSparsely(isNear, earlierCount), 2), offset, nodeCount)));
       // A failure can also need the fault to end before a timeout.
       cuts.add(() -> FaultEdits.scaleWaits(cutSparsely(isNear, earlierCount), 0.5));
       cuts.add(
