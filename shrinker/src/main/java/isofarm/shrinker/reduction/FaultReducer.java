@@ -1,4 +1,5 @@
 package isofarm.shrinker.reduction;
+import java.util.function.Predicate;
 
 import isofarm.checker.Checker;
 import isofarm.execution.replay.Replay;
@@ -83,14 +84,14 @@ public final class FaultReducer {
   private boolean hasHit;
   private Recording current;
 
-  public FaultReducer(SearchContext context, Recording start, Consumer<Recording> gainListener) {
+  /** {@code gainListener} gets only recordings of fresh instances. */
+public FaultReducer(SearchContext context, Recording start, Consumer<Recording> gainListener) {
     this.context = context;
     this.gainListener = gainListener;
     current = start;
     // With one node, reuse saves only every second start, and recovery reads the files of earlier
     // replays.
-    mode =
-        context.effort() == 0
+    mode = context.effort() == 0 && start.failure() instanceof Anomaly
                 && Transactions.splitSteps(start.schedule().getSteps())
                     .getFaults()
                     .hasSeveralNodes()
@@ -106,8 +107,8 @@ public final class FaultReducer {
     removeUnits(
         roots -> {
           List<Unit> outages = FaultCuts.listOutages(current.schedule(), roots);
-          return outages.size() > 1 ? outages.stream() : Stream.empty();
-        });
+          return outages.size() > 1 ? outages.stream() : Stream.empty(); });
+removeUncitedKeys();
     removeUnits(
         roots ->
             roots.stream()
@@ -191,8 +192,7 @@ public final class FaultReducer {
     List<Supplier<Schedule>> cuts =
         new FaultCuts(current)
             .listCuts(
-                isReused && current.failure() instanceof Anomaly
-                    ? -1
+                isReused ? -1
                     : (int) Math.pow(context.getEffortFactor(), 2));
     for (int attempt = 0; attempt <= context.effort(); attempt++) {
       triedHashes.clear();
@@ -250,6 +250,24 @@ public final class FaultReducer {
     }
   }
 
+  /** Most failures need no key outside their proof, which one replay shows. */
+  private void removeUncitedKeys() throws InterruptedException {
+    Schedule schedule = current.schedule();
+    List<String> keys = listCitedKeys(current);
+    Predicate<Unit> isUnrelated =
+        operation -> keys.stream().noneMatch(schedule.getStep(operation.getFirstIndex()).request()::coversKey);
+    List<Unit> units =
+        UnitTree.listUnits(current).stream()
+            .filter(unit -> !unit.isCited())
+            .filter(unit -> unit.kind() == Unit.Kind.TRANSACTION
+                ? unit.children().stream().allMatch(isUnrelated)
+                : unit.kind() == Unit.Kind.OPERATION && isUnrelated.test(unit))
+            .toList();
+    if (schedule.hasFault()) {
+      adoptCandidate(schedule.removeUnits(units), 1);
+    }
+  }
+
   private Prior classifyUnit(Unit unit) {
     Step first = current.schedule().getStep(unit.getFirstIndex());
     return switch (unit.kind()) {
@@ -296,7 +314,7 @@ public final class FaultReducer {
         recording -> {
           current = recording;
           triedHashes.add(recording.schedule().hashActions());
-          gainListener.accept(recording);
+          if (mode == ReplayMode.FRESH) {gainListener.accept(recording);}
         });
     return hit.isPresent();
   }
