@@ -1,6 +1,7 @@
 package isofarm.search.fault;
 
 import isofarm.execution.Release;
+import isofarm.execution.StatementSource;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
@@ -22,6 +23,7 @@ final class FaultScript {
   private static final int CLIENT_LIMIT = 40;
 
   private final NodeSessions sessions;
+  private final StatementSource workload;
   private final Deque<Runnable> instructions = new ArrayDeque<>();
 
   /** The instructions that the running one has added, which precede all others. */
@@ -33,8 +35,16 @@ final class FaultScript {
   private @Nullable Action nextAction;
   private boolean isAwaitingReplies;
 
-  FaultScript(NodeSessions sessions) {
+  private int remainingWorkloadSteps;
+
+  FaultScript(NodeSessions sessions, StatementSource workload) {
     this.sessions = sessions;
+    this.workload = workload;
+  }
+
+  /** Lets the workload release up to {@code stepCount} steps, until all its sessions block. */
+  void addWorkloadSteps(int stepCount) {
+    addInstruction(() -> remainingWorkloadSteps = stepCount);
   }
 
   /**
@@ -86,6 +96,11 @@ final class FaultScript {
           return releaseRequest(client);
         }
       }
+      Release workloadRelease = remainingWorkloadSteps-- > 0 ? workload.chooseRelease() : null;
+      if (workloadRelease != null) {
+        return workloadRelease;
+      }
+      remainingWorkloadSteps = 0;
       while (!addedInstructions.isEmpty()) {
         instructions.addFirst(addedInstructions.removeLast());
       }

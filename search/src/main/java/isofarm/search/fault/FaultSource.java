@@ -67,7 +67,7 @@ public final class FaultSource implements StatementSource {
     this.campaign = campaign;
     this.info = info;
     this.operationLimit = operationLimit;
-    script = new FaultScript(sessions);
+    script = new FaultScript(sessions, this.workload);
     random = new SeededRandom(seed);
     // The checker learns from the steps that there are several nodes.
     if (nodeCount > 1) {

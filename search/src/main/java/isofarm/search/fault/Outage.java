@@ -32,7 +32,9 @@ final class Outage {
     BETWEEN_MESSAGES
   }
 
-  private static final int STALLED_WRITER_COUNT = 10;
+  private static final int WRITER_COUNT = 10;
+  private static final int BRIEF_PERCENT = 35;
+  private static final int WORKLOAD_STEP_COUNT = 60;
 
   private final FaultRound round;
   private final FaultTarget target;
@@ -49,6 +51,9 @@ final class Outage {
   /** For each stalled writer, a transaction that reads what it writes and writes what it read. */
   private final List<List<Request>> rivals = new ArrayList<>();
 
+  /** Whether the faults end without a wait, and so only reorder or drop messages. */
+  private final boolean isBrief;
+
   private List<Action.Stall> stalls = List.of();
   private List<Integer> stoppedNodes = List.of();
 
@@ -61,6 +66,7 @@ final class Outage {
     nodes = target.listNodes();
     node = random.drawElement(nodes);
     keys = transactions.drawSharedKeys(1, 3);
+    isBrief = nodes.size() > 1 && random.drawChance(BRIEF_PERCENT);
   }
 
   /**
@@ -90,7 +96,13 @@ final class Outage {
     int pausePoint = process * Math.min(3, script.listPausePoints().size());
     return Position.values()[
         random.drawWeightedIndex(
-            new int[] {20 * process, 3 * process, 8 * pausePoint, 27 * link, 50 * link})];
+            new int[] {
+              20 * process,
+              (nodes.size() > 1 ? 10 : 3) * process,
+              8 * pausePoint,
+              27 * link,
+              50 * link
+            })];
   }
 
   private List<Request> createWriter() {
@@ -106,6 +118,13 @@ final class Outage {
   }
 
   private void addRacedStatement() {
+    for (ScriptClient writer : nodes.size() > 1 ? openWriters(nodes) : List.<ScriptClient>of()) {
+      script.addInstruction(() -> writer.racesLastRequest = true);
+      script.addRequests(writer, List.of(Request.COMMIT));
+    }
+    if (!rivals.isEmpty()) {
+      return;
+    }
     ScriptClient client = new ScriptClient(node, false);
     client.racesLastRequest = true;
     script.addRequests(client, round.drawTask(30).map(List::of).orElseGet(this::createWriter));
@@ -168,9 +187,18 @@ final class Outage {
    */
   private void stallLinksAtEnd(List<Action.Stall> links, Request last) {
     stalls = links;
-    List<Integer> ends = stalls.stream().flatMap(link -> link.listNodes().stream()).toList();
+    List<ScriptClient> writers =
+        openWriters(stalls.stream().flatMap(link -> link.listNodes().stream()).toList());
+    ScriptClient client = script.addClient(node, transactions.openWriter(keys));
+    stalls.forEach(script::addAction);
+    script.addRequests(client, List.of(last));
+    writers.forEach(writer -> script.addRequests(writer, List.of(Request.COMMIT)));
+  }
+
+  /** Mostly opens short writers of new keys on {@code writerNodes}, each with a rival. */
+  private List<ScriptClient> openWriters(List<Integer> writerNodes) {
     List<ScriptClient> writers = new ArrayList<>();
-    for (int count = random.drawChance(80) ? STALLED_WRITER_COUNT : 0; count > 0; count--) {
+    for (int count = random.drawChance(80) ? WRITER_COUNT : 0; count > 0; count--) {
       List<String> readKeys = createKeys(random.drawIndex(3) / 2);
       List<String> writtenKeys = createKeys(readKeys.isEmpty() ? random.drawInteger(1, 2) : 1);
       // Without real-time order, only a write that follows a read of its key forms a cycle when it
@@ -179,15 +207,13 @@ final class Outage {
           readKeys.isEmpty() && target.allowsStaleReads() ? writtenKeys : readKeys;
       writers.add(
           script.addClient(
-              random.drawElement(ends), transactions.openTransaction(firstKeys, writtenKeys)));
+              random.drawElement(writerNodes),
+              transactions.openTransaction(firstKeys, writtenKeys)));
       rivals.add(
           RoundTransactions.appendRequest(
               transactions.openTransaction(writtenKeys, readKeys), Request.COMMIT));
     }
-    ScriptClient client = script.addClient(node, transactions.openWriter(keys));
-    stalls.forEach(script::addAction);
-    script.addRequests(client, List.of(last));
-    writers.forEach(writer -> script.addRequests(writer, List.of(Request.COMMIT)));
+    return writers;
   }
 
   private void addProcessFaultAndRecovery() {
@@ -196,7 +222,7 @@ final class Outage {
             && (!target.allowsFault(FaultType.PAUSE) || random.drawChance(80));
 
     if (allowsProcessFault() && (stalls.isEmpty() || random.drawChance(35))) {
-      if (!stalls.isEmpty() && random.drawChance(35)) {
+      if (!stalls.isEmpty() && !isBrief && random.drawChance(35)) {
         addReaders();
       }
       stoppedNodes = drawStoppedNodes(kills);
@@ -206,11 +232,29 @@ final class Outage {
     }
     stoppedNodes.forEach(
         each -> script.addAction(kills ? new Action.Kill(each) : new Action.Pause(each)));
-    if (!kills || 2 * stoppedNodes.size() <= nodes.size()) {
+    if (kills && !stoppedNodes.isEmpty() && isBrief) {
+      // The stalled commits are still undecided when the nodes return.
+      startNodes(stoppedNodes.size());
+    } else if (kills && nodes.size() > 2 && 2 * stoppedNodes.size() > nodes.size()) {
+      // A bare majority must serve from its own files.
+      startNodes(stoppedNodes.size() - (nodes.size() - 1) / 2);
+      script.addAction(
+          new Action.AwaitRecovery(
+              random.drawElement(listConnectedNodes()), 2 * round.timeouts.getLongestMillis()));
+      addKeyReaders(listConnectedNodes().subList(0, 1), transactions.getSharedKeys());
+    } else if (!kills || 2 * stoppedNodes.size() <= nodes.size()) {
       addWait();
       addTraffic();
     }
     script.addInstruction(() -> addRecovery(kills));
+  }
+
+  private void startNodes(int nodeCount) {
+    int remainingCount = stoppedNodes.size() - nodeCount;
+    stoppedNodes.stream()
+        .skip(remainingCount)
+        .forEach(each -> script.addAction(new Action.Start(each)));
+    stoppedNodes = stoppedNodes.subList(0, remainingCount);
   }
 
   private void addRivals(List<Integer> rivalNodes) {
@@ -230,7 +274,7 @@ final class Outage {
       Collections.swap(shuffled, 0, shuffled.indexOf(preferred));
     }
     int count =
-        !kills || random.drawChance(70)
+        !kills || random.drawChance(stalls.isEmpty() ? 60 : 90)
             ? 1
             : random.drawInteger(nodes.size() / 2 + 1, nodes.size());
     return shuffled.subList(0, count);
@@ -256,8 +300,11 @@ final class Outage {
   }
 
   private void addWait() {
-    if (random.drawChance(65)) {
+    if (isBrief || random.drawChance(65)) {
       addReaders();
+    }
+    if (isBrief) {
+      return;
     }
     int limitMillis = listRunningNodes().isEmpty() ? 0 : round.timeouts.startOutage();
     if (limitMillis > 0) {
@@ -321,22 +368,46 @@ final class Outage {
         transactions.getSharedKeys().stream()
             .filter(key -> !keys.contains(key) || random.drawChance(25))
             .toList();
+    // Each of these readers spans the updates, on a node that may miss some of them.
+    List<ScriptClient> readers = new ArrayList<>();
+    for (String key : updatedKeys) {
+      readers.add(
+          script.addClient(
+              drawLaggingNode(), transactions.openTransaction(List.of(key), List.of())));
+    }
     addUpdaters(updatedKeys);
+    for (ScriptClient reader : readers) {
+      script.addRequests(
+          reader,
+          transactions.finishBystander(List.of(random.drawElement(updatedKeys)), List.of()));
+    }
     addKeyReaders(
         listRunningNodes().stream().filter(each -> !listConnectedNodes().contains(each)).toList(),
         updatedKeys);
     round.addTask(random.drawElement(listRunningNodes()), 25);
-    if (random.drawChance(50)) {
+    if (random.drawChance(isBrief ? 85 : 50)) {
       round.finishBystanders();
-      addRivals(listConnectedNodes());
+      addRivals(isBrief ? listRunningNodes() : listConnectedNodes());
     }
+    addWorkloadSteps();
     script.addInstruction(
         () -> {
-          if (random.drawChance(stoppedNodes.isEmpty() ? 70 : 15)) {
+          if (!isBrief && random.drawChance(stoppedNodes.isEmpty() ? 70 : 15)) {
             script.addSleep(round.timeouts.getLongestMillis());
           }
           addReaders();
         });
+  }
+
+  private int drawLaggingNode() {
+    int receiver = stalls.isEmpty() ? node : random.drawElement(stalls).to();
+    return stoppedNodes.contains(receiver) ? random.drawElement(listRunningNodes()) : receiver;
+  }
+
+  private void addWorkloadSteps() {
+    if (nodes.size() > 1 && random.drawChance(25)) {
+      script.addWorkloadSteps(WORKLOAD_STEP_COUNT);
+    }
   }
 
   private void addKeyReaders(List<Integer> readerNodes, List<String> readKeys) {
@@ -358,7 +429,7 @@ final class Outage {
                 resets
                     ? new Action.Reset(link.from(), link.to())
                     : new Action.Heal(link.from(), link.to())));
-    boolean returnsFirst = !stalls.isEmpty() && random.drawChance(kills ? 40 : 70);
+    boolean returnsFirst = !stalls.isEmpty() && (isBrief || random.drawChance(kills ? 40 : 70));
     if (!returnsFirst) {
       linkEnds.forEach(script::addAction);
     }
@@ -371,5 +442,11 @@ final class Outage {
       addRivals(nodes);
       linkEnds.forEach(script::addAction);
     }
+    // The wait for recovery would hide what the nodes answer while they catch up.
+    if (nodes.size() > 1 && random.drawChance(50)) {
+      nodes.forEach(each -> round.addReaders(each, keys));
+      addRivals(nodes);
+    }
+    addWorkloadSteps();
   }
 }

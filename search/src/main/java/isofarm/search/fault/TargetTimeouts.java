@@ -16,7 +16,7 @@ final class TargetTimeouts {
   private static final int OUTAGES_PER_LIMIT = 4;
 
   /** The weights of no wait, of a wait below a timeout, and of one above it. */
-  private static final int[] SIDE_WEIGHTS = {20, 5, 75};
+  private static final int[] SIDE_WEIGHTS = {5, 10, 85};
 
   private final List<Integer> timeoutsMillis = new ArrayList<>();
   private int outageCount;

@@ -121,7 +121,11 @@ final class RemovalCheck {
             ? UNCITED_RUN_COUNT / 2
             : UNCITED_RUN_COUNT;
     long affordableCount = Math.max(1, context.runner().countAffordableReplays(ReplayMode.FRESH));
-    double sharedFloor = 1 - Math.pow(ERROR_PROBABILITY, uncitedCount / Math.min(sharedRunCount, (double) affordableCount));
+    double sharedFloor =
+        1
+            - Math.pow(
+                ERROR_PROBABILITY,
+                uncitedCount / Math.min(sharedRunCount, (double) affordableCount));
     double uncitedFloor = Math.min(floor, Math.max(RACE_RATE, sharedFloor));
     Function<Unit, SequentialTest> chooseTest =
         unit -> SequentialTest.forAbsence(unit.isCited() ? floor : uncitedFloor, ERROR_PROBABILITY);

@@ -1,5 +1,4 @@
 package isofarm.shrinker.reduction;
-import java.util.function.Predicate;
 
 import isofarm.checker.Checker;
 import isofarm.execution.replay.Replay;
@@ -31,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
@@ -85,13 +85,15 @@ public final class FaultReducer {
   private Recording current;
 
   /** {@code gainListener} gets only recordings of fresh instances. */
-public FaultReducer(SearchContext context, Recording start, Consumer<Recording> gainListener) {
+  public FaultReducer(SearchContext context, Recording start, Consumer<Recording> gainListener) {
     this.context = context;
     this.gainListener = gainListener;
     current = start;
     // With one node, reuse saves only every second start, and recovery reads the files of earlier
     // replays.
-    mode = context.effort() == 0 && start.failure() instanceof Anomaly
+    mode =
+        context.effort() == 0
+                && start.failure() instanceof Anomaly
                 && Transactions.splitSteps(start.schedule().getSteps())
                     .getFaults()
                     .hasSeveralNodes()
@@ -107,8 +109,9 @@ public FaultReducer(SearchContext context, Recording start, Consumer<Recording> 
     removeUnits(
         roots -> {
           List<Unit> outages = FaultCuts.listOutages(current.schedule(), roots);
-          return outages.size() > 1 ? outages.stream() : Stream.empty(); });
-removeUncitedKeys();
+          return outages.size() > 1 ? outages.stream() : Stream.empty();
+        });
+    removeUncitedKeys();
     removeUnits(
         roots ->
             roots.stream()
@@ -141,11 +144,14 @@ removeUncitedKeys();
             write -> write.second().length() <= FaultContext.LONG_VALUE_SIZE);
     mode = ReplayMode.FRESH;
     return adoptAnyCandidate(List.of(Renaming.renameKeys(renamed, key -> true), renamed))
-        ? Optional.of(current) : context.verifyRecording(start);
+        ? Optional.of(current)
+        : context.verifyRecording(start);
   }
 
   /** A simplification must fail twice, since it is not worth a less reliable case. */
-  private boolean adoptAnyCandidate(List<Schedule> candidates) throws InterruptedException { triedHashes.clear(); for (Schedule candidate : candidates) {
+  private boolean adoptAnyCandidate(List<Schedule> candidates) throws InterruptedException {
+    triedHashes.clear();
+    for (Schedule candidate : candidates) {
       if (adoptCandidate(candidate, 2)) {
         return true;
       }
@@ -191,9 +197,7 @@ removeUncitedKeys();
     // On a cluster, the reduction of a dense cut costs as much as those of three other findings.
     List<Supplier<Schedule>> cuts =
         new FaultCuts(current)
-            .listCuts(
-                isReused ? -1
-                    : (int) Math.pow(context.getEffortFactor(), 2));
+            .listCuts(isReused ? -1 : (int) Math.pow(context.getEffortFactor(), 2));
     for (int attempt = 0; attempt <= context.effort(); attempt++) {
       triedHashes.clear();
       for (Supplier<Schedule> cut : cuts) {
@@ -255,13 +259,17 @@ removeUncitedKeys();
     Schedule schedule = current.schedule();
     List<String> keys = listCitedKeys(current);
     Predicate<Unit> isUnrelated =
-        operation -> keys.stream().noneMatch(schedule.getStep(operation.getFirstIndex()).request()::coversKey);
+        operation ->
+            keys.stream()
+                .noneMatch(schedule.getStep(operation.getFirstIndex()).request()::coversKey);
     List<Unit> units =
         UnitTree.listUnits(current).stream()
             .filter(unit -> !unit.isCited())
-            .filter(unit -> unit.kind() == Unit.Kind.TRANSACTION
-                ? unit.children().stream().allMatch(isUnrelated)
-                : unit.kind() == Unit.Kind.OPERATION && isUnrelated.test(unit))
+            .filter(
+                unit ->
+                    unit.kind() == Unit.Kind.TRANSACTION
+                        ? unit.children().stream().allMatch(isUnrelated)
+                        : unit.kind() == Unit.Kind.OPERATION && isUnrelated.test(unit))
             .toList();
     if (schedule.hasFault()) {
       adoptCandidate(schedule.removeUnits(units), 1);
@@ -314,7 +322,9 @@ removeUncitedKeys();
         recording -> {
           current = recording;
           triedHashes.add(recording.schedule().hashActions());
-          if (mode == ReplayMode.FRESH) {gainListener.accept(recording);}
+          if (mode == ReplayMode.FRESH) {
+            gainListener.accept(recording);
+          }
         });
     return hit.isPresent();
   }

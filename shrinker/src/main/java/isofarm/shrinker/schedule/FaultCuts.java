@@ -103,7 +103,14 @@ public final class FaultCuts {
       // as the leader's, to another node.
       int nodeCount = Transactions.splitSteps(history.getSteps()).getFaults().getHighestNode();
       IntStream.range(0, outages.size() > 1 ? nodeCount : 1)
-          .forEach(offset -> cuts.add(() -> FaultEdits.rotateNodes(FaultEdits.scaleWaits(cutSparsely(isNear, earlierCount), 2), offset, nodeCount)));
+          .forEach(
+              offset ->
+                  cuts.add(
+                      () ->
+                          FaultEdits.rotateNodes(
+                              FaultEdits.scaleWaits(cutSparsely(isNear, earlierCount), 2),
+                              offset,
+                              nodeCount)));
       // A failure can also need the fault to end before a timeout.
       cuts.add(() -> FaultEdits.scaleWaits(cutSparsely(isNear, earlierCount), 0.5));
       cuts.add(
