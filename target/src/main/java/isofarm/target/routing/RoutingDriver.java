@@ -315,7 +315,7 @@ public final class RoutingDriver implements Driver {
   public boolean resetData() throws InterruptedException {
     boolean hasReset = getInfo().features().contains(Feature.RESET);
     if ((!hasReset && resetCount == KeyPrefix.MAX_RESET_COUNT)
-        || !(hasHadFault || !hasReset ? recoverNodes() : rollBackTransactions())) {
+        || !((hasHadFault || !hasReset) ? recoverNodes() : rollBackTransactions())) {
       return false;
     }
     routes.clear();
