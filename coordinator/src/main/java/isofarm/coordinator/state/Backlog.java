@@ -74,13 +74,6 @@ final class Backlog {
 
   /** A reduced finding without a case. */
   private record Candidate(FindingRecord finding, Cause cause, JobRecord job) {
-    static final Comparator<Candidate> ORDER =
-        Comparator.comparing((Candidate each) -> each.job.taskIds.isEmpty())
-            .thenComparingInt(each -> each.job.missCount)
-            .thenComparing(each -> !each.hasCheckpoint())
-            .thenComparing(each -> !each.finding.upload.confirmable())
-            .thenComparing(each -> each.getSchedule().size());
-
     boolean hasCheckpoint() {
       return finding.checkpoint != null
           && (finding.reduced == null || !finding.reduced.isSmallerThan(finding.checkpoint));
@@ -107,6 +100,19 @@ final class Backlog {
 
     /** Until then, further cases would delay the first, or each cost minutes. */
     boolean hasShortCase;
+
+    /** The anomalies of the findings whose cases moved. Others of that name would move too. */
+    final Set<String> slippedAnomalies = new HashSet<>();
+
+    void sortCandidates() {
+      candidates.sort(
+          Comparator.comparing((Candidate each) -> each.job.taskIds.isEmpty())
+              .thenComparingInt(each -> each.job.missCount)
+              .thenComparing(each -> !each.hasCheckpoint())
+              .thenComparing(each -> slippedAnomalies.contains(each.finding.upload.anomaly()))
+              .thenComparing(each -> !each.finding.upload.confirmable())
+              .thenComparing(each -> each.getSchedule().size()));
+    }
 
     void addCase(FindingRecord finding, Cause cause) {
       hasAcyclicFinding |= !finding.upload.confirmable();
@@ -235,6 +241,7 @@ final class Backlog {
         getGroup.apply(caseCause).addCase(finding, caseCause);
         if (cause != null && finding.retained != null) {
           getGroup.apply(cause).missCount++;
+          getGroup.apply(cause).slippedAnomalies.add(finding.upload.anomaly());
         } else if (cause != null) {
           // The reduction was imprecise, so the case serves its cause too.
           getGroup.apply(cause).addCase(finding, cause);
@@ -260,7 +267,7 @@ final class Backlog {
         List.copyOf(group.labelsByCaseId.values()).equals(List.of(Label.WITNESSED));
     // No case with a cycle shows a symptom such as a duplicate row.
     boolean needsAcyclic = group.hasShortCase && !group.hasAcyclicFinding;
-    group.candidates.sort(Candidate.ORDER);
+    group.sortCandidates();
     for (Candidate candidate : group.candidates) {
       boolean isFirst = servedVariants.isEmpty() && attemptCount < FIRST_RESULT_ATTEMPT_COUNT;
       if (servedVariants.contains(candidate.cause().variant())) {

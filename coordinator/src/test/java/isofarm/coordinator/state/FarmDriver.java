@@ -159,6 +159,9 @@ final class FarmDriver {
     return new Heartbeat(createIdentity(workerId), tasks, 0, 0, Duration.ofSeconds(5));
   }
 
+  /** The anomaly of the findings that are added. */
+  String anomaly = "lost-update";
+
   String addFinding(String campaignId, String fingerprintKey) {
     return addFinding(campaignId, new Fingerprint(fingerprintKey, List.of()), 1);
   }
@@ -172,9 +175,9 @@ final class FarmDriver {
                 createSchedule(1000),
                 1,
                 Samples.createOrigin(1),
-                "lost-update",
+                anomaly,
                 "signature",
-                true,
+                !anomaly.equals("aborted-read"),
                 "host",
                 "",
                 coordinator.getWallTime()),

@@ -142,6 +142,21 @@ class FindingRulesTest {
   }
 
   @Test
+  void attemptAfterACaseOfAnotherCauseTakesAnotherAnomaly() {
+    farm.addReducedFinding(campaignId, "v", "rare");
+    farm.addReducedFinding(campaignId, "v", "rare");
+    farm.anomaly = "aborted-read";
+    String expectedId = farm.addReducedFinding(campaignId, "v", "rare");
+    CaseRef shrunk = farm.createCase(4, Label.CONFIRMED, CAUSE).shrunkCase();
+    CaseRef retained = farm.createCase(9, Label.CONFIRMED, CAUSE).shrunkCase();
+
+    farm.reportOutcome(
+        "a", farm.leaseTask("a"), new Outcome.Shrunk(shrunk, "signature", CAUSE, null, retained));
+
+    assertThat(((Task.Publish) farm.leaseTask("a")).findingId()).isEqualTo(expectedId);
+  }
+
+  @Test
   void findingThatDoesNotReproduceIsAttemptedAgainWithGrowingEffortAndDelay() {
     farm.addFinding(campaignId, "key");
     List<Integer> missCounts = new ArrayList<>();

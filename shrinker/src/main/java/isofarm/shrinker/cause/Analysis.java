@@ -199,8 +199,8 @@ final class Analysis {
     if (needs.removeIf(need -> need.kind() == Kind.TASK)) {
       needs.add(findTaskNeed());
     }
-    Optional<List<Step>> withWrites = OperationEdits.addWritesToReaders(current);
-    if (withWrites.isPresent() && !isHit(withWrites.get())) {
+    Optional<List<Step>> withWrites = OperationEdits.addWritesToReaders(current, begin);
+    if (needs.isEmpty() && withWrites.isPresent() && !isHit(withWrites.get())) {
       needs.add(new Need(Kind.READ_ONLY));
     }
     if (needsUsedProcess) {

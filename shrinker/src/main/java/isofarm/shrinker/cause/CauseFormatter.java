@@ -1,6 +1,7 @@
 package isofarm.shrinker.cause;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.partitioningBy;
 
 import isofarm.base.EnumNames;
 import isofarm.history.finding.Cause;
@@ -12,11 +13,13 @@ import isofarm.shrinker.cause.Need.Kind;
 import isofarm.shrinker.cause.Need.Rank;
 import isofarm.shrinker.cause.phenomenon.Access;
 import isofarm.shrinker.cause.phenomenon.ConflictGraph;
+import isofarm.shrinker.cause.phenomenon.Occurrence;
 import isofarm.shrinker.cause.phenomenon.Phenomenon;
 import isofarm.shrinker.cause.phenomenon.Phenomenon.Family;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -37,11 +40,13 @@ final class CauseFormatter {
     List<Need> needs = result.needs();
     String title =
         phenomenon == Phenomenon.CYCLE ? nameCycle(result.occurrence().core()) : phenomenon.title;
+    Map<Boolean, List<Need>> needsByIsVariant =
+        needs.stream()
+            .collect(partitioningBy(need -> isVariant(need, phenomenon, result.occurrence())));
     return new Cause(
-        formatKeyHead(phenomenon, needs) + joinNames(selectKeyNeeds(needs)),
-        variant
-            + joinNames(
-                needs.stream().filter(need -> need.kind() == Kind.PARTICULAR_KEYS).toList()),
+        formatKeyHead(phenomenon, needs)
+            + joinNames(selectKeyNeeds(needsByIsVariant.getOrDefault(false, List.of()))),
+        variant + joinNames(needsByIsVariant.getOrDefault(true, List.of())),
         formatTitle(title, needs),
         phenomenon.sentence + ". " + describeNeeds(needs));
   }
@@ -89,6 +94,19 @@ final class CauseFormatter {
         "write skew; reads are not protected",
         "A write ignores concurrent reads of its key: plain write skews of two and of three"
             + " transactions commit.");
+  }
+
+  /**
+   * A long cycle's own transactions can supply the context that a short one needs. And many earlier
+   * rows can serve only to put a cycle's keys on different pages, whose locks would cause an abort.
+   */
+  private static boolean isVariant(Need need, Phenomenon phenomenon, Occurrence minimal) {
+    boolean isHistory =
+        need.kind() == Kind.MANY_OPERATIONS
+            && minimal.core().stream()
+                .allMatch(access -> 2 * access.transaction().id() > minimal.trace().countSteps());
+    return need.kind() == Kind.PARTICULAR_KEYS
+        || (phenomenon == Phenomenon.CYCLE && (need.kind().rank == Rank.CONTEXT || isHistory));
   }
 
   /** The fewer needs separate bugs, the more precisely the key names the phenomenon. */

@@ -45,15 +45,15 @@ record DeviationFinder(ConsistencyModel model, Baseline baseline, Replayer repla
                             : each.occurrence().findEndIndex()))
             .toList();
     for (Deviation candidate : candidates) {
-      if (isDeviant(candidate.phenomenon())) {
-        return Optional.of(candidate);
-      }
-      Optional<Deviation> staleRead =
-          candidate.phenomenon() == Phenomenon.SNAPSHOT_READ
+      boolean isDeviant = isDeviant(candidate.phenomenon());
+      // The graft of concurrent writes needs the reads that their minimization removes.
+      Optional<Deviation> grafted =
+          candidate.phenomenon()
+                  == (isDeviant ? Phenomenon.CONCURRENT_WRITES : Phenomenon.SNAPSHOT_READ)
               ? testGraft(candidate)
               : Optional.empty();
-      if (staleRead.isPresent()) {
-        return staleRead;
+      if (isDeviant || grafted.isPresent()) {
+        return grafted.or(() -> Optional.of(candidate));
       }
     }
     return Optional.empty();

@@ -60,6 +60,7 @@ public record Grafts(Trace trace, Access write, Access peer) {
     return switch (phenomenon) {
       case DIRTY_READ -> replaceDelete();
       case READ_AFTER_SNAPSHOT -> replaceDelete().or(this::delayCommit);
+      case CONCURRENT_WRITES -> separateRows();
       case MISSED_OWN_WRITE -> readInNewTransaction(peer.transaction().endIndex());
       case SNAPSHOT_READ -> readInNewTransaction(peer.stepIndex());
       case UNBLOCKED_READ, UNBLOCKED_WRITE ->
@@ -82,6 +83,27 @@ public record Grafts(Trace trace, Access write, Access peer) {
                         write.transaction().session(), new Request(Verb.GET, write.key(), ""))),
             Phenomenon.STALE_READ)
         : Optional.empty();
+  }
+
+  /**
+   * A write after a row's deletion inserts another row, which some databases prevent only as part
+   * of a cycle. That cycle may commit too if each row has its own key.
+   */
+  private Optional<Graft> separateRows() {
+    Request read = new Request(Verb.GET, trace.findUnusedName(), "");
+    Step readStep = ScheduleEditor.createStep(write.transaction().session(), read);
+    return write.transaction().operations().stream()
+        .filter(
+            each -> each.reply().equals(Reply.ROW_DELETED) && each.request().coversKey(write.key()))
+        .findFirst()
+        .flatMap(
+            delete ->
+                createGraft(
+                    new ScheduleEditor(trace)
+                        .replaceRequest(delete.stepIndex(), trace.createPut(write.key()))
+                        .insertBefore(delete.stepIndex(), readStep)
+                        .replaceRequest(peer.stepIndex(), trace.createPut(read.first())),
+                    Phenomenon.CYCLE));
   }
 
   /** The read may return the write even before its commit. */

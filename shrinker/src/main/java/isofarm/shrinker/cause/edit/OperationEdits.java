@@ -25,7 +25,8 @@ public final class OperationEdits {
   }
 
   /**
-   * Replaces a write by a short PUT, also after a GET, and detaches one that is not in the core.
+   * Replaces a write by a short PUT, also after a GET, or a delete by a GET, and detaches one that
+   * is not in the core.
    */
   static void replaceWrite(Candidates candidates, int index) {
     Trace trace = candidates.getTrace();
@@ -56,6 +57,9 @@ public final class OperationEdits {
           .addCandidate()
           .replaceRequest(index, put)
           .insertBefore(index, ScheduleEditor.createStep(step.session(), createGet(write.first())));
+    }
+    if (write.verb() == Verb.DELETE) {
+      candidates.addCandidate().replaceRequest(index, createGet(write.first()));
     }
     if (hasLongValue(write) || trace.hasAmbiguousValue(index)) {
       candidates
@@ -110,8 +114,11 @@ public final class OperationEdits {
     return Optional.empty();
   }
 
-  /** Adds a PUT of an unused key to each read-only transaction of a cycle of three or more. */
-  public static Optional<List<Step>> addWritesToReaders(Occurrence occurrence) {
+  /**
+   * Adds an update of an unused key to each read-only transaction of a cycle of three or more. An
+   * insert could conflict with a gap lock.
+   */
+  public static Optional<List<Step>> addWritesToReaders(Occurrence occurrence, Request begin) {
     Trace trace = occurrence.trace();
     List<Integer> commitIndexes =
         occurrence.core().stream()
@@ -125,6 +132,7 @@ public final class OperationEdits {
     ScheduleEditor editor = new ScheduleEditor(trace);
     for (int index : commitIndexes) {
       Request put = trace.createPut(trace.findUnusedName() + index);
+      editor.insertTransaction(-1, begin, List.of(put));
       editor.insertBefore(index, ScheduleEditor.createStep(trace.getStep(index).session(), put));
     }
     return Optional.of(editor.buildSchedule());
@@ -163,6 +171,14 @@ public final class OperationEdits {
             .map(OperationEdits::createGet)
             .toList();
     reads.forEach(read -> candidates.addCandidate().replaceRequest(index, read));
+    if (StatementForms.decodeVariant(scan.request().form()) != 0) {
+      // Such a variant can lock its rows.
+      for (Request read : reads) {
+        candidates
+            .addCandidate()
+            .replaceRequest(index, new Request(Verb.GETFORUPDATE, read.first(), ""));
+      }
+    }
     ScheduleEditor editor = candidates.addCandidate().removeStatement(index);
     for (Request read : reads) {
       editor.insertAfter(index, new Step(scan.session(), read, Reply.NIL, scan.delay()));

@@ -36,7 +36,7 @@ public final class Trace {
       firstIdsBySession.putIfAbsent(transaction.session(), transaction.id());
       for (Statement operation : transaction.operations()) {
         if (!(operation.reply() instanceof Reply.Failure)) {
-          addOperation(transaction, operation);
+          addOperation(transaction, operation.toEffect());
         }
       }
     }
