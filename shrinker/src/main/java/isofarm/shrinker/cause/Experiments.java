@@ -72,14 +72,13 @@ final class Experiments {
     Optional<Occurrence> lastHit = Optional.empty();
     int hitCount = 0;
     int missCount = 0;
-    while (test.decide(getReplayWeight() * hitCount, getReplayWeight() * missCount)
-        == Decision.UNDECIDED) {
-      Optional<Occurrence> hit = replaySchedule(schedules.apply(hitCount + missCount));
+    for (int index = 0; test.decide(hitCount, missCount) == Decision.UNDECIDED; index++) {
+      Optional<Occurrence> hit = replaySchedule(schedules.apply(index));
       if (hit.isPresent()) {
         lastHit = hit;
-        hitCount++;
+        hitCount += getReplayWeight();
       } else {
-        missCount++;
+        missCount += getReplayWeight();
       }
     }
     return test.decide(hitCount, missCount) == Decision.HIGH ? lastHit : Optional.empty();
