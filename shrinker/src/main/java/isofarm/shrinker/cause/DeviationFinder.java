@@ -135,10 +135,13 @@ record DeviationFinder(ConsistencyModel model, Baseline baseline, Replayer repla
       // A build whose reads wait for writers has write locks, even if a plain bug defeats them.
       case UNBLOCKED_OVERWRITE -> isPrevented(phenomenon) || isPrevented(Phenomenon.UNBLOCKED_READ);
       case FRACTURED_READ -> hasSnapshots;
+      // Concurrent blind writes are a design, unless the reads before them are ignored too.
       case CONCURRENT_WRITES ->
           (hasSnapshots && !isSerializable)
               || isPrevented(phenomenon)
-              || (isPrevented(Phenomenon.READ_AFTER_SNAPSHOT) && baseline.losesUpdates(replayer));
+              || (isPrevented(Phenomenon.READ_AFTER_SNAPSHOT)
+                  && baseline.losesUpdates(replayer)
+                  && !baseline.ignoresAntiDependencies(replayer));
       // Only a build with snapshots has a reason to prevent concurrent blind writes.
       case READ_AFTER_SNAPSHOT ->
           isDeviant(Phenomenon.CONCURRENT_WRITES) || isPrevented(phenomenon);
