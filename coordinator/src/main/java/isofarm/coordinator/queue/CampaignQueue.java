@@ -27,8 +27,9 @@ public final class CampaignQueue {
   private static final double HORIZON_MILLIS = 120_000;
 
   /**
-   * With faults each replay needs a new instance, and a case costs more than its sighting. The
-   * first three classes then have this multiple of their budgets, which decays after the horizon.
+   * With faults each replay waits for restarts and timeouts, and a case costs more than its
+   * sighting. The required classes then have this multiple of their budgets, which decays after the
+   * horizon.
    */
   private static final int FAULT_BUDGET_FACTOR = 6;
 
@@ -117,7 +118,7 @@ public final class CampaignQueue {
 
   private double computeBudget(Priority priority) {
     double factor =
-        progress.hasFaults() && priority.compareTo(Priority.SAMPLE) < 0
+        progress.hasFaults() && priority.isRequired()
             ? FAULT_BUDGET_FACTOR * Math.min(1, FAULT_HORIZON_MILLIS / slotMillis)
             : 1;
     return priority.getBudget() * Math.max(1, factor);

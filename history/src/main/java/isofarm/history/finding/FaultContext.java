@@ -117,6 +117,24 @@ public final class FaultContext {
     };
   }
 
+  /** Returns whether {@code fault} is a kill near the failure, while another node is down. */
+  public static boolean overlapsEarlierKill(Fault fault, List<Fault> faults) {
+    return fault.action() instanceof Action.Kill
+        && fault.position() != Position.BEFORE_TRANSACTIONS
+        && faults.stream()
+            .anyMatch(
+                other ->
+                    other.action() instanceof Action.Kill
+                        && other.index() < fault.index()
+                        && fault.index() < other.endIndex());
+  }
+
+  /** Returns whether {@code failure} is a missing write whose proof cites a second key. */
+  public static boolean missesWriteAcrossKeys(Failure failure) {
+    return nameSymptom(failure).equals(MISSING_WRITE)
+        && failure.proof().listEvidence().stream().map(Observation::key).distinct().count() > 1;
+  }
+
   public static boolean hasLongValue(Step step) {
     return step.isOperation()
         && step.request().verb().isWrite()

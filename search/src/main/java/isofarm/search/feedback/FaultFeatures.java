@@ -51,6 +51,12 @@ final class FaultFeatures {
               ? "kill and delete"
               : "kill");
     }
+    if (faults.stream().anyMatch(fault -> FaultContext.overlapsEarlierKill(fault, faults))) {
+      features.add("overlapping kills");
+    }
+    if (FaultContext.missesWriteAcrossKeys(anomaly)) {
+      features.add("several keys");
+    }
     staleRead.ifPresent(features::add);
     return features;
   }

@@ -83,6 +83,9 @@ final class FaultCause {
         .sorted()
         .forEach(needs::add);
     staleRead.ifPresent(needs::add);
+    if (!scansDuringFault && FaultContext.missesWriteAcrossKeys(failure)) {
+      needs.add("several keys");
+    }
     if (steps.stream().anyMatch(step -> step.hasVerb(Verb.DELETE))) {
       needs.add("a delete");
     }

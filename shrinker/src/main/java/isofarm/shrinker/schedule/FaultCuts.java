@@ -98,7 +98,8 @@ public final class FaultCuts {
               .mapToInt(Unit::getFirstIndex)
               .min()
               .orElse(windowStart);
-      cuts.add(() -> cutSparsely(isNear, earlierCount));
+      Supplier<Schedule> nearCut = () -> cutSparsely(isNear, earlierCount, root -> false);
+      cuts.add(nearCut);
       // The omitted statements may have been slow, and earlier outages may have moved a role, such
       // as the leader's, to another node.
       int nodeCount = Transactions.splitSteps(history.getSteps()).getFaults().getHighestNode();
@@ -108,15 +109,16 @@ public final class FaultCuts {
                   cuts.add(
                       () ->
                           FaultEdits.rotateNodes(
-                              FaultEdits.scaleWaits(cutSparsely(isNear, earlierCount), 2),
-                              offset,
-                              nodeCount)));
+                              FaultEdits.scaleWaits(nearCut.get(), 2), offset, nodeCount)));
       // A failure can also need the fault to end before a timeout.
-      cuts.add(() -> FaultEdits.scaleWaits(cutSparsely(isNear, earlierCount), 0.5));
+      cuts.add(() -> FaultEdits.scaleWaits(nearCut.get(), 0.5));
+      // A read can change state too, by filling a cache or resolving a lock.
       cuts.add(
           () ->
               cutSparsely(
-                  isNear.or(outage -> outage.getLastIndex() > firstWriteIndex), earlierCount));
+                  isNear.or(outage -> outage.getLastIndex() > firstWriteIndex),
+                  earlierCount,
+                  this::accessesCitedKey));
     }
     for (int count = 0; count <= earlierOutageLimit; count = 3 * count + 1) {
       int firstOutage = Math.max(0, earlierCount - count);
@@ -127,19 +129,20 @@ public final class FaultCuts {
 
   /** Returns the transactions that access a cited key, without any fault. */
   public Schedule cutWithoutFaults() {
-    return selectUnits(
-        List.of(),
-        root ->
-            root.children().stream()
-                .anyMatch(
-                    child ->
-                        citedKeys.stream()
-                            .anyMatch(
-                                history.getStep(child.getFirstIndex()).request()::coversKey)));
+    return selectUnits(List.of(), this::accessesCitedKey);
+  }
+
+  private boolean accessesCitedKey(Unit root) {
+    return root.children().stream()
+        .anyMatch(
+            child ->
+                citedKeys.stream()
+                    .anyMatch(history.getStep(child.getFirstIndex()).request()::coversKey));
   }
 
   /** Keeps the writers of the cited keys, and the background steps around the kept outages. */
-  private Schedule cutSparsely(Predicate<Unit> isKeptOutage, int firstOutage) {
+  private Schedule cutSparsely(
+      Predicate<Unit> isKeptOutage, int firstOutage, Predicate<Unit> isKeptRoot) {
     List<Unit> keptOutages = outages.stream().filter(isKeptOutage).toList();
     int startIndex = findSegmentStart(Math.min(firstOutage, outages.indexOf(keptOutages.get(0))));
     Predicate<Unit> isInDroppedOutage =
@@ -153,10 +156,11 @@ public final class FaultCuts {
     return FaultEdits.scaleWaits(
         selectUnits(
             keptOutages,
-            root ->
-                root.kind() == Unit.Kind.BACKGROUND
-                    && root.getFirstIndex() >= startIndex
-                    && !isInDroppedOutage.test(root)),
+            isKeptRoot.or(
+                root ->
+                    root.kind() == Unit.Kind.BACKGROUND
+                        && root.getFirstIndex() >= startIndex
+                        && !isInDroppedOutage.test(root))),
         OMITTED_TRAFFIC_FACTOR);
   }
 
