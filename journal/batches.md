@@ -112,5 +112,6 @@ Two results are unexplained:
 - With `waits` alone, and so without batches, the final series has 0.7 times the old rate. One side-by-side profile of 60 s
   showed 17,900 against 16,800, and no new hot method. The workload and the checker have also grown since version 0.1.
 - One campaign on the correct snapshot engine failed the benchmark, which expects exit code 0 and a completed seed. Its log was not
-  kept. The host withheld 80 CPU-seconds during it. The 229 million statements on the five machines then gave exit code 0 each time.
+  kept. The host withheld 80 CPU-seconds during it, and a suspension could then give a false hang (verdict-check.md).
+  The 229 million statements on the five machines then gave exit code 0 each time.
   So did 51 more campaigns of 130 s at efdb99f7, each with its replicas and worker on one core (114 million statements).

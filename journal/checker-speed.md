@@ -97,3 +97,8 @@ step stays live. Whole process on 4 cores, each variant alternating with the ori
 The shared cache is slower than one for each chunk, and is kept for its memory: the file now fits a 256 MB heap. The first tier
 alone, a 256 MB young generation and huge pages gained nothing. Converting the steps to the table is 1.5 s of what remains. It needs
 two passes, because a key's kind is known only at the end, so it cannot overlap the parsing.
+
+## A static class archive
+
+`huge-scc` spends 0.2 s in reading, checking and verifying, and the rest in starting. A dynamic archive omits classes of old
+versions, such as picocli's, as far as we know. A static one, in six alternating runs on two loaded cores: median 0.515 s (0.38-0.53) against 0.55 s (0.49-0.65).

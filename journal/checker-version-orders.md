@@ -49,6 +49,17 @@ Blind appends on a mixed key are identified only by their suffix, so a third of 
 therefore replays such keys in the order that it found. Without a test for overlapping writers it still passed 12% of the
 invalid histories under snapshot isolation, and with it 0.8%. An exact check of small rounds was not built.
 
+## Stale nil reads of deleted keys
+
+Any delete of a key left its nil reads to the exact check, which gives up on a key with over 64 accesses, more than 8 deleters or one
+unknown outcome. Fault rounds have all three. Under a real-time model a delete cannot explain the read if it ended before a write
+began that precedes the read, or if it began after the reader ended. Two prefix maxima for each key decide that.
+
+The rw edge holds only under real-time order, so in the graph it could close a cycle that is attributed to a weaker model. It is
+reported directly as a cycle with the real-time edge. A new anomaly name was the alternative; this one keeps its signature when
+reduction removes the deletes. The verifier accepts such an edge only in a cycle with a real-time edge. `lost-commit` now also ignores
+deletes that began after the read. An earlier delete with an unknown outcome still explains every nil read.
+
 ## The rejected proof
 
 The verifier had once said "a delete may explain the nil read of an rw edge". On a million random histories, f2a0127 gave that

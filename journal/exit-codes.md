@@ -71,6 +71,25 @@ the replies of a map. One run would miss a crash in 30% of the conflicts 7 times
 ## Keys that are unreadable after a restart
 
 A shim that, after a restart, aborted or disconnected at every access to an older key passed a campaign with 16 to 21 kills:
-the recovery probe and each fault round use new keys, and the audit ends silently after five retries. In a run with a kill, a
-`GET` is therefore effective only if its key was committed before a kill. Such a target now gets exit code 3. It gets no
-case, because an exhausted audit is also normal where the workload's open transactions hold locks.
+the recovery probe and each fault round use new keys, and the audit ends silently after five retries.
+
+| option | result |
+| --- | --- |
+| count a `GET` as effective only if its key is older than a kill | built first. Exit code 3 without a case, and 0 if only some keys are refused |
+| an exhausted audit is a failure | not built: the workload's open transactions, or random aborts, exhaust it too |
+| `await-recovery` after a failed transaction closes the other sessions and repeats that transaction until the recovery timeout | built, but by argument it accuses a target that refuses large transactions |
+| the same with each operation alone | chosen |
+
+The step replaced the audit's sleeps of up to 3.1 s and the counting rule. A quarter of the audits also write their keys and roll
+back, because a stale lock may refuse only writers. A server that refused writes to a fifth of its old keys got a case of 2
+operations. Servers that refuse old keys for 1.5 s, or abort 30% of all commits and every transaction of over 8 keys, exit 0. A write
+that is refused only at `COMMIT` is not found.
+
+Reduction at first lost such findings. It kept one wait for each fault, and the cuts of a hang dropped the writer of the key.
+
+## Writes without effect
+
+At `read-committed`, every read after an ignored `DELETE` is a permitted stale read, and the oracle accepts the history. A proof would
+be a false alarm on a lagging replica, so this is an evidence rule: on a run's first 20,000 steps, 2% of the reads that follow an
+acknowledged `DELETE` or overwrite must see it. A server that ignores deletes now exits 3 (72 of 72 reads were stale), and one that lags
+by three commits exits 0. One that ignores only some deletes still passes at that model; at `serializable` a tenth gave cycles.

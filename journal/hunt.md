@@ -29,9 +29,10 @@ case from 2,360 to 1,360 transactions.
 | 4 hangs of MariaDB | The adapter's fault; see sql-row-counts.md. The three that were replayed hang before the fix and not after it |
 | PostgreSQL at serializable: two rows for one key, 3 sightings | The generator's fault. A read-committed update hid a later delete from a serializable upsert, and PostgreSQL promises nothing across levels. Weaker transactions there no longer write |
 | dozens of hangs of H2 at read committed | One that was examined was the busy loop above |
-| H2: 5 hangs at stronger levels, 1 `internal` at read committed | Not explained. The hangs that were read are plain reads, like the busy loop |
-| PostgreSQL at repeatable read: 1 hang of an append after 206,625 operations | Not explained; its history was not kept. It may be a wait that the probe does not list |
-| JE at serializable: up to 10 groups | The 10 cases that were read show one of its two gap-lock bugs. Groups without a case were not examined |
+| H2: 5 hangs at stronger levels | Real. The 4 whose histories were kept all hang again in replays. A thread dump of each was taken once, and 3 were in `MVPrimaryIndex.getRow`, called by a secondary index: the busy loop above. The fourth dump did not show that frame |
+| H2: 1 `internal` at read committed | Undecided; its history was not kept |
+| PostgreSQL at repeatable read: 1 hang of an append after 206,625 operations | Undecided; its history was not kept. The server logged nothing in the 12 s before the sighting, so no waiter was cancelled, and the machine's other campaigns kept their pace. Either the statement ran, or the probe does not list its wait |
+| JE at serializable: up to 10 groups | The 10 cases that were read show one of its two gap-lock bugs. The histories of the groups without a case were not kept. In 63,485 new transactions, each of 405 anomalies, under 8 names, cited a read of an absent key, so none needs another explanation than gap locks |
 
 ## Gaps seen
 

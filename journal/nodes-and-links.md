@@ -90,7 +90,7 @@ definition would name a stall by the opposite direction.
 | etcd, MongoDB | 2 | 7 | 128, 29 | 15, 7 | 250, 110 | nothing |
 
 The false hang needed no fault: VACUUM waited for a buffer pin, which the wait probe did not list yet. With the present probe its
-schedule ran 20 times without it. Eight System V segments remained after both PostgreSQL campaigns; the cause is not known.
+schedule ran 20 times without it. Eight System V segments remained after both PostgreSQL campaigns; a run that ended during a pause killed its server without that removal, which is fixed.
 
 H2's loss first looked like a missing setting. A plain JDBC loop without isofarm, which commits, halts its JVM and reopens the
 file, also lost acknowledged commits, in 10 of 825 restarts. Both findings that were read came after more than 35 restarts of

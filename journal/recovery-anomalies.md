@@ -19,8 +19,14 @@ lagging replica. These were judged by argument, against designs of correct datab
 | the reader has seen a write from after the kill | multi-leader replication, whose backlogs arrive in any order |
 | one node: any read. Several: the writer's node, and a write from after the kill | shards with separately lagging replicas behind each node, at `read-committed` |
 
-The last was chosen. Its remaining gap needs a replica of one shard to lag across a whole restart while another does not.
-At `snapshot-isolation` and above the rounds also update each key, so a loss is an ordinary `lost-update` cycle there.
+The last was built first, and then withdrawn. Its gap is not confined to `read-committed`: snapshot isolation and
+serializability also let a snapshot hold a later write of one shard and lack an earlier one of another, as with skewed clocks.
+
+Among several nodes the witness is now on the same key: the list lacks the acknowledged append, and has one that was sent through
+the writer's node after the kill. This assumes only what `lost-append` does, that one node applies a key's appends in order. The
+audit updates each key before it reads, so the loss of a register that its writer had read is a `lost-update` cycle. The price:
+without real-time order, a lost blind `PUT` on several nodes is not reported, nor is any lost register write at `read-committed`.
+Both histories are also those of a lagging replica.
 
 The checker learns the node count from the steps. A run on several nodes therefore starts with an unused connection to the
 last node, and the shrinker keeps that step as long as a kill remains. Without it, moving all sessions to node 1 would

@@ -53,8 +53,8 @@ With all bugs on, a broad bug takes every other bug's 1-minimal case. "The last 
 explained nearly every durable case, so it became "a commit of only deletes". `FaultScriptTest` therefore runs each script
 four times: with its bug, with none, with all, and with all others. That found:
 
-- Two bugs whose symptom was a nil read of a key that had also been deleted. The checker cannot prove that, so both were
-  replaced. It is a limit of the checker, and the bug set now hides it.
+- Two bugs whose symptom was a nil read of a key that had also been deleted. The checker could not prove that, so both were
+  replaced. It has since learned to (checker-version-orders.md).
 - One bug that masked another, because both changed one table.
 - A lagging follower cannot validate a stale read of one shard: the second read's heartbeat carries the commit index.
   The script needs two shards.

@@ -62,8 +62,7 @@ the 8 most recent others too.
   seen on a later night is `new`.
 - Absence needs a strictly serializable serial run. A target whose reads always lag can pass a campaign, but never a retest.
 - A retest exercises only its case. A build whose scans fail passes a case without scans.
-- At read committed, a `DELETE` without effect passes, since that model permits stale reads.
-- SQL campaigns send no `DELETE` below serializable, so none finds PostgreSQL's duplicate row at repeatable read.
+- At read committed, a `DELETE` that only sometimes has no effect passes, since that model permits stale reads.
 
 ## After batches, races and faults
 
@@ -87,3 +86,24 @@ instead, and the test no longer requires that it reproduces the race.
 
 Four of five further runs of the test were stopped after more than two minutes, three of them in the minimality check. With
 a window five times as wide, which the test now uses, two of two finished in about a minute.
+
+## Third review
+
+| target or input | verdict | change |
+| --- | --- | --- |
+| some old keys are refused after a restart | exit code 0 | a `hang` with a case; see exit-codes.md |
+| an ignored `DELETE` at read committed | exit code 0 | exit code 3; see exit-codes.md |
+| a shard that lags across a kill | a false `lost-commit`, by argument | see recovery-anomalies.md |
+| a write skew or a crash only in the batch path | no case | if plain cuts do not reproduce, they are tried with a `batch` step, which makes fresh replays send batches. Both gave cases that fail in 20 of 20 replays. Batching every replay would have hidden bugs of the unbatched path |
+| SIGSTOP of isofarm and a target with 80 ms statements, for longer than `statement_timeout` | a false `hang` | a timer thread notices the gap, and the run is inconclusive. Targets that answer within 4 ms had survived the same pause, which hid this |
+| a history that only the exact check or the mixed-level check rejects | the report named that model as the strongest that held | the survey runs the whole check, and `OracleTest` compares the two on every history again |
+| `+OK 1 row` as the reply to `RESUME` | by reading, a false alarm for a later insert | `OwnModels` reads statements, not steps |
+
+The exported script can run neither the `batch` step nor the probe of refused keys, so it exits 3 for those cases.
+
+A reading of the exact check found no unsound rule. The one suspect, a committed transaction with a failed write, cannot occur,
+because its outcome is unknown. Right at the first try: scans that stop at 100 rows or at 3, an empty value stored as nil, a `ROLLBACK` that
+commits in 5% of the cases, deletes lost at a restart, and `replay`, `retest` and `bisect` of the new cases on broken and fixed builds.
+
+Exit code 3 after a flood and a short drain was left. Unfinished retests are missing evidence, and a larger retest budget would take
+fuzzing time from every campaign whose drain is long enough.

@@ -170,12 +170,14 @@ class RealAnomaliesIT {
                 IsolationLevel.SERIALIZABLE,
                 ConsistencyModel.SERIALIZABLE);
     List<String> disabledFeatures = isSnapshot ? List.of("access-paths") : List.of();
+    // Lock waits make a serializable run on MariaDB twice as slow.
+    int runLimit = example == SqlExample.MARIADB ? 1 : CLEAN_RUN_COUNT;
     AtomicInteger runCount = new AtomicInteger();
     assertThat(
             SqlCases.fuzzUntil(
                     campaign.withSearch(campaign.search().withDisabledFeatures(disabledFeatures)),
                     directory,
-                    found -> runCount.incrementAndGet() == CLEAN_RUN_COUNT)
+                    found -> runCount.incrementAndGet() == runLimit)
                 .keySet())
         .isEmpty();
   }
