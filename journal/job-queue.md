@@ -82,7 +82,21 @@ false groups that need a race. Now, once another finding has a cause, races get 
 | `locking-development-7` | 180, 180, 180 s | 13 s | 3, 3, 3 | 3 |
 | `h2-reserved-4` | 180, 180, 119 s | 25 s | 8, 8, 7 | 8 |
 
-The cost: in a short campaign with an ordinary bug, a real race can stay pending. A cheap first replay without the race would
-separate the two; it was not built.
+That deferral violated P5: a race's finding stayed unreduced, and a bug that only races show got no case. It is removed. Of eight
+race findings on two builds without an intended race, five needed a flush that a timer had supplied, and one a chance abort. The
+24 serial controls of a race run seldom meet either. A reduction now first tries each serial order on a reused process: plain, with
+explicit aborts, and with each task at each context switch.
+
+| finding | before | now |
+|---|---|---|
+| write skew by a flush | 16 s, 21 starts, a false group that needs a race | 1.5 s with the first start |
+| lost update by a flush | 5.7 s, 8 starts | 0.3 s |
+| read skew by a flush | unfinished after 35 s | 0.2 s |
+| a crash from earlier history | not measured | given up after 3.4 s: a first attempt ends after 1,200 repetitions without a hit |
+
+The eighth remained a race, after 18 s. The cost: a real race slips into a bug that needs a task, if that bug gives the same
+signature on the same steps.
+
+The drain's wait for retries is now a quarter of a case's core time. With half, JE on 3 cores drained for 47 s.
 
 One preempted run used to keep a build that crashes in every run from stopping early. Nine of ten runs now suffice.

@@ -31,7 +31,7 @@ final class PhasePolicy {
 
   private static final long MIN_STRAGGLER_MILLIS = 60_000;
 
-  /** A drain waits this long for repeated reductions; on a slow target, half the cost of a case. */
+  /** A drain waits this long for repeated reductions; on a slow target, 1/4 of the cost of a case. */
   private static final long MIN_RETRY_TIMEOUT_MILLIS = 25_000;
 
   /** A drain waits this long for the spool of a silent worker. A later upload reopens it. */
@@ -101,7 +101,7 @@ final class PhasePolicy {
                 .computeCoreMillis(state.getNow())
             / campaign.caseIds.size();
     return state.getNow() - campaign.fuzzEndMillis
-        > Math.max(MIN_RETRY_TIMEOUT_MILLIS, caseMillis / 2);
+        > Math.max(MIN_RETRY_TIMEOUT_MILLIS, caseMillis / 4);
   }
 
   /** Returns whether a further sample of a key with a cause has run far longer than is usual. */
