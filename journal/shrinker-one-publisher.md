@@ -23,8 +23,8 @@ One finding of 83 steps, on one slot, one run each.
 | part | with the rules above | and with slow replays counted twice in the classifier |
 | --- | --- | --- |
 | reduction | 18 s | 18 s |
-| classification | 83 s | CLASSIFY s |
-| publication | about 40 s | 38 s |
+| classification | 83 s | 52 s |
+| publication | unfinished after 49 s, with slower starts | 43 s |
 
 The first version of the double count ended a series by the weighted counts, and judged it by the plain ones. Every probe then
 failed, and the cause was wrong. Comparing the cause with that on a fast target exposed it.

@@ -107,7 +107,8 @@ class ParallelismTest {
             });
     String script =
         IntStream.range(100, 300)
-            .mapToObj(value -> "3 PUT account " + value + "; 3 COMMIT\n")
+            .mapToObj(value -> value % 10 == 5 ? "3 DELETE account" : "3 PUT account " + value)
+            .map(write -> write + "; 3 COMMIT\n")
             .collect(Collectors.joining());
 
     Shrunk result = Shrunk.shrinkFinding(faulty.recordFinding(script + LOST_UPDATE), replayer);

@@ -31,7 +31,9 @@ final class PhasePolicy {
 
   private static final long MIN_STRAGGLER_MILLIS = 60_000;
 
-  /** A drain waits this long for repeated reductions; on a slow target, 1/4 of the cost of a case. */
+  /**
+   * A drain waits this long for repeated reductions; on a slow target, 1/4 of the cost of a case.
+   */
   private static final long MIN_RETRY_TIMEOUT_MILLIS = 25_000;
 
   /** A drain waits this long for the spool of a silent worker. A later upload reopens it. */

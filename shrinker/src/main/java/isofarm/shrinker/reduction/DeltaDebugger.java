@@ -116,7 +116,7 @@ public final class DeltaDebugger {
     while (next.isPresent()) {
       int firstStart = next.get();
       List<Integer> starts = listChunkStarts(selector, firstStart, size);
-      boolean isSampled = isSampled(starts);
+      boolean isSampled = isSampled(starts, size);
       next = removeChunk(selector, size, starts).map(start -> isSampled ? firstStart : start);
     }
     return listUnits(selector).size() < unitCount;
@@ -129,14 +129,14 @@ public final class DeltaDebugger {
     Schedule schedule = reduction.getSchedule();
     return reduction
         .adoptFirstCandidate(
-            isSampled(starts) ? sampleEvenly(starts) : starts,
+            isSampled(starts, size) ? sampleEvenly(starts) : starts,
             start ->
                 schedule.removeUnits(units.subList(start, Math.min(units.size(), start + size))))
         .filter(start -> listUnits(selector).size() < units.size());
   }
 
-  private boolean isSampled(List<Integer> starts) {
-    return starts.size() > (reduction.getSchedule().isShort() ? 6 : 1) * SAMPLE_SIZE;
+  private boolean isSampled(List<Integer> starts, int size) {
+    return starts.size() > (size == 1 || reduction.getSchedule().isShort() ? 6 : 1) * SAMPLE_SIZE;
   }
 
   /** Omits a chunk that lies in the same block of identical transactions as its predecessor. */

@@ -64,11 +64,13 @@ public final class Simplifier {
   /** Shortens the keys and values on which the failure does not depend. */
   private void simplifyNames() throws InterruptedException {
     boolean isShort = reduction.getSchedule().isShort();
-    if (!isShort) {
-      Recording current = reduction.getCurrent();
-      adoptSmallerCandidate(
-          Stream.of(true, false)
-              .map(mergesKeys -> Renaming.unifyUncitedOperations(current, mergesKeys)));
+    Recording current = reduction.getCurrent();
+    Stream<Schedule> unified =
+        Stream.of(false, true)
+            .map(keepsDeletes -> Renaming.unifyUncitedOperations(current, keepsDeletes));
+    if (!isShort && adoptSmallerCandidate(unified)) {
+      // Few distinct units are left, so each is now tried.
+      DeltaDebugger.removeUncitedUnits(reduction);
     }
     if (!applyRewrite(schedule -> Renaming.renameKeys(schedule, key -> true)) && isShort) {
       for (String key : Renaming.listKeys(reduction.getSchedule())) {

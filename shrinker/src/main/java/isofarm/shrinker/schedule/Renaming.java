@@ -71,10 +71,9 @@ public final class Renaming {
 
   /**
    * Makes the operations that the proof does not cite identical, so that one removal stands for
-   * all: each write of a value becomes the same PUT. If {@code mergesKeys}, those on uncited keys
-   * also get one key.
+   * all: uncited keys become one key, and writes become the same PUT.
    */
-  public static Schedule unifyUncitedOperations(Recording recording, boolean mergesKeys) {
+  public static Schedule unifyUncitedOperations(Recording recording, boolean keepsDeletes) {
     Schedule schedule = recording.schedule();
     List<Unit> operations =
         UnitTree.listUnits(recording).stream()
@@ -96,9 +95,9 @@ public final class Renaming {
       Step step = schedule.getStep(index);
       if (uncitedIndexes.get(index) && !step.hasVerb(Verb.SCAN)) {
         String key = step.request().first();
-        key = mergesKeys && uncitedKeys.contains(key) ? uncitedKeys.first() : key;
+        key = uncitedKeys.contains(key) ? uncitedKeys.first() : key;
         Request request =
-            step.hasVerb(Verb.PUT) || step.hasVerb(Verb.APPEND)
+            step.request().verb().isWrite() && !(keepsDeletes && step.hasVerb(Verb.DELETE))
                 ? new Request(Verb.PUT, key, "0")
                 : new Request(step.request().verb(), key, "");
         step = new Step(step.session(), request, step.reply(), step.delay(), step.raced(), null);
