@@ -11,6 +11,7 @@ import isofarm.shrinker.publication.Publisher;
 import isofarm.shrinker.race.RaceReducer;
 import isofarm.shrinker.reduction.FaultReducer;
 import isofarm.shrinker.reduction.Reducer;
+import isofarm.shrinker.reduction.ReductionCache;
 import isofarm.shrinker.reduction.SearchContext;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.UnitTree;
@@ -41,6 +42,7 @@ public final class Shrinker {
   private final CauseCache causes;
   private final ProgressTracker progress;
   private final TrialRunner runner;
+  private ReductionCache reductions = new ReductionCache();
 
   public Shrinker(
       ConsistencyModel model,
@@ -53,6 +55,11 @@ public final class Shrinker {
     causes = new CauseCache(reduced -> classifier.classifyCounterexample(reduced, replayer));
     progress = new ProgressTracker(listener);
     runner = new TrialRunner(replayer, progress::reportCost);
+  }
+
+  /** Shares {@code cache} with the other shrinkers of the build. */
+  public void shareReductions(ReductionCache cache) {
+    reductions = cache;
   }
 
   /** Returns the cost of the replays so far, without those of the classifier. */
@@ -170,7 +177,7 @@ public final class Shrinker {
     Optional<Recording> reduced =
         start.isRepeated()
             ? RaceReducer.reduceBlock(context, start)
-            : new FaultReducer(context, start, progress::saveCheckpoint).reduceFinding();
+            : new FaultReducer(context, start, progress::saveCheckpoint).reduceFinding(reductions);
     return reduced.isEmpty() || reduced.get().schedule().hasFault() || reduced.get().isRepeated()
         ? reduced
         : reduceInModes(reduced.get().toCounterexample(), effort, modes);

@@ -13,7 +13,6 @@ import isofarm.shrinker.schedule.FaultCuts;
 import isofarm.shrinker.schedule.FaultEdits;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Renaming;
-import isofarm.shrinker.schedule.Reordering;
 import isofarm.shrinker.schedule.Rewrites;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.Unit;
@@ -102,9 +101,16 @@ public final class FaultReducer {
   }
 
   /** Returns nothing if no cut reproduces. Stops early at a recording that has no fault. */
-  public Optional<Recording> reduceFinding() throws InterruptedException {
-    if (!adoptCutWithoutFaults() && !adoptFirstCut()) {
+  public Optional<Recording> reduceFinding(ReductionCache cache) throws InterruptedException {
+    if (adoptCutWithoutFaults()) {
+      return Optional.of(current);
+    } else if (!adoptFirstCut()) {
       return Optional.empty();
+    }
+    Recording cut = current;
+    Optional<Recording> cached = cache.findReduction(cut);
+    if (cached.isPresent()) {
+      return cached;
     }
     removeUnits(
         roots -> {
@@ -123,6 +129,7 @@ public final class FaultReducer {
                 .flatMap(root -> root.children().stream()));
     removeCitedUnits();
     replaceSpecialSteps();
+    cache.putReduction(cut, current);
     return Optional.of(current);
   }
 
@@ -138,10 +145,7 @@ public final class FaultReducer {
     while (adoptAnyCandidate(FaultEdits.listNodeMerges(current.schedule()))) {
       // Each merge leaves sessions on one node fewer.
     }
-    Schedule renamed =
-        Renaming.renameValues(
-            Reordering.renumberSessions(current.schedule()),
-            write -> write.second().length() <= FaultContext.LONG_VALUE_SIZE);
+    Schedule renamed = FaultEdits.renameSessionsAndValues(current.schedule());
     mode = ReplayMode.FRESH;
     return adoptAnyCandidate(List.of(Renaming.renameKeys(renamed, key -> true), renamed))
         ? Optional.of(current)

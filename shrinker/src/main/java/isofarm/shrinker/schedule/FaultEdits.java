@@ -1,5 +1,6 @@
 package isofarm.shrinker.schedule;
 
+import isofarm.history.finding.FaultContext;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
@@ -126,6 +127,13 @@ public final class FaultEdits {
       builder.copyStep(index);
     }
     return mergeSleeps(builder.build());
+  }
+
+  /** Long values stay, because they may be part of the trigger. */
+  public static Schedule renameSessionsAndValues(Schedule schedule) {
+    return Renaming.renameValues(
+        Reordering.renumberSessions(schedule),
+        write -> write.second().length() <= FaultContext.LONG_VALUE_SIZE);
   }
 
   /** Replaces each delete with a write of a new value. */
