@@ -5,7 +5,8 @@ import java.time.Duration;
 /**
  * Timeouts and budgets of a replica. Safety depends on none of them.
  *
- * @param electionTimeout the minimum time without a leader's message before a follower campaigns
+ * @param electionTimeout the minimum time without a leader's message before a follower campaigns;
+ *     Ratis checks for it periodically, so the maximum is three times as long
  * @param snapshotIntervalEntries the number of log entries between snapshots
  * @param collectionInterval a blob that no command references is deleted after one to three of
  *     these intervals
@@ -21,5 +22,5 @@ public record ReplicaTuning(
 
   public static final ReplicaTuning DEFAULT =
       new ReplicaTuning(
-          Duration.ofMillis(800), 20_000, Duration.ofMinutes(10), Duration.ofHours(1), 256L << 20);
+          Duration.ofMillis(500), 20_000, Duration.ofMinutes(10), Duration.ofHours(1), 256L << 20);
 }

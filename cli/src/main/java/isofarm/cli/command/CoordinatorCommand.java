@@ -34,6 +34,9 @@ import picocli.CommandLine.Option;
       "Without a configuration, it creates one for a single replica on loopback."
     })
 public final class CoordinatorCommand implements Callable<Integer> {
+  /** Replicas without TLS are on one machine, where they compete with workers for its cores. */
+  private static final Duration LOOPBACK_ELECTION_TIMEOUT = Duration.ofMillis(800);
+
   private static final Duration MIN_LEASE_TIMEOUT = Duration.ofSeconds(1);
 
   @Option(
@@ -151,7 +154,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
         new InetSocketAddress(address, Objects.requireNonNullElse(peerPort, member.peerPort())),
         new Timeouts(leaseTimeout, progressTimeout, bundleRetention),
         new ReplicaTuning(
-            defaults.electionTimeout(),
+            directory.readConfig().tls() ? defaults.electionTimeout() : LOOPBACK_ELECTION_TIMEOUT,
             snapshotInterval,
             defaults.collectionInterval(),
             defaults.scrubInterval(),

@@ -52,7 +52,7 @@ final class RaftSender implements RaftServerRpc {
     this.gate = gate;
     this.promises = promises;
     this.directorySync = directorySync;
-    this.timeout = config.tuning().electionTimeout().multipliedBy(3);
+    this.timeout = config.tuning().electionTimeout().multipliedBy(5);
   }
 
   @Override
