@@ -43,6 +43,9 @@ final class LeaderLocator {
   /** When a probe last showed a leader in a higher term than the one known. */
   private long termChangeNanos;
 
+  /** The replica that was assumed to lead when that probe was sent. */
+  private @Nullable URI formerLeader;
+
   private long lastProbeNanos;
   private long standbyDueNanos;
   private int probeIndex;
@@ -99,11 +102,11 @@ final class LeaderLocator {
   }
 
   /**
-   * Returns whether, since {@code startNanos}, another replica has answered as the leader or a new
-   * term was seen. A replica that lost power can lead again, and has then forgotten its requests.
+   * Returns whether, since {@code startNanos}, another replica has answered as the leader or the term of
+   * {@code endpoint} has ended. A replica that lost power can lead again, and has then forgotten its requests.
    */
   synchronized boolean isSuperseded(URI endpoint, long startNanos) {
-    return termChangeNanos - startNanos > 0
+    return (endpoint.equals(formerLeader) && termChangeNanos - startNanos > 0)
         || (confirmedLeader != null
             && !confirmedLeader.equals(endpoint)
             && confirmedNanos - startNanos > 0);
@@ -143,15 +146,23 @@ final class LeaderLocator {
 
   private synchronized void finishProbe(
       URI endpoint, URI assumedLeader, @Nullable ReplicaSummary replica) {
-    if (replica != null && replica.leader() != null && replica.term() > knownTerm) {
-      termChangeNanos = knownTerm == 0 ? termChangeNanos : nanoClock.getAsLong();
-      knownTerm = replica.term();
-    }
-    if (replica != null && replica.state() == ReplicaSummary.State.LEADER) {
-      recordLeader(endpoint);
-    } else if (replica != null && replica.leader() != null) {
-      addEndpoint(replica.leader());
-      startProbe(replica.leader(), assumedLeader);
+    URI leader = replica == null ? null : replica.leader();
+    if (replica != null && leader != null) {
+      boolean isNewTerm = knownTerm > 0 && replica.term() > knownTerm;
+      knownTerm = Math.max(knownTerm, replica.term());
+      if (isNewTerm) {
+        termChangeNanos = nanoClock.getAsLong();
+        formerLeader = assumedLeader;
+      }
+      if (replica.state() == ReplicaSummary.State.LEADER) {
+        recordLeader(endpoint);
+      } else if (isNewTerm) {
+        // A probe of the new leader would take the standby connection from the abandoned call.
+        recordFailure(assumedLeader, leader);
+      } else {
+        addEndpoint(leader);
+        startProbe(leader, assumedLeader);
+      }
     }
     probedEndpoints.remove(endpoint);
   }

@@ -81,6 +81,20 @@ class LeaderLocatorTest {
     assertThat(locator.isSuperseded(FIRST, nanos + 1)).isFalse();
   }
 
+  @Test
+  void newTermRedirectsWithoutAProbeAndKeepsCallsToItsLeader() {
+    probeAfterInterval();
+    answerProbe(SECOND, State.FOLLOWER, FIRST);
+    term++;
+    probeAfterInterval();
+    answerProbe(THIRD, State.FOLLOWER, SECOND);
+
+    assertThat(locator.getPreferredEndpoint()).isEqualTo(SECOND);
+    assertThat(locator.isSuperseded(FIRST, 0)).isTrue();
+    assertThat(locator.isSuperseded(SECOND, 0)).isFalse();
+    assertThat(probedEndpoints).containsExactly(SECOND, THIRD);
+  }
+
   private void probeAfterInterval() {
     nanos += LeaderLocator.PROBE_INTERVAL.toNanos();
     locator.probeForLeader(FIRST);

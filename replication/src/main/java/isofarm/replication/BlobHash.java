@@ -1,5 +1,6 @@
 package isofarm.replication;
 
+import isofarm.replication.tls.NativeCrypto;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
@@ -38,9 +39,9 @@ public record BlobHash(String hex) {
   /** Returns a new SHA-256 digest. */
   public static MessageDigest createDigest() {
     try {
-      return MessageDigest.getInstance("SHA-256");
+      return MessageDigest.getInstance("SHA-256", NativeCrypto.PROVIDER);
     } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every Java runtime must provide SHA-256", e);
+      throw new IllegalStateException(NativeCrypto.PROVIDER + " does not provide SHA-256", e);
     }
   }
 

@@ -87,9 +87,11 @@ public final class PeerServer implements AutoCloseable {
   }
 
   private Connection authenticateClient(MonitoredSocket socket) throws IOException {
-    socket.getTcpSocket().setTcpNoDelay(true);
+    Socket tcpSocket = socket.getTcpSocket();
+    tcpSocket.setTcpNoDelay(true);
     SSLSocket tlsSocket =
-        (SSLSocket) tls.getSocketFactory().createSocket(socket.getTcpSocket(), null, true);
+        (SSLSocket) tls.getSocketFactory().createSocket(tcpSocket, tcpSocket.getInetAddress().getHostAddress(), tcpSocket.getPort(), true);
+    tlsSocket.setUseClientMode(false);
     tlsSocket.setEnabledProtocols(new String[] {"TLSv1.3"});
     tlsSocket.setNeedClientAuth(true);
     tlsSocket.startHandshake();
