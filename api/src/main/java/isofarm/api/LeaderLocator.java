@@ -102,8 +102,9 @@ final class LeaderLocator {
   }
 
   /**
-   * Returns whether, since {@code startNanos}, another replica has answered as the leader or the term of
-   * {@code endpoint} has ended. A replica that lost power can lead again, and has then forgotten its requests.
+   * Returns whether, since {@code startNanos}, another replica has answered as the leader or the
+   * term of {@code endpoint} has ended. A replica that lost power can lead again, and has then
+   * forgotten its requests.
    */
   synchronized boolean isSuperseded(URI endpoint, long startNanos) {
     return (endpoint.equals(formerLeader) && termChangeNanos - startNanos > 0)

@@ -32,7 +32,10 @@ public record TlsFiles(Path authorityCertificate, Path certificate, Path private
       KeyManagerFactory keyManagers =
           KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
       keyManagers.init(keys, NO_PASSWORD);
-      return initializeContext(SSLContext.getInstance("TLS", NativeCrypto.PROVIDER), keyManagers.getKeyManagers(), authorityCertificate);
+      return initializeContext(
+          SSLContext.getInstance("TLS", NativeCrypto.PROVIDER),
+          keyManagers.getKeyManagers(),
+          authorityCertificate);
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot load " + certificate + " and " + privateKey + ": " + e, e);
     }
@@ -41,13 +44,15 @@ public record TlsFiles(Path authorityCertificate, Path certificate, Path private
   /** Returns a context without a certificate that trusts only {@code authorityCertificate}. */
   public static SSLContext loadClientContext(Path authorityCertificate) throws IOException {
     try {
-      return initializeContext(SSLContext.getInstance("TLS"), new KeyManager[0], authorityCertificate);
+      return initializeContext(
+          SSLContext.getInstance("TLS"), new KeyManager[0], authorityCertificate);
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot load " + authorityCertificate + ": " + e, e);
     }
   }
 
-  private static SSLContext initializeContext(SSLContext context, KeyManager[] keyManagers, Path authorityCertificate)
+  private static SSLContext initializeContext(
+      SSLContext context, KeyManager[] keyManagers, Path authorityCertificate)
       throws IOException, GeneralSecurityException {
     KeyStore roots = createKeyStore();
     roots.setCertificateEntry("authority", Pem.readCertificate(authorityCertificate));

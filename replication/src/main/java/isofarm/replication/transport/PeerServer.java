@@ -90,7 +90,13 @@ public final class PeerServer implements AutoCloseable {
     Socket tcpSocket = socket.getTcpSocket();
     tcpSocket.setTcpNoDelay(true);
     SSLSocket tlsSocket =
-        (SSLSocket) tls.getSocketFactory().createSocket(tcpSocket, tcpSocket.getInetAddress().getHostAddress(), tcpSocket.getPort(), true);
+        (SSLSocket)
+            tls.getSocketFactory()
+                .createSocket(
+                    tcpSocket,
+                    tcpSocket.getInetAddress().getHostAddress(),
+                    tcpSocket.getPort(),
+                    true);
     tlsSocket.setUseClientMode(false);
     tlsSocket.setEnabledProtocols(new String[] {"TLSv1.3"});
     tlsSocket.setNeedClientAuth(true);
