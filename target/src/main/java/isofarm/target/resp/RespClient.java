@@ -1,6 +1,7 @@
 package isofarm.target.resp;
 
 import isofarm.history.step.Reply;
+import isofarm.target.ReplyPoller;
 import isofarm.target.TargetFailureException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,11 +18,6 @@ import java.util.function.Consumer;
 
 /** The connections to one server, which share a selector and buffers. */
 final class RespClient implements AutoCloseable {
-  /** The selector's timeouts are whole milliseconds. */
-  static final Duration POLL_RESOLUTION = Duration.ofMillis(1);
-
-  private static final long NANOS_PER_MILLI = 1_000_000;
-
   private final InetSocketAddress address;
   private final Selector selector;
   private final RespEncoder encoder = new RespEncoder();
@@ -75,23 +71,9 @@ final class RespClient implements AutoCloseable {
     return connection.takeReply();
   }
 
-  /**
-   * Reads from every connection that has input, or waits for one. A positive {@code timeoutNanos}
-   * is rounded up to {@link #POLL_RESOLUTION}.
-   */
+  /** Reads from every connection that has input, or waits for one. */
   void readInput(long timeoutNanos) throws InterruptedException {
-    try {
-      if (timeoutNanos > 0) {
-        selector.select(reader, Math.max(1, timeoutNanos / NANOS_PER_MILLI));
-      } else {
-        selector.selectNow(reader);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    if (Thread.interrupted()) {
-      throw new InterruptedException();
-    }
+    ReplyPoller.selectKeys(selector, reader, timeoutNanos);
   }
 
   /** Reads from {@code connection} alone, without a system call for the selector. */

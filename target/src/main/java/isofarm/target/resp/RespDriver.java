@@ -9,6 +9,7 @@ import isofarm.target.BatchStep;
 import isofarm.target.Driver;
 import isofarm.target.RawCommandSupport;
 import isofarm.target.ReplyConsumer;
+import isofarm.target.ReplyPoller;
 import isofarm.target.SessionState;
 import isofarm.target.TargetInfo;
 import isofarm.target.WaitGraph;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** A server that speaks the target protocol, with one connection per session. */
 final class RespDriver implements Driver, RawCommandSupport {
   private static final List<String> SESSION = List.of("SESSION");
+  private static final Duration SLOW_YIELD = Duration.ofNanos(700_000);
 
   private final RespClient client;
   private final ControlConnection control;
@@ -36,9 +38,9 @@ final class RespDriver implements Driver, RawCommandSupport {
   private final List<Session> outstandingSessions = new ArrayList<>();
   private final Map<String, Integer> sessionNumbersByIdentifier = new HashMap<>();
 
-  private final CoreHandoff handoff = new CoreHandoff();
+  private final ReplyPoller poller =
+      new ReplyPoller(SLOW_YIELD, this::readInput, this::deliverReplies);
   private final RespEncoder batchEncoder = new RespEncoder();
-  private boolean hasUnpolledRequest;
 
   /** Set once a commit may take effect at any later time, even after RESET. */
   private boolean hasUnknownCommit;
@@ -98,7 +100,7 @@ final class RespDriver implements Driver, RawCommandSupport {
     Session session = findOrOpenSession(sessionNumber);
     session.state().acceptRequest(request);
     outstandingSessions.add(session);
-    hasUnpolledRequest = true;
+    poller.expectReply();
     batchedWaits = null;
     client.sendRequest(
         session.connection(), keyPrefix.addToRequest(request).listWords(), statementTimeout);
@@ -168,36 +170,20 @@ final class RespDriver implements Driver, RawCommandSupport {
   @Override
   public boolean pollReplies(long timeoutNanos, ReplyConsumer consumer)
       throws InterruptedException {
-    boolean isFirstPoll = hasUnpolledRequest;
-    hasUnpolledRequest = false;
-    if (timeoutNanos == 0) {
-      return pollWithoutWaiting(consumer)
-          || (isFirstPoll && handoff.tryYield() && pollWithoutWaiting(consumer));
-    }
-    long deadlineNanos = System.nanoTime() + timeoutNanos;
-    long remainingNanos = timeoutNanos;
-    while (!deliverReplies(consumer)) {
-      client.readInput(remainingNanos);
-      remainingNanos = deadlineNanos - System.nanoTime();
-      if (remainingNanos <= 0) {
-        return deliverReplies(consumer);
-      }
-    }
-    return true;
+    return poller.pollReplies(timeoutNanos, consumer);
   }
 
-  private boolean pollWithoutWaiting(ReplyConsumer consumer) throws InterruptedException {
-    if (outstandingSessions.size() == 1) {
+  private void readInput(long timeoutNanos) throws InterruptedException {
+    if (timeoutNanos == 0 && outstandingSessions.size() == 1) {
       client.readConnection(outstandingSessions.get(0).connection());
     } else {
-      client.readInput(0);
+      client.readInput(timeoutNanos);
     }
-    return deliverReplies(consumer);
   }
 
   @Override
   public Duration getPollResolution() {
-    return RespClient.POLL_RESOLUTION;
+    return ReplyPoller.RESOLUTION;
   }
 
   private boolean deliverReplies(ReplyConsumer consumer) {

@@ -9,17 +9,16 @@ import isofarm.shim.Feature;
 import isofarm.target.DaemonThreadFactory;
 import isofarm.target.Driver;
 import isofarm.target.ReplyConsumer;
+import isofarm.target.ReplyPoller;
 import isofarm.target.TargetFailureException;
 import isofarm.target.TargetInfo;
 import isofarm.target.WaitGraph;
 import isofarm.target.process.TargetProcess;
-import isofarm.target.resp.CoreHandoff;
 import isofarm.target.sql.channel.WireChannel;
 import isofarm.target.sql.dialect.Endpoint;
 import isofarm.target.sql.dialect.LockWait;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.sql.DatabaseMetaData;
 import java.sql.SQLException;
@@ -38,7 +37,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +52,9 @@ final class SqlDriver implements Driver {
   /** How long a disconnect waits for the server's rollback, which would race with the next step. */
   private static final Duration DISCONNECT_TIMEOUT = Duration.ofMillis(100);
 
+  /** Above the time of nearly every statement, and below a time slice. */
+  private static final Duration SLOW_YIELD = Duration.ofMillis(2);
+
   private final SqlDatabase database;
   private final Endpoint endpoint;
   private final ControlConnection control;
@@ -66,9 +67,10 @@ final class SqlDriver implements Driver {
   private final List<SqlSession> outstandingSessions = new ArrayList<>();
   private final WaitCache waitCache;
   private final Selector selector;
-  private final CoreHandoff handoff = new CoreHandoff();
-  private boolean hasUnpolledRequest;
+  private final ReplyPoller poller =
+      new ReplyPoller(SLOW_YIELD, this::transferBytes, this::deliverReplies);
   private boolean hasCreatedIndex;
+  private boolean defersBegin;
 
   /** Set once a session has ended unexpectedly: its transaction may outlive a reset. */
   private boolean hasLostSession;
@@ -139,6 +141,11 @@ final class SqlDriver implements Driver {
     }
   }
 
+  /** Sends each later BEGIN together with its session's next statement. */
+  void deferBeginStatements() {
+    defersBegin = true;
+  }
+
   @Override
   public TargetInfo getInfo() {
     return info;
@@ -186,51 +193,34 @@ final class SqlDriver implements Driver {
     openSession(sessionNumber);
     SqlSession session = Objects.requireNonNull(sessions.get(sessionNumber));
     outstandingSessions.add(session);
-    hasUnpolledRequest = true;
+    poller.expectReply();
     hasCreatedIndex |= formatter.createsIndex(request);
-    session.sendRequest(request);
+    session.sendRequest(request, defersBegin && request.verb() == Verb.BEGIN);
   }
 
   @Override
   public boolean pollReplies(long timeoutNanos, ReplyConsumer consumer)
       throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + timeoutNanos;
-    boolean mayYield = hasUnpolledRequest && timeoutNanos == 0;
-    hasUnpolledRequest = false;
-    if (deliverReplies(consumer)) {
-      return true;
+    boolean hasReply = poller.pollReplies(timeoutNanos, consumer);
+    if (hasReply
+        && !outstandingSessions.isEmpty()
+        && waitCache.findGraph(outstandingSessions) == null) {
+      // The reply may have woken a waiter, which a probe would only find running.
+      poller.expectReply();
+      poller.pollReplies(0, consumer);
     }
-    long remainingNanos = timeoutNanos;
-    do {
-      transferBytes(remainingNanos);
-      if (deliverReplies(consumer)) {
-        return true;
-      }
-      remainingNanos = deadlineNanos - System.nanoTime();
-    } while (remainingNanos > 0);
-    return mayYield && handoff.tryYield() && pollReplies(0, consumer);
+    return hasReply;
   }
 
   @Override
   public Duration getPollResolution() {
-    return Duration.ofMillis(1);
+    return ReplyPoller.RESOLUTION;
   }
 
   /** Serves every ready socket, or waits for one. */
   private void transferBytes(long timeoutNanos) throws InterruptedException {
-    Consumer<SelectionKey> action = key -> ((WireChannel) key.attachment()).transferBytes();
-    try {
-      if (timeoutNanos > 0) {
-        selector.select(action, Math.max(1, TimeUnit.NANOSECONDS.toMillis(timeoutNanos)));
-      } else {
-        selector.selectNow(action);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    if (Thread.interrupted()) {
-      throw new InterruptedException();
-    }
+    ReplyPoller.selectKeys(
+        selector, key -> ((WireChannel) key.attachment()).transferBytes(), timeoutNanos);
   }
 
   private boolean deliverReplies(ReplyConsumer consumer) {

@@ -1,7 +1,9 @@
 package isofarm.target.sql;
 
 import isofarm.base.InvalidInputException;
+import isofarm.config.Protocol;
 import isofarm.config.TargetSpec;
+import isofarm.target.Driver;
 import isofarm.target.Instance;
 import isofarm.target.InstanceFactory;
 import isofarm.target.process.ProcessLauncher;
@@ -23,6 +25,13 @@ public final class SqlInstanceFactory implements InstanceFactory {
   private final SqlDatabase database;
   private final SqlServerLauncher servers;
   private final Duration statementTimeout;
+
+  /**
+   * PostgreSQL's BEGIN takes no snapshot and no lock, so its own JDBC driver defers it too. With
+   * faults, the reply must show whether the server is available.
+   */
+  private final boolean defersBegin;
+
   private volatile boolean hasConnected;
 
   @FunctionalInterface
@@ -34,18 +43,25 @@ public final class SqlInstanceFactory implements InstanceFactory {
     database = SqlDatabase.forProtocol(spec.protocol());
     servers = new SqlServerLauncher(spec, database.commands(), launcher);
     statementTimeout = spec.statementTimeout();
+    defersBegin =
+        spec.protocol() == Protocol.POSTGRESQL
+            && spec.command().isEmpty()
+            && spec.faults().isEmpty();
   }
 
   @Override
   public Instance startInstance() throws InterruptedException {
     return servers.startServer(
-        deployment ->
-            Instance.connectInstance(
-                deployment,
-                adaptConnector(
-                    process ->
-                        SqlDriver.openDriver(
-                            database, servers.getEndpoint(process), process, statementTimeout))));
+        deployment -> Instance.connectInstance(deployment, adaptConnector(this::openDriver)));
+  }
+
+  private Driver openDriver(TargetProcess process) throws SQLException, InterruptedException {
+    SqlDriver driver =
+        SqlDriver.openDriver(database, servers.getEndpoint(process), process, statementTimeout);
+    if (defersBegin) {
+      driver.deferBeginStatements();
+    }
+    return driver;
   }
 
   /**

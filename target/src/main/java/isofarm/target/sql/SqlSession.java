@@ -48,6 +48,7 @@ final class SqlSession {
   private final boolean supportsPrepare;
   private boolean isAwaitingResult;
   private boolean hasRolledBack;
+  private String deferredSql = "";
 
   /** The reply to the outstanding request; an error's reply still awaits the ROLLBACK. */
   private @Nullable Reply reply;
@@ -85,11 +86,15 @@ final class SqlSession {
     }
   }
 
-  void sendRequest(Request request) {
+  /** A request that {@code isDeferred} succeeds at once, and is sent with the next one. */
+  void sendRequest(Request request, boolean isDeferred) {
     reply = findRefusal(request.verb());
     state.acceptRequest(request);
     String sql = reply == null ? formatSql(request) : null;
-    if (sql != null) {
+    if (sql != null && isDeferred) {
+      deferredSql = sql + "; ";
+      reply = Reply.OK;
+    } else if (sql != null) {
       sendSql(sql);
     } else if (reply == null) {
       reply =
@@ -134,7 +139,8 @@ final class SqlSession {
 
   private void sendSql(String sql) {
     isAwaitingResult = true;
-    channel.sendSql(sql);
+    channel.sendSql(deferredSql + sql);
+    deferredSql = "";
   }
 
   /** Returns the reply to the outstanding request, or null if it has none yet. */
