@@ -8,7 +8,9 @@ import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.ReplayObserver;
 import isofarm.execution.replay.ScheduleReplay;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.standin.StandinCommand;
@@ -16,8 +18,11 @@ import isofarm.target.Instance;
 import isofarm.target.Target;
 import isofarm.target.Targets;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,6 +103,42 @@ class LookaheadTest {
           .isInstanceOf(TargetFailure.Hang.class)
           .isEqualTo(executeRun(target, false, Integer.MAX_VALUE).getFailure());
     }
+  }
+
+  @Test
+  void disconnectCancelsUnpredictedWait() {
+    Queue<Release> releases = new ArrayDeque<>();
+    List<Reply> replies = new ArrayList<>();
+    StatementSource generator =
+        new StatementSource() {
+          @Override
+          public @Nullable Release chooseRelease() {
+            return releases.poll();
+          }
+
+          @Override
+          public void acceptReply(int session, Reply reply) {
+            replies.add(reply);
+          }
+        };
+    Lookahead lookahead = new Lookahead(generator, false);
+    Release put = new Release(1, new Request(Verb.PUT, "k", "1"));
+    // Trains the predictor until it assumes a PUT, which then gets no reply.
+    for (int count = 0; count < 20; count++) {
+      releases.add(put);
+      assertThat(lookahead.chooseRelease()).isEqualTo(put);
+      if (replies.size() > count) {
+        break;
+      }
+      lookahead.acceptReply(1, Reply.OK);
+    }
+    Release disconnect = new Release(1, new Action.Disconnect());
+    releases.addAll(List.of(put, disconnect));
+
+    assertThat(lookahead.chooseRelease()).isEqualTo(disconnect);
+    lookahead.acceptReply(1, Reply.CLOSED);
+    assertThat(lookahead.chooseRelease()).isNull();
+    assertThat(replies).endsWith(Reply.OK, Reply.CLOSED);
   }
 
   private static Target openStandin(String arguments) throws Exception {

@@ -1,5 +1,6 @@
 package isofarm.target.sql;
 
+import isofarm.config.Protocol;
 import isofarm.config.sql.SqlSchema;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
@@ -66,6 +67,7 @@ final class SqlDriver implements Driver {
   private final Map<Integer, SqlSession> sessions = new HashMap<>();
   private final List<SqlSession> outstandingSessions = new ArrayList<>();
   private final WaitCache waitCache;
+  private final VictimFilter victimFilter = new VictimFilter();
   private final Selector selector;
   private final ReplyPoller poller =
       new ReplyPoller(SLOW_YIELD, this::transferBytes, this::deliverReplies);
@@ -232,6 +234,7 @@ final class SqlDriver implements Driver {
         outstandingSessions.remove(index);
         hasLostSession |= session.state.isClosed();
         waitCache.acceptReply(session);
+        victimFilter.acceptReply(session.sessionId, reply, outstandingSessions);
         consumer.acceptReply(session.number, reply);
         hasDelivered = true;
       }
@@ -254,6 +257,9 @@ final class SqlDriver implements Driver {
   private WaitGraph queryWaits() throws InterruptedException {
     List<Long> waiterIds = outstandingSessions.stream().map(session -> session.sessionId).toList();
     List<LockWait> waits = waiterIds.isEmpty() ? List.of() : control.probeWaits(waiterIds);
+    if (database.protocol() == Protocol.H2) {
+      waits = victimFilter.filterWaits(waits);
+    }
     int[] pairs = new int[2 * waits.size()];
     for (int index = 0; index < waits.size(); index++) {
       pairs[2 * index] = findSessionNumber(waits.get(index).waiterId());
