@@ -7,6 +7,8 @@ import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
+import isofarm.history.step.Transaction;
+import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
 import isofarm.target.Instance;
 import isofarm.target.Target;
@@ -14,6 +16,8 @@ import isofarm.target.Targets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
@@ -56,7 +60,8 @@ public final class SqlSpeedBenchmark implements Callable<Integer> {
       Campaign campaign = Database.parseName(name).readExample();
       try (Target target = Targets.openTemporaryTarget(campaign.target())) {
         measureReplays(name, target, createWriteSkew(campaign));
-        measureFuzzing(name, new SeedLoop(campaign, target, firstSeed));
+        List<Step> longestRun = measureFuzzing(name, new SeedLoop(campaign, target, firstSeed));
+        measureSerialRun(name, target, longestRun);
       }
     }
     return 0;
@@ -104,11 +109,13 @@ public final class SqlSpeedBenchmark implements Callable<Integer> {
         .toArray();
   }
 
-  private void measureFuzzing(String name, SeedLoop loop) throws InterruptedException {
+  /** Returns the steps of the longest run. */
+  private List<Step> measureFuzzing(String name, SeedLoop loop) throws InterruptedException {
+    List<List<Step>> runs = new ArrayList<>();
     for (int round = 0; round <= roundCount; round++) {
       long startNanos = System.nanoTime();
       Duration startCpuTime = getOwnCpuTime();
-      RunStatistics total = loop.runSeeds(duration, (origin, result) -> {});
+      RunStatistics total = loop.runSeeds(duration, (origin, result) -> runs.add(result.steps()));
       double seconds = (System.nanoTime() - startNanos) / 1e9;
       System.out.printf(
           Locale.ROOT,
@@ -118,6 +125,29 @@ public final class SqlSpeedBenchmark implements Callable<Integer> {
           total.statementCount() / seconds,
           100.0 * total.blockedCount() / total.statementCount(),
           getOwnCpuTime().minus(startCpuTime).toNanos() / 1e3 / total.statementCount());
+    }
+    return Collections.max(runs, Comparator.comparingInt(List::size));
+  }
+
+  /** Repeats the committed transactions of {@code run} on one connection, without a check. */
+  private static void measureSerialRun(String name, Target target, List<Step> run)
+      throws InterruptedException {
+    List<Step> schedule =
+        Transactions.splitSteps(run).listTransactions().stream()
+            .filter(Transaction::isCommitted)
+            .flatMap(transaction -> transaction.stepIndexes().intStream().mapToObj(run::get))
+            .filter(step -> !step.hasVerb(Verb.RESUME))
+            .map(step -> new Step(1, step.action(), Reply.OK, 0))
+            .toList();
+    try (Instance instance = target.startInstance()) {
+      long startNanos = System.nanoTime();
+      int stepCount =
+          ScheduleReplay.replaySchedule(instance, schedule, ReplayObserver.NONE).steps().size();
+      System.out.printf(
+          Locale.ROOT,
+          "%s on one connection: %.0f statements/s%n",
+          name,
+          stepCount * 1e9 / (System.nanoTime() - startNanos));
     }
   }
 
