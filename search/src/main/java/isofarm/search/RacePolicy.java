@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Chooses which runs of a campaign race. */
 final class RacePolicy {
   /** The default of {@code race_share} (journal/races.md). */
-  private static final double DEFAULT_SHARE = 0.1;
+  private static final double DEFAULT_SHARE = 0.15;
 
   /** One thread can still interleave statements, in an event loop. Such runs also end early. */
   private static final double SERIAL_TARGET_SHARE = 0.01;
@@ -23,7 +23,7 @@ final class RacePolicy {
   private static final int MULTICORE_PERIOD = 4;
 
   /** Makes the fourth run the first that races, so that four slots start one at once. */
-  private static final double PHASE = 0.65;
+  private static final double PHASE = 0.45;
 
   private final @Nullable Double requestedShare;
   private final boolean hasDefaultShare;

@@ -20,11 +20,11 @@ class RacePolicyTest {
       createCampaign("portfolio", 0, null).withSearch(SearchSettings.DEFAULT);
 
   @Test
-  void farmRacesATenthOfItsRunsAndSomeOnSeveralCores() {
+  void farmRacesAShareOfItsRunsAndSomeOnSeveralCores() {
     assertThat(listModes(SearchGuide.forFarm(DEFAULTS)))
         .contains(RaceMode.values())
         .filteredOn(RaceMode::racesStatements)
-        .hasSize(100);
+        .hasSize(150);
   }
 
   @Test

@@ -31,7 +31,7 @@ public final class RaceGenerator {
   /** A race that contains all remaining steps of the other sessions has the most chances. */
   private static final int LONGEST_RACE_PERCENT = 50;
 
-  private static final int NESTING_PERCENT = 40;
+  private static final int NESTING_PERCENT = 30;
   private static final int NESTED_WRITER_PERCENT = 80;
   private static final int NESTED_TASKS_PERCENT = 35;
   private static final int NESTED_TASK_LIMIT = 3;

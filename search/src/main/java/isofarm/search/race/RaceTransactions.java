@@ -95,14 +95,15 @@ final class RaceTransactions {
     return wrapBody(reads, Request.COMMIT);
   }
 
-  /** Returns a transaction that writes one or two keys, and may read each first. */
+  /** Returns a transaction that writes one or two keys, and may read before each write. */
   List<Request> drawWriter() {
     List<String> keys = new ArrayList<>(KEYS);
     random.shuffleElements(keys);
     List<Request> body = new ArrayList<>();
     for (String key : keys.subList(0, random.drawInteger(1, 2))) {
-      if (!usesLists || drawVariation(FURTHER_OPERATION_PERCENT)) {
-        body.add(drawOperation(key, true));
+      // Only a read of the same key orders the writes of a register.
+      if (!usesLists || random.drawChance(FURTHER_OPERATION_PERCENT)) {
+        body.add(drawOperation(usesLists ? random.drawElement(KEYS) : key, true));
       }
       body.add(drawOperation(key, false));
     }
