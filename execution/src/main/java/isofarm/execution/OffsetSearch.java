@@ -4,14 +4,14 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.BiPredicate;
+import java.util.IntSummaryStatistics;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * Chooses the offsets at which one statement is suspended. The statement computes for a small part
- * of its round trip, and a race's window usually lies where the replies change with the offset, so
- * most draws subdivide such intervals (journal/races.md).
+ * Chooses the offsets at which one statement is suspended (journal/races.md). A third of the draws
+ * cover the whole statement, and a third the part in which it computes. The others bisect an
+ * interval in which the replies change with the offset, as they usually do at a race's window.
  */
 final class OffsetSearch {
   /** Older samples are dropped, because latencies drift while a target warms up. */
@@ -45,31 +45,29 @@ final class OffsetSearch {
   long drawOffsetNanos(long latencyNanos) {
     List<Sample> sorted =
         samples.stream().sorted(Comparator.comparingLong(Sample::offsetNanos)).toList();
+    int[] changeIndexes =
+        IntStream.range(1, sorted.size())
+            .filter(index -> sorted.get(index - 1).replyHash() != sorted.get(index).replyHash())
+            .toArray();
+    IntSummaryStatistics userCodeIndexes =
+        IntStream.range(0, sorted.size())
+            .filter(index -> sorted.get(index).state() == State.IN_USER_CODE)
+            .summaryStatistics();
+
     int method = random.nextInt(3);
-    int[] intervals = {};
-    if (method == 2) {
-      intervals = listIntervals(sorted, (start, end) -> start.replyHash() != end.replyHash());
+    if (method == 2 && changeIndexes.length > 0) {
+      int index = changeIndexes[random.nextInt(changeIndexes.length)];
+      return drawBetween(sorted, index - 1, index);
+    } else if (method > 0 && userCodeIndexes.getCount() > 0) {
+      return drawBetween(sorted, userCodeIndexes.getMin() - 1, userCodeIndexes.getMax() + 1);
     }
-    if (method > 0 && intervals.length == 0) {
-      intervals =
-          listIntervals(
-              sorted,
-              (start, end) ->
-                  start.state() == State.IN_USER_CODE || end.state() == State.IN_USER_CODE);
-    }
-    if (intervals.length == 0) {
-      return random.nextLong(findEndNanos(sorted, latencyNanos) + 1);
-    }
-    int index = intervals[random.nextInt(intervals.length)];
-    return random.nextLong(
-        sorted.get(index).offsetNanos(), sorted.get(index + 1).offsetNanos() + 1);
+    return random.nextLong(findEndNanos(sorted, latencyNanos) + 1);
   }
 
-  /** Returns the index of each sample that passes {@code filter} with its successor. */
-  private static int[] listIntervals(List<Sample> sorted, BiPredicate<Sample, Sample> filter) {
-    return IntStream.range(0, sorted.size() - 1)
-        .filter(index -> filter.test(sorted.get(index), sorted.get(index + 1)))
-        .toArray();
+  private long drawBetween(List<Sample> sorted, int firstIndex, int lastIndex) {
+    return random.nextLong(
+        sorted.get(Math.max(0, firstIndex)).offsetNanos(),
+        sorted.get(Math.min(lastIndex, sorted.size() - 1)).offsetNanos() + 1);
   }
 
   /**

@@ -48,7 +48,7 @@ public final class RaceTimer {
    * About as many suspensions find their statement completed as in user code. If the former exceed
    * this ratio by {@link #LATE_SURPLUS_LIMIT}, the timer fails to preempt the target.
    */
-  private static final int LATE_RATIO = 8;
+  private static final int LATE_RATIO = 3;
 
   private static final int LATE_SURPLUS_LIMIT = 20;
   private static final int NICE_DECAY_PERIOD = 100;

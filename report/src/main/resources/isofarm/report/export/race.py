@@ -124,10 +124,10 @@ class RaceTimer:
         pairs = list(zip(samples, samples[1:]))
         changing = [(start, end) for start, end in pairs if start.outcome != end.outcome]
         computing = [pair for pair in pairs if any(each.is_in_user_code for each in pair)]
-        intervals = random.choice([computing, changing or computing])
-        if intervals and random.randrange(3):
-            start, end = random.choice(intervals)
-            return random.uniform(start.offset, end.offset)
+        method = random.randrange(3)
+        intervals = [random.choice(changing)] if method == 2 and changing else computing
+        if method and intervals:
+            return random.uniform(intervals[0][0].offset, intervals[-1][1].offset)
         last = max((each.offset for each in samples if not each.is_completed), default=0)
         later = [each.offset for each in samples if each.offset > last]
         return random.uniform(0, 1.25 * later[0] if later else self.latency)

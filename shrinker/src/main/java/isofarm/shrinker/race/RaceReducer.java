@@ -28,11 +28,6 @@ import java.util.stream.Stream;
  */
 public final class RaceReducer {
 
-  private static final int CANDIDATE_REPLAY_COUNT = 2;
-
-  /** Five hits are expected. A single one often comes from a candidate with a far lower rate. */
-  private static final int CANDIDATE_HIT_COUNT = 2;
-
   /** A serial order gets more replays, because its wrong rejection reports a race that is none. */
   private static final int SERIAL_REPLAY_COUNT = 3;
 
@@ -206,12 +201,9 @@ public final class RaceReducer {
   }
 
   private boolean adoptCandidate(List<Step> candidate) throws InterruptedException {
-    HitSample sample = new HitSample(context, current);
-    sample.addReplays(Schedule.fromSteps(candidate), CANDIDATE_REPLAY_COUNT);
-    if (sample.getHitCount() < CANDIDATE_HIT_COUNT) {
-      return false;
-    }
-    current = sample.findFirstHit().orElseThrow();
-    return true;
+    Optional<Recording> hit =
+        RepeatCountSearch.measureCandidate(context, current, Schedule.fromSteps(candidate));
+    current = hit.orElse(current);
+    return hit.isPresent();
   }
 }

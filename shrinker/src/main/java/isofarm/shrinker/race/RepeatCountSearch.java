@@ -31,6 +31,12 @@ public final class RepeatCountSearch {
   /** Keeps a case file, which lists every repetition, to about 20 MB. */
   private static final int MAXIMUM_COUNT = 20_000;
 
+  /** Five hits are expected. A single one often comes from a candidate with a far lower rate. */
+  private static final int CANDIDATE_HIT_COUNT = 2;
+
+  /** So many repetitions take about as long as the start of an instance. */
+  private static final int REPETITIONS_PER_START = 150;
+
   private static final int FIRST_COUNT = 60;
   private static final int GROWTH_FACTOR = 3;
   private static final int BATCH_SIZE = 3;
@@ -51,7 +57,29 @@ public final class RepeatCountSearch {
   /** Returns a new recording of {@code block} that fails in most replays, if it fails at all. */
   static Optional<Recording> sizeForReduction(SearchContext context, Recording block)
       throws InterruptedException {
-    return sizeBlock(context, block, REDUCTION_GOAL);
+    return sizeBlock(context, setCount(block, FIRST_COUNT, 0), REDUCTION_GOAL);
+  }
+
+  /**
+   * Returns a recording of {@code candidate}, an edit of {@code current}, if it fails about as often
+   * or more often. A removal can multiply the rate, so the result has a count of its own.
+   */
+  static Optional<Recording> measureCandidate(
+      SearchContext context, Recording current, Schedule candidate) throws InterruptedException {
+    int count = getBlock(current).count() - WARM_UP_COUNT;
+    int replayCount =
+        Math.max(2, Math.min(context.runner().getParallelism(), 2 * count / REPETITIONS_PER_START));
+    HitSample sample = new HitSample(context, current);
+    sample.addReplays(
+        setCount(new Recording(candidate, current.failure()), 2.0 * count / replayCount, 0)
+            .schedule(),
+        replayCount);
+    // Only a clearly higher rate lowers the count, since noise would do so at every other edit.
+    double factor = Math.min(1, 3 * REDUCTION_GOAL.hitsPerReplay() / sample.getHitCount());
+    return sample
+        .findFirstHit()
+        .filter(unused -> sample.getHitCount() >= CANDIDATE_HIT_COUNT)
+        .map(hit -> setCount(hit, factor * count, sample.getSuspendedPercent()));
   }
 
   /** Returns {@code block} with more repetitions, for a rate that varies between processes. */
@@ -67,7 +95,7 @@ public final class RepeatCountSearch {
     long repetitionLimit =
         goal.repetitionLimit() * Math.min(context.getEffortFactor(), MAXIMUM_EFFORT_FACTOR);
     HitSample sample = new HitSample(context, block);
-    for (Recording trial = setCount(block, FIRST_COUNT, 0);
+    for (Recording trial = block;
         sample.getHitCount() < (block.isHang() ? 1 : goal.sampleHitCount())
             && sample.getRepetitionCount()
                 < (context.effort() == 0 && sample.getHitCount() == 0

@@ -30,13 +30,13 @@ public final class ThreadPriorities {
 
   /**
    * With autogroups, see sched(7), each session has one weight. A target has a session of its own,
-   * whereas isofarm's weight is divided among its cores. This value puts the target a little below
-   * that: at an equal weight, 40% of the timers are late.
+   * whereas isofarm's weight is divided among its cores. This value gives the target a quarter of
+   * that: at half of it, about 40% of the timers are late.
    */
   private static final int MINIMUM_GROUP_NICE =
       Math.min(
           MAXIMUM_GROUP_NICE,
-          3
+          6
               + (int)
                   (Math.log(CpuAffinity.listAllowedCores().size())
                       / Math.log(WEIGHT_RATIO_PER_NICE)));
