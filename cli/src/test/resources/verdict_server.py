@@ -8,12 +8,12 @@ to START_LOG and seeds its generator with the new size, so a series of starts is
 
 from __future__ import annotations
 
-import hashlib
 import os
 import random
 import socketserver
 import sys
 import threading
+import time
 
 OK = b"+OK\r\n"
 ABORTED = b"-ABORTED conflict\r\n"
@@ -91,7 +91,7 @@ class Transaction:
             return ABORTED
         if draw_behavior("unlock_before_install"):
             mutex.release()
-            hashlib.md5(bytes(100_000))  # Computes without the interpreter lock.
+            time.sleep(0.0002)  # Unlike a computation, this needs no preemption on a busy core.
             mutex.acquire()
         if not draw_behavior("drop_commit"):
             for key, value in self.writes.items():

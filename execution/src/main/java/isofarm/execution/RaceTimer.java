@@ -44,14 +44,8 @@ public final class RaceTimer {
   /** Without a suspension, offsets are spread over this many powers of two. */
   private static final int OFFSET_SCALE_COUNT = 6;
 
-  /**
-   * About as many suspensions find their statement completed as in user code. If the former exceed
-   * this ratio by {@link #LATE_SURPLUS_LIMIT}, the timer fails to preempt the target.
-   */
-  private static final int LATE_RATIO = 3;
-
-  private static final int LATE_SURPLUS_LIMIT = 20;
-  private static final int NICE_DECAY_PERIOD = 100;
+  /** One race in this many keeps the target's priority, without which a busy core never runs it. */
+  private static final int NORMAL_PRIORITY_PERIOD = 5;
 
   private final Instance instance;
   private final Sessions sessions;
@@ -76,7 +70,12 @@ public final class RaceTimer {
   /** Whether a statement of the current block has waited for a lock. */
   private boolean hasLockWaits;
 
-  private int lateSurplus;
+  /** Whether the outer statement of this repetition runs alone. */
+  private boolean isMeasuring;
+
+  /** The thread that this repetition suspends, or 0. */
+  private int threadId;
+
   private int raceCount;
   private int suspensionCount;
   private int refusalCount;
@@ -113,16 +112,21 @@ public final class RaceTimer {
   /** Must precede the sending of each request. */
   void prepareRelease(Release release) {
     hasLockWaits |= outer == null && !sessions.getOutstanding().isEmpty();
-    if (outer == null && release.raced()) {
-      // The threads of earlier statements may not have returned to their waits yet.
-      LockSupport.parkNanos(getLatencyNanos(Verb.BEGIN));
-      if (isMeasurementDue(
-          getActiveThreads(release.session(), release.request()),
-          INITIAL_THREAD_MEASUREMENT_COUNT,
-          THREAD_MEASUREMENT_PERIOD)) {
-        activity = new ThreadActivity(instance.listProcessIds());
-      }
+    if (outer != null || !release.raced()) {
+      return;
     }
+    RecentSamples<List<Integer>> threads = getActiveThreads(release.session(), release.request());
+    boolean findsThreads =
+        isMeasurementDue(threads, INITIAL_THREAD_MEASUREMENT_COUNT, THREAD_MEASUREMENT_PERIOD);
+    isMeasuring = findsThreads || isMeasurementDue(outerLatencies, 1, LATENCY_MEASUREMENT_PERIOD);
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    threadId = isMeasuring || (hasSeveralCores && random.nextBoolean()) ? 0 : drawThreadId(threads);
+    if (threadId != 0 && random.nextInt(NORMAL_PRIORITY_PERIOD) > 0) {
+      priorities.lowerPriority(threadId);
+    }
+    // The threads of earlier statements may not have returned to their waits yet.
+    LockSupport.parkNanos(getLatencyNanos(Verb.BEGIN));
+    activity = findsThreads ? new ThreadActivity(instance.listProcessIds()) : null;
   }
 
   private static boolean isMeasurementDue(RecentSamples<?> samples, int initialCount, int period) {
@@ -142,10 +146,11 @@ public final class RaceTimer {
       awaitInnerStatements(outer, released);
     } else if (released.isRaced) {
       outer = released;
-      if (activity != null || isMeasurementDue(outerLatencies, 1, LATENCY_MEASUREMENT_PERIOD)) {
+      if (isMeasuring) {
         measureStatement(released);
       } else {
         startRace(released);
+        priorities.restoreGroups();
       }
     } else if (!hasLockWaits) {
       // This saves the probes that other blocks' lock waits have made eager.
@@ -172,21 +177,18 @@ public final class RaceTimer {
     raceCount++;
     ThreadLocalRandom random = ThreadLocalRandom.current();
     long latencyNanos = outerLatencies.findMedian().orElseThrow();
-    List<Integer> threadIds = listLikelyThreads(released);
-    if (hasSeveralCores && (threadIds.isEmpty() || random.nextBoolean())) {
+    if (threadId != 0) {
+      suspendStatement(released, latencyNanos);
+    } else if (hasSeveralCores) {
       // Both statements need about the same time to reach the engine, so small offsets matter most.
       spinFor(random.nextLong(latencyNanos + 1) >> random.nextInt(OFFSET_SCALE_COUNT));
-    } else if (threadIds.isEmpty()) {
-      LockSupport.parkNanos(random.nextLong(latencyNanos + 1));
     } else {
-      suspendStatement(released, threadIds.get(random.nextInt(threadIds.size())), latencyNanos);
+      LockSupport.parkNanos(random.nextLong(latencyNanos + 1));
     }
   }
 
-  private void suspendStatement(Session released, int threadId, long latencyNanos)
-      throws InterruptedException {
+  private void suspendStatement(Session released, long latencyNanos) throws InterruptedException {
     offsetNanos = offsets.drawOffsetNanos(latencyNanos);
-    priorities.lowerPriority(threadId);
     LockSupport.parkNanos(offsetNanos);
     SuspendedThread thread = SuspendedThread.suspendThread(threadId);
     suspended = thread;
@@ -196,31 +198,23 @@ public final class RaceTimer {
     }
     suspensionCount++;
     sessions.pollReplies(0);
-    if (!released.isOutstanding) {
-      suspensionState = State.COMPLETED;
-      lateSurplus++;
-    } else if (thread.isInUserCode()) {
-      suspensionState = State.IN_USER_CODE;
-      lateSurplus = Math.max(0, lateSurplus - LATE_RATIO);
+    if (released.isOutstanding) {
+      suspensionState = thread.isInUserCode() ? State.IN_USER_CODE : State.IN_SYSTEM_CALL;
     } else {
-      suspensionState = State.IN_SYSTEM_CALL;
-    }
-    if (lateSurplus == LATE_SURPLUS_LIMIT) {
-      lateSurplus = 0;
-      ThreadPriorities.increaseGroupNice();
-    } else if (suspensionCount % NICE_DECAY_PERIOD == 0) {
-      ThreadPriorities.decreaseGroupNice();
+      suspensionState = State.COMPLETED;
     }
   }
 
   /** A background thread is seldom active in two measurements. A pool may have no such thread. */
-  private List<Integer> listLikelyThreads(Session released) {
-    RecentSamples<List<Integer>> samples = getActiveThreads(released.number, released.request);
+  private static int drawThreadId(RecentSamples<List<Integer>> samples) {
     List<Integer> first = samples.drawSample();
     List<Integer> common = new ArrayList<>(first);
     common.retainAll(samples.drawSample());
     common.retainAll(samples.drawSample());
-    return common.isEmpty() ? first : common;
+    List<Integer> candidates = common.isEmpty() ? first : common;
+    return candidates.isEmpty()
+        ? 0
+        : candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
   }
 
   private static void spinFor(long nanos) {

@@ -21,11 +21,9 @@ ERESTARTNOHAND = 514
 # Offsets in user_regs_struct, and a system call number, on x86-64.
 RAX_OFFSET, ORIG_RAX_OFFSET, SYS_CLOSE = 80, 120, 3
 # At a normal priority, a thread completes a short statement before this script can stop it.
-NICE_INCREMENT, MAXIMUM_NICE = 5, 19
+NICE_INCREMENT, LOWERED_GROUP_NICE = 5, 19
 MEASUREMENT_PERIOD = 50
 SAMPLE_LIMIT = 24
-# With more late suspensions for each one in user code, the timer fails to preempt the server.
-LATE_RATIO = 6
 
 
 class Sample(NamedTuple):
@@ -48,7 +46,7 @@ class RaceTimer:
         self.allowed_cores = sorted(os.sched_getaffinity(0))
         self.cores = random.sample(self.allowed_cores, min(core_count, len(self.allowed_cores)))
         os.sched_setaffinity(0, self.cores)
-        self.group_nice = 2 * NICE_INCREMENT
+        self.group_nices: dict[int, int] = {}
         self.candidates: list[int] = []
         self.latency = 0.0
         self.race_count = 0
@@ -68,8 +66,16 @@ class RaceTimer:
         with contextlib.suppress(OSError):
             os.sched_setscheduler(thread_id, os.SCHED_BATCH, os.sched_param(0))
             os.setpriority(os.PRIO_PROCESS, thread_id, os.nice(0) + NICE_INCREMENT)
-            # The kernel refuses more than ten such writes a second, so each race repeats this one.
-            Path(f"/proc/{thread_id}/autogroup").write_text(str(self.group_nice))
+        # A busy core never runs a lowered session, so some races keep its weight.
+        if random.randrange(5):
+            self.set_group_nice(thread_id, LOWERED_GROUP_NICE)
+
+    def set_group_nice(self, thread_id: int, nice: int) -> None:
+        """See autogroups in sched(7). Above ten unprivileged calls a second, this does nothing."""
+        if self.group_nices.get(thread_id, 0) != nice:
+            with contextlib.suppress(OSError):
+                Path(f"/proc/{thread_id}/autogroup").write_text(str(nice))
+                self.group_nices[thread_id] = nice
 
     def start_race(self, send: Callable[[], None], poll: Callable[[bool], bool]) -> None:
         """Sends the first statement of the race. Some repetitions only measure it.
@@ -94,15 +100,11 @@ class RaceTimer:
         time.sleep(offset)
         is_in_user_code = self.suspend_thread(thread_id)
         self.samples.append(Sample(offset, poll(False), is_in_user_code))
+        self.set_group_nice(thread_id, 0)
 
     def end_repetition(self, outcome: str) -> None:
         if self.samples and not self.samples[-1].outcome:
             self.samples[-1] = self.samples[-1]._replace(outcome=outcome)
-        late_count = sum(sample.is_completed for sample in self.samples)
-        if late_count > LATE_RATIO * (1 + sum(sample.is_in_user_code for sample in self.samples)):
-            # With autogroups, see sched(7), this script shares its weight with its whole session.
-            self.group_nice = min(self.group_nice + NICE_INCREMENT, MAXIMUM_NICE)
-            self.samples.clear()
 
     def measure_statement(self, send: Callable[[], None], poll: Callable[[bool], bool]) -> None:
         """Finds the statement's latency, and the threads that run it."""

@@ -61,8 +61,8 @@ public final class RepeatCountSearch {
   }
 
   /**
-   * Returns a recording of {@code candidate}, an edit of {@code current}, if it fails about as often
-   * or more often. A removal can multiply the rate, so the result has a count of its own.
+   * Returns a recording of {@code candidate}, an edit of {@code current}, if it fails about as
+   * often or more often. A removal can multiply the rate, so the result has a count of its own.
    */
   static Optional<Recording> measureCandidate(
       SearchContext context, Recording current, Schedule candidate) throws InterruptedException {
