@@ -12,8 +12,10 @@ import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.UnitTree;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.Trial;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -46,11 +48,12 @@ public final class Publisher {
       throws InterruptedException {
     Recording current = candidate;
     double rate = 1;
-    RemovalCheck passedCheck = null;
+    // With random crashes, two schedules can each be the typical recording of the other.
+    List<RemovalCheck> passedChecks = new ArrayList<>();
     LabelSeries series = null;
     while (true) {
       RemovalCheck check = new RemovalCheck(context, current, rate);
-      if (series != null && passedCheck != null && passedCheck.implies(check)) {
+      if (series != null && passedChecks.stream().anyMatch(passed -> passed.implies(check))) {
         return Optional.of(createCase(series, check.getMinimality(), own));
       }
       // The removals come first, because one that fails would waste a whole series.
@@ -64,7 +67,7 @@ public final class Publisher {
         series = null;
         current = reduceRemoval(removal.get());
       } else {
-        passedCheck = check;
+        passedChecks.add(check);
         series = labelAndStabilize(current);
         if (!series.hasHit()) {
           return Optional.empty();
