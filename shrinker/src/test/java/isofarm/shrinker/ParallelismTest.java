@@ -10,6 +10,7 @@ import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.standin.engine.Bug;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -27,6 +28,9 @@ class ParallelismTest {
     private final int writeCount;
     private boolean isRoundOpen;
     private int roundCount;
+    private int replayCount;
+    private Duration replayTime = Duration.ZERO;
+    private long nanos;
 
     RoundCounter(int writeCount) {
       this.writeCount = writeCount;
@@ -36,10 +40,17 @@ class ParallelismTest {
     @Override
     public CompletableFuture<Replay> replaySchedule(List<Step> schedule, ReplayMode mode) {
       roundCount += mode == ReplayMode.FRESH && !isRoundOpen ? 1 : 0;
+      replayCount++;
       isRoundOpen = mode == ReplayMode.FRESH;
       boolean isFaulty =
           schedule.stream().filter(step -> step.hasVerb(Verb.PUT)).count() >= writeCount;
       return (isFaulty ? faulty : correct).replaySchedule(schedule, mode);
+    }
+
+    @Override
+    public long getNanos() {
+      nanos += replayTime.toNanos();
+      return nanos;
     }
 
     @Override
@@ -64,6 +75,18 @@ class ParallelismTest {
     counter.shrinkScript(LOST_UPDATE);
 
     assertThat(counter.roundCount).isEqualTo(3);
+  }
+
+  @Test
+  void slowTargetGetsTheSameCaseAndCauseFromFewerReplays() throws Exception {
+    RoundCounter fast = new RoundCounter(0);
+    RoundCounter slow = new RoundCounter(0);
+    slow.replayTime = Duration.ofSeconds(1);
+
+    MinimalCase expected = fast.shrinkScript(LOST_UPDATE).minimal();
+
+    assertThat(slow.shrinkScript(LOST_UPDATE).minimal()).isEqualTo(expected);
+    assertThat(slow.replayCount).isLessThan(fast.replayCount * 2 / 3);
   }
 
   @Test

@@ -139,6 +139,11 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
   }
 
   @Override
+  public long getNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
   public int getParallelism() {
     return parallelism;
   }

@@ -12,4 +12,9 @@ public interface Replayer {
 
   /** Returns how many replays can make progress at the same time. */
   int getParallelism();
+
+  /** Reads the monotonic clock by which callers time replays. By default, replays take no time. */
+  default long getNanos() {
+    return 0;
+  }
 }

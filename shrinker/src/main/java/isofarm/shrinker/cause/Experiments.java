@@ -108,7 +108,7 @@ final class Experiments {
   }
 
   private Optional<Occurrence> replaySchedule(List<Step> schedule) throws InterruptedException {
-    long startNanos = System.nanoTime();
+    long startNanos = replayer.getNanos();
     CompletableFuture<Replay> replay = replayer.replaySchedule(schedule, mode);
     try {
       return oracle.findOccurrence(replay.get());
@@ -116,7 +116,7 @@ final class Experiments {
       throw e.getCause() instanceof RuntimeException cause ? cause : new CompletionException(e);
     } finally {
       replay.cancel(false);
-      fastestNanos = Math.min(fastestNanos, System.nanoTime() - startNanos);
+      fastestNanos = Math.min(fastestNanos, replayer.getNanos() - startNanos);
     }
   }
 }

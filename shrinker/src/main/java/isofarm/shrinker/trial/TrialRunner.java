@@ -232,9 +232,9 @@ public final class TrialRunner {
     }
 
     Map.Entry<T, Replay> awaitReplay() throws InterruptedException {
-      long startNanos = System.nanoTime();
+      long startNanos = replayer.getNanos();
       CompletableFuture<Replay> future = completed.take();
-      getWaitNanos(mode).add(System.nanoTime() - startNanos);
+      getWaitNanos(mode).add(replayer.getNanos() - startNanos);
       if (getWaitNanos(mode).size() > WAIT_SAMPLE_SIZE) {
         getWaitNanos(mode).remove();
       }

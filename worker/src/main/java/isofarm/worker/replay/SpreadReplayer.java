@@ -70,6 +70,11 @@ public final class SpreadReplayer implements Replayer, AutoCloseable {
   }
 
   @Override
+  public long getNanos() {
+    return clock.getNanos();
+  }
+
+  @Override
   public int getParallelism() {
     return queue.getParallelism();
   }
