@@ -28,8 +28,8 @@ public final class CampaignQueue {
 
   /**
    * With faults each replay waits for restarts and timeouts, and a case costs more than its
-   * sighting. The required classes then have this multiple of their budgets, which decays after the
-   * horizon.
+   * sighting. The first three classes then have this multiple of their budgets, which decays after
+   * the horizon.
    */
   private static final int FAULT_BUDGET_FACTOR = 6;
 
@@ -118,7 +118,7 @@ public final class CampaignQueue {
 
   private double computeBudget(Priority priority) {
     double factor =
-        progress.hasFaults() && priority.isRequired()
+        progress.hasFaults() && priority.compareTo(Priority.SAMPLE) < 0
             ? FAULT_BUDGET_FACTOR * Math.min(1, FAULT_HORIZON_MILLIS / slotMillis)
             : 1;
     return priority.getBudget() * Math.max(1, factor);
