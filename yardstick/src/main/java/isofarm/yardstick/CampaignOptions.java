@@ -49,7 +49,7 @@ final class CampaignOptions {
           case Catalog.ROCKSDB_BUG ->
               formatTarget(
                   buildJavaCommand(
-                      List.of("isofarm.rocksdb.ShimServer", "optimistic", "{port}", "{data_dir}")),
+                      List.of("isofarm.rocksdb.RocksStore", "optimistic", "{port}", "{data_dir}")),
                   "snapshot-isolation");
           default ->
               formatTarget(
