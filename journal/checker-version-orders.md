@@ -60,6 +60,9 @@ reported directly as a cycle with the real-time edge. A new anomaly name was the
 reduction removes the deletes. The verifier accepts such an edge only in a cycle with a real-time edge. `lost-commit` now also ignores
 deletes that began after the read. An earlier delete with an unknown outcome still explains every nil read.
 
+The oracle disagreed at seed 4,929 of the mixed writes: it let a delete with an unknown outcome commit before a reader that had ended
+before the delete began. The oracle was wrong, and now orders unknown transactions after their predecessors too.
+
 ## The rejected proof
 
 The verifier had once said "a delete may explain the nil read of an rw edge". On a million random histories, f2a0127 gave that

@@ -96,6 +96,7 @@ final class Oracle {
     for (SimulatedTransaction next : transactions) {
       if (next.outcome == Outcome.ABORTED
           || order.contains(next)
+          || !hasAllPredecessors(next)
           || (next.outcome == Outcome.COMMITTED && !mayCommitNext(next))) {
         continue;
       }
@@ -110,12 +111,16 @@ final class Oracle {
     return false;
   }
 
+  /** A transaction with an unknown outcome may commit late, but not before it began. */
+  private boolean hasAllPredecessors(SimulatedTransaction transaction) {
+    return transactions.stream()
+        .allMatch(other -> !mustPrecede(other, transaction) || order.contains(other));
+  }
+
   private boolean mayCommitNext(SimulatedTransaction transaction) {
     int oldest = 0;
     for (SimulatedTransaction other : transactions) {
-      if (mustPrecede(other, transaction) && !order.contains(other)) {
-        return false;
-      }
+
       if (mustPrecede(other, transaction) || haveWriteConflict(other, transaction)) {
         oldest = Math.max(oldest, order.indexOf(other) + 1);
       }
