@@ -34,6 +34,26 @@ case from 2,360 to 1,360 transactions.
 | PostgreSQL at repeatable read: 1 hang of an append after 206,625 operations | Undecided; its history was not kept. The server logged nothing in the 12 s before the sighting, so no waiter was cancelled, and the machine's other campaigns kept their pace. Either the statement ran, or the probe does not list its wait |
 | JE at serializable: up to 10 groups | The 10 cases that were read show one of its two gap-lock bugs. The histories of the groups without a case were not kept. In 63,485 new transactions, each of 405 anomalies, under 8 names, cited a read of an absent key, so none needs another explanation than gap locks |
 
+## After the false alarms were fixed
+
+One core of a loaded machine, on three successive builds. No System V segment leaked.
+
+| campaign | minutes | transactions | findings |
+| --- | ---: | ---: | --- |
+| PostgreSQL, repeatable read without deletes | 15 | 349,590 | none |
+| the same with 1,127 kills | 8 | 35,927 | none |
+| PostgreSQL, read committed | 12 | 205,727 | none |
+| the same with 1,193 kills | 8 | 47,637 | none |
+| MySQL, read committed | 7 | 98,136 | none |
+| MariaDB, repeatable read | 7 | 195,088 | none |
+| H2, snapshot isolation | 6 | 44,997 | none |
+| SQLite | 6 | 630,366 | none |
+| RocksDB | 6 | 207,601 | none |
+| DuckDB without deletes | 6 | 23,917 | none |
+| JE, serializable | 6 | 98,007 | one group, the known stale read after a lock wait |
+
+The levels at which the false alarms had appeared, serializable on PostgreSQL and on MariaDB, ran only in the integration tests.
+
 ## Gaps seen
 
 - `shrink` did not reduce H2's error 90143 from 2,795 operations in 150 s. Keeping only the transactions on the failing scan's key range
