@@ -64,6 +64,18 @@
       </unpackOptions>
     </dependencySet>
     <dependencySet>
+      <outputDirectory>lib/conscrypt</outputDirectory>
+      <includes>
+        <include>org.conscrypt:conscrypt-openjdk-uber</include>
+      </includes>
+      <unpack>true</unpack>
+      <unpackOptions>
+        <includes>
+          <include>META-INF/native/*.so</include>
+        </includes>
+      </unpackOptions>
+    </dependencySet>
+    <dependencySet>
       <outputDirectory>lib/jna</outputDirectory>
       <includes>
         <include>net.java.dev.jna:jna</include>
