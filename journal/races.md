@@ -1,5 +1,7 @@
 # Races inside statements
 
+[A later entry](races-offsets-and-load.md) replaces the offsets, priorities, rounds and share described here.
+
 ## The problem
 
 Releasing 2 to 4 statements at once missed PostgreSQL 14.5's bug 17949 in 444,579 transactions. A target shares one core with

@@ -56,3 +56,28 @@ after 57 s on 4 cores. The other two timer mutants were not run again.
 
 Findings that stay unreduced show as provisional groups, up to four for one threshold or timer mutant. Two of the five reserved
 mutants of values, clients and order also had two groups.
+
+## Longer sleeps
+
+A sleep was at most a third of its run, and so about 1 s on a fast target. It is now bounded by a tenth of the campaign and by 66 s, and is
+rounded down to just above a usual timer period, which pays for most of the longer tail: under 5% of a run of 10 s in a campaign of a minute,
+and under 7% in a night. A server that refreshes a snapshot after 8 idle seconds gave a confirmed case of 4 operations and a sleep of 11 s, from a run
+with that sleep as its parameter. Its reduction took 12 minutes, which is why timers of 5 minutes were left out.
+
+## A second set of faulty servers
+
+A Python server with 31 one-line bugs was written from the list of kinds, and run with default settings: one campaign each, on one core,
+for at most 45 s.
+
+| kind | bugs | statements to a proof |
+| --- | --- | --- |
+| deletes: of a deleted key, of an absent key, a visible own delete | 3 | 20 to 1,500 |
+| values: validation by value, no stamp for an equal value, empty as absent | 3 | 7,000 to 21,000 |
+| values: a skipped reversal in one transaction; an append after an own delete | 2 | 93,000; 325,000 |
+| clients: read-only, repeatable read, a weaker writer, commit at a disconnect, an inherited write buffer | 5 | 100 to 22,000 |
+| order: a snapshot cached for 0.3 ms | 1 | 1,300 |
+| an emptied store; 1,000 versions; 1,000 commits; 200 open transactions; a split at 4,096 rows | 5 | 1,500 to 85,000 |
+| 1,000 to 10,000 rows, reads or writes; a transaction older than 1 s | 7 | 240,000 to 590,000 |
+| 10,000 and 20,000 commits; 5,000 tombstones; escalation at 1,000 reads; 2 idle seconds | 5 | none in 45 s |
+
+Rounds with equal values or mixed writes now write a key twice in a quarter of their writes.

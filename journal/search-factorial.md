@@ -73,3 +73,6 @@ Medians of 10 campaigns on processes, for the bugs on which a baseline is at lea
 | PostgreSQL 12.3 | 8,267 | 3,384 | not run | 33,262 |
 
 Jepsen-style load proves 7 of the 20 deep bugs within about 400 statements, which is a handful of rounds.
+
+A later idea was to start each run with the most productive rounds. Only stars, with no random, dense or replicated round, needed 0.97 times
+the statements on nine deep development bugs (16 campaigns each), so it was not built.

@@ -2,6 +2,7 @@ package isofarm.target.thread;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import isofarm.target.CpuAffinity;
 import java.io.FileWriter;
 import java.io.IOException;
 import java.util.HashSet;
@@ -23,6 +24,17 @@ public final class ThreadPriorities {
 
   private static final int NICE_INCREMENT = 5;
   private static final int LOWERED_GROUP_NICE = 19;
+  private static final int MAXIMUM_BASE_GROUP_NICE = 13;
+  private static final double WEIGHT_RATIO_PER_NICE = 1.25;
+
+  /** Half of isofarm's weight on each core. With more between races, most timers are late. */
+  private final int baseGroupNice =
+      Math.min(
+          MAXIMUM_BASE_GROUP_NICE,
+          3
+              + (int)
+                  (Math.log(CpuAffinity.listAllowedCores().size())
+                      / Math.log(WEIGHT_RATIO_PER_NICE)));
 
   private final Set<Integer> batchThreadIds = new HashSet<>();
   private final Set<Integer> loweredThreadIds = new HashSet<>();
@@ -37,9 +49,9 @@ public final class ThreadPriorities {
     }
   }
 
-  /** Restores the weight of each lowered session, which any other load on its core would starve. */
+  /** Raises the weight of each lowered session, which any other load on its core would starve. */
   public void restoreGroups() {
-    loweredThreadIds.removeIf(threadId -> setGroupNice(threadId, 0));
+    loweredThreadIds.removeIf(threadId -> setGroupNice(threadId, baseGroupNice));
   }
 
   /** Returns false without autogroups, and above ten unprivileged calls a second. */
