@@ -25,7 +25,7 @@ A bug that needs 2,000 commits, with state that survives on a reused process, to
 
 ## Limits
 
-Filler with a new key in each commit has no identical blocks, so each of its removals needs a start. Only transactions that
+Filler with a new key in each commit has no identical blocks, so each of its removals needs a replay. Only transactions that
 write and are not interrupted are retried. Where state survives a reset, the first reduction gives a short schedule that fails
 on no fresh instance, and publication reduces the finding again.
 
@@ -33,3 +33,25 @@ on no fresh instance, and publication reduces the finding again.
 
 A finding of 5 million operations peaked at 3.2 GB. The cause was not the cuts: comparing the finding with itself formatted
 both copies as text. Without that the peak is 1.9 GB, and a heap of 1.5 GB suffices.
+
+## Other thresholds, in whole campaigns
+
+Campaigns on 3 loaded cores left two of four threshold bugs without a case: 2,048 versions of one key, and 512 distinct keys. Each
+had hundreds of distinct removals, and each removal took a start. Every figure is one run.
+
+| change | result |
+| --- | --- |
+| four sampled chunks for each size, and a bisection at one index once no eighth can go | 107 replays for 145 (versions), 113 for 162 (keys) |
+| all uncited writes become `PUT key 0` | failed on a cited key: its read no longer identified a version |
+| the same, except the operation before a cited one | failed where deletes were mixed in: the blocks stayed short, and the minimality check found six surplus units one at a time, 20 s each |
+| deletes become puts too, and then each distinct unit is tried on the reused process | versions: a case 65 s after the sighting, with 47 starts; none after 147 s before |
+| of 64 or more distinct removals, a sample runs on fresh instances, and the rest after `RESET`, between two controls | keys: 92 starts, where each of 1,100 replays would have needed one |
+| a further symptom of a group is required only once the group has a short case | the locking campaign no longer ran into its drain limit |
+
+The fifth change makes the stated bound trust `RESET`. A removal that fails only on a fresh instance, while the case fails on
+both, needs state in which they differ. If that state shifts a count, the sample shows it. A hit after `RESET`, or a failed control,
+sends all removals to fresh instances.
+
+Still open: without `RESET`, first reductions give one bug several causes, whose publications compete for the cores. With 128 open
+transactions the classifier also gave a second cause, a reused session. A bug of 2,000 commits misses its first reduction, whose
+cuts have at most 5,000 steps, and waits 5 to 15 s for the retry.

@@ -29,6 +29,11 @@ One finding of 83 steps, on one slot, one run each.
 The first version of the double count ended a series by the weighted counts, and judged it by the plain ones. Every probe then
 failed, and the cause was wrong. Comparing the cause with that on a fast target exposed it.
 
+Two more mistakes: the shrinker first read the system clock, which the architecture test forbids, and now reads the replayer's. The
+loop also remembered only its last check, and never ended when two schedules were each other's typical recording.
+
+A coin toss now takes a median of 159 starts in 3 shrinks, where it took 116 in 8.
+
 ## Not done
 
 Queue budgets still depend on whether a campaign declares faults. Measured cost does not separate the two: on loaded cores, a plain
@@ -38,3 +43,4 @@ reduction takes 2 to 4 core-seconds, and one with faults 3 to 10.
 
 With starts of 4 s on 2 cores, a new coordinator and worker kept the cores half busy while every instance slept. Batches of starts
 grew from 1 to 8 by doubling, and a first case took six rounds or more. They now grow fourfold below a load of 0.65, up to 16.
+The first case then came after 34 s. It had taken 56 s in a run with costlier starts, so the gain of this change alone is unknown.
