@@ -115,3 +115,23 @@ Two results are unexplained:
   kept. The host withheld 80 CPU-seconds during it, and a suspension could then give a false hang (verdict-check.md).
   The 229 million statements on the five machines then gave exit code 0 each time.
   So did 51 more campaigns of 130 s at efdb99f7, each with its replicas and worker on one core (114 million statements).
+
+## A second pass
+
+Single runs on loaded cores, so differences under 20% mean little. The alternating series is in `docs/performance/one-core.md`.
+
+| change | gain by itself |
+| --- | --- |
+| the exact check first searches the orders that agree with real time | 538,000 steps: from 3.4-8.4 s to 1.9 s. Of 1,900 searches, 26 had visited two thirds of all states, because a late delete of all keys could explain every nil read |
+| no wait before probing a step that a batch left pending | Derby: 34 s became 25 s. The wait was twice the median latency of the pending steps that did reply, which are the slow ones, and took 45% of the time on Derby and up to 26% on JE |
+| a round that may disconnect a waiter is batched like any other | those rounds had ended about 45% of all batches. The disconnect now overtakes an unpredicted wait |
+| `fuzz` without C2 | 30.8 s became 23.9 s |
+| `fuzz` with huge pages, a 64 MB young generation and early tenuring | 21.5 and 24.0 s became 17.2 and 17.9 s |
+| runs of up to 30 s on targets below 10,000 operations a second | not measured alone. PostgreSQL's first 12,000 statements took 370 µs each, and the next 44,000 took 160 |
+| a 32 MB young generation for H2, JDBC engines and JE | not measured alone |
+
+The 0.7 with `waits` alone did not recur: that row has a range of 8,800 to 13,900 in version 0.1 itself. Skipping probes after
+statements of sessions that hold no awaited lock was estimated at 7%, and rejected because it is wrong under wound-wait.
+
+What is left on the stand-in is flat. Of the client's time in `fuzz`, generation has 19%, batches 18%, checks 20%, recording 8%
+and the output files 14%; the stand-in adds a third to that. Sleeps (4%) and race runs (10%) buy bugs and send few statements.

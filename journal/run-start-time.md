@@ -28,3 +28,19 @@ save 1 s, and was rejected: it skips the snapshot at stop, and the result would 
 
 I expected the first election or one slow library to dominate the start. The election took 0.13 s, and a replica's time is
 spread evenly over 8,400 classes.
+
+## Reaching 8 s
+
+A timeline of class loads (`-Xlog:class+load` with uptime) showed the waits that a CPU profile had not.
+
+| change | what it removes, from that timeline on loaded cores |
+| --- | --- |
+| shutdown hooks interrupt the HTTP client's selector thread and the reader of standard input | a JVM waits 300 ms for threads in a system call; three processes stop in sequence |
+| a replica exits once its snapshot is written | Ratis waits for its idle log thread's poll of 1 s; 0.45 s in the timeline |
+| Logback is configured in code | the XML parser, about 0.25 s in each process |
+| no default `SSLContext` for plain HTTP | the JDK's trust store, about 0.3 s in each client |
+| `run` polls every 50 ms around the end of the duration | 0.1 s on average, computed |
+
+The stop fell from 1.9 to 0.8 s on three loaded cores. On 8 idle cores the whole command takes 7.9, 8.0 and 8.4 s, and
+version 0.1 takes 11.7, 11.9 and 12.5 s. Left: Ratis starts the JMX server (8% of a replica's start), and the signed Bouncy
+Castle jar cannot be in the class-data archive (0.25 s).

@@ -43,3 +43,21 @@ These changes followed a profile, and their single gains are within the noise of
 - Probes took 13% to 20% on PostgreSQL and 55% on MySQL. `WaitCache` answers while no holder has ended and no waiter has replied.
 
 MySQL ran at 2,230 and 1,450 statements a second against 1,900 and 2,070, and H2 at 1,290 against 2,170 (one run).
+
+## A second pass
+
+`sql-speed` ran the slot's loop without the worker's JVM options, so the figures now come from `one-core --campaign`.
+Cores of one host differed by 25%, more than any change, so variants alternated every 150 statements within one run.
+
+| change | PostgreSQL, µs a statement in two runs | H2 |
+| --- | --- | --- |
+| before | 200, 246 | 362 |
+| a yield counts as slow above 2 ms instead of 0.7, and follows a reply that may wake a waiter | 200, 239 | 293-316 |
+| and PostgreSQL's `BEGIN` travels with the next statement, as its JDBC driver does it | 193, 227 | |
+| a sleep of 30 to 300 µs before each probe | 15-33% slower; rejected | |
+
+Larger `malloc` thresholds, eager symbol binding and `synchronous_commit=off` together showed no gain. Probes that find a
+statement still running take 8% of PostgreSQL's time, `VACUUM` and connections 3-4% each.
+
+H2's probe joined `INFORMATION_SCHEMA.SESSIONS` with itself, which computes the table once for each row. One scan took it from
+1,450 to about 640 µs. Its joined read through a range scanned the whole table (2,300 µs), and now repeats the key.

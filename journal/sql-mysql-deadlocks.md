@@ -55,3 +55,12 @@ statements, the probe now reads the counter, and then the monitor again, since a
 With ten servers and four to eight busy loops on three cores, 4 of 20,500 replays of that schedule differed before the
 change, and 0 of 30,600 after it. A third of them had the earlier waiter as the victim. MySQL (3,700 replays), PostgreSQL
 (1,100) and H2 (970) never differed.
+
+## H2 lists a victim until its rollback returns
+
+The same test then failed on H2, and 2 of 2,750 replays differed on cores without busy loops. The victim's rollback wakes the
+other waiter, which replies while the victim's session still has its `BLOCKER_ID`: H2 throws the deadlock error without
+clearing it. The probe then shows one waiter and no cycle. We found no column that tells such a session from a waiter.
+
+`VictimFilter` therefore omits, for up to 250 ms, the wait of a session that has released a lock without replying. Unlike
+MariaDB's rule, this one has a timeout, because a statement that H2 restarts releases locks too. Afterwards 0 of 13,800 replays differed.
