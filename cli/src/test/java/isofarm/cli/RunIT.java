@@ -54,7 +54,8 @@ class RunIT {
   @ParameterizedTest
   @CsvSource({
     "snapshot, snapshot-isolation, lost-update, lost-update",
-    "snapshot, snapshot-isolation, read-skew, read-skew",
+    // With a scan, this bug has a shorter case, which is a phantom.
+    "snapshot, snapshot-isolation, read-skew, read-skew|phantom",
     "serializable, serializable, write-skew, write-skew",
     "locking, serializable, early-lock-release, ''"
   })
@@ -67,7 +68,7 @@ class RunIT {
         listCases().stream()
             .filter(
                 row ->
-                    row.get("anomaly").asText().contains(expectedAnomaly)
+                    row.get("anomaly").asText().matches(".*(" + expectedAnomaly + ").*")
                         && row.get("label").asText().equals("confirmed"))
             .min(Comparator.comparingInt(row -> row.get("operation_count").asInt()))
             .orElseThrow();
