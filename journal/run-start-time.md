@@ -44,3 +44,22 @@ A timeline of class loads (`-Xlog:class+load` with uptime) showed the waits that
 The stop fell from 1.9 to 0.8 s on three loaded cores. On 8 idle cores the whole command takes 7.9, 8.0 and 8.4 s, and
 version 0.1 takes 11.7, 11.9 and 12.5 s. Left: Ratis starts the JMX server (8% of a replica's start), and the signed Bouncy
 Castle jar cannot be in the class-data archive (0.25 s).
+
+## Figures before these changes
+
+
+`isofarm run CAMPAIGN --duration D` on the snapshot stand-in, correct or with `--bug lost-update`, on an idle virtual machine
+with 8 AMD EPYC cores. A range covers three runs; other figures are from one.
+
+| measure | result | goal |
+| --- | --- | --- |
+| wall time of 5 s on the correct engine | 9.9 to 10.3 s | 8 s, missed |
+| first case, from the campaign's start (10 s campaign) | 3.7 to 4.6 s | 5 s |
+| the same, from the command's start | 7.1 to 7.6 s | |
+| first case, from the campaign's start (2 m campaign) | 6.3 s | 5 s, missed |
+| first case on 2 cores with `--start-delay 2s` (30 s campaign) | 19 to 22 s | 9 s, missed |
+| statements in 2 minutes with the bug | 15.9 million, 83% of the correct engine's | 70% |
+| drain after those 2 minutes | 2 s | 30 s |
+
+On three [yardstick](../docs/yardstick.md) builds with `--drift 0.04`, the farm's labeling replays hit in 377 of 413 runs (91%).
+`replay --runs 100` of the same five cases on the idle machine hit in 451 of 500 (90%).
