@@ -135,3 +135,6 @@ statements of sessions that hold no awaited lock was estimated at 7%, and reject
 
 What is left on the stand-in is flat. Of the client's time in `fuzz`, generation has 19%, batches 18%, checks 20%, recording 8%
 and the output files 14%; the stand-in adds a third to that. Sleeps (4%) and race runs (10%) buy bugs and send few statements.
+
+A statement now needs 0.046 batches on `serializable`, where it needed 0.092. One seed on `locking` cancelled 302 statements by
+a disconnect with `batch`, and 289 without it.

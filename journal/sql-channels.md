@@ -61,3 +61,6 @@ statement still running take 8% of PostgreSQL's time, `VACUUM` and connections 3
 
 H2's probe joined `INFORMATION_SCHEMA.SESSIONS` with itself, which computes the table once for each row. One scan took it from
 1,450 to about 640 µs. Its joined read through a range scanned the whole table (2,300 µs), and now repeats the key.
+
+With these changes, three campaigns beside version 0.1 on a machine with a load of 100 gave 3,660, 2,630 and 3,220 statements a
+second against 3,360, 3,250 and 3,600. PostgreSQL therefore remains at about 0.95 times version 0.1.
