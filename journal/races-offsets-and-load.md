@@ -58,6 +58,24 @@ on an idle core, and needs no controller. The kernel allows an unprivileged proc
 alternates; that was not measured. On a saturated core, a window without a system call is still seldom hit: 43 hits in 1,200 repetitions,
 against about 50% for a window that sleeps. `RaceIT` therefore has a sleep of 0.2 ms. It took 22 to 31 s, and 51 s beside the busy loops.
 
+Those figures had a full weight between races, and a client with a session of its own. In a worker that was a regression, which only whole
+campaigns showed. The session now returns to half of isofarm's weight on one core. `RaceIT` was not repeated beside busy loops after that,
+and the export still returns to the full weight.
+
+Seconds to a sighting and to a case, one default campaign each; a dash is none within 60 s:
+
+| bug | controller, 4 cores | full weight between races, 4 cores | final, 3 cores |
+| --- | --- | --- | --- |
+| `threaded-unlocked-validation` | 7; 26 | 4; - | 12; 28 |
+| `threaded-early-timestamp` | 6; 39 | 53; - | 9 (4 cores) |
+| `h2-race-root-update` | 8; 51 | 18; - | 10 (4 cores) |
+| `je-race-lock-grant` | 6; - | | |
+| reserved `threaded-double-table-creation`, `threaded-early-memtable-switch` | | -, - | 10, 15 |
+| four other `threaded` bugs | | - | |
+| bug 17949 | none in 150; then 10, and no case by 100 | 215; 279 | |
+
+Except for the first, the final campaigns were ended after 12 to 22 s.
+
 ## The export
 
 | defect | evidence |
