@@ -66,7 +66,7 @@ Seconds to a sighting and to a case, one default campaign each; a dash is none w
 
 | bug | controller, 4 cores | full weight between races, 4 cores | final, 3 cores |
 | --- | --- | --- | --- |
-| `threaded-unlocked-validation` | 7; 26 | 4; - | 12; 28 |
+| `threaded-unlocked-validation` | 7; 26 | 4; - | 12 |
 | `threaded-early-timestamp` | 6; 39 | 53; - | 9 (4 cores) |
 | `h2-race-root-update` | 8; 51 | 18; - | 10 (4 cores) |
 | `je-race-lock-grant` | 6; - | | |
@@ -74,7 +74,7 @@ Seconds to a sighting and to a case, one default campaign each; a dash is none w
 | four other `threaded` bugs | | - | |
 | bug 17949 | none in 150; then 10, and no case by 100 | 215; 279 | |
 
-Except for the first, the final campaigns were ended after 12 to 22 s.
+The final campaigns were ended after 12 to 30 s, before a case was in their reports.
 
 ## The export
 
