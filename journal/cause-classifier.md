@@ -112,3 +112,51 @@ locking mutants and the real JE bug for which they were written.
 key. Removing it leaves a read of an absent key, which another bug of the build does not lock, so the case is not 1-minimal.
 Likewise, where reads return the value from before their wait, removing the step that ends a transaction leaves a dirty read. H2's
 miss is a scan that sees uncommitted rows after an own write, beside one that sees them without. Each such bug is found when it is alone.
+
+## Mechanical mutants
+
+Development builds gave 1.2 to 1.7 groups per bug and reserved mutants 3, so the development set was too small. The yardstick's operators
+were applied to the executed lines of H2's transaction layer (717 mutants), of JE's locks and cursors (800 of 2,381) and of the
+serializable stand-in (453). Kept were those that fail in a short fuzzing run, commit a third of their transactions, and give other
+replies than every earlier mutant and every reserved one. Nine of JE's listed mutants were added. An uncommitted harness ran each engine in a
+class loader of its own, reduced up to 40 sightings, and published each variant. Of the locking stand-in only 7 remained, which were not scored.
+
+| groups | 65 of H2 | 37 of JE | 50 of the stand-in | best cases among 84 bugs of combined builds |
+| --- | --- | --- | --- | --- |
+| before, without publication | 142 | 64 | 94 | |
+| before | 109 | 61 | 92 | 69 |
+| first damage without conditions, also for error replies; no phantom rule; a cycle's shape is a variant; a probe for lost updates | 93 | 55 | 68 | 70 |
+| damage before grafts; verbs masked in error texts; a cycle's context is a variant | 93 | 55 | 66 | 67 |
+
+The changes of a row were measured together. From the keys that vanished: damage gained about 16 on H2, the phantom rule 5 on JE, and the shape and
+probe about 22 on the stand-in. Of the three best cases lost, one is a cycle's context, and two were in builds with a coin toss.
+
+**The first change cost more than this set showed.** On the reserved builds with several bugs, one run each, groups fell from 32 to 24, but
+published bugs from 21 to 18 of 23. No combined development build had a plain dirty or stale read, whose damage is in nearly every
+schedule. Four new builds with one confirmed that it absorbs other bugs. Accepting only damage that has needs, and none for a finding that needs a scan, raised their best cases from 9 to 10
+of 11, and their groups from 15 to 22; single H2 mutants went from 93 groups to 106. The reserved H2 builds, of which only counts were read, went from 4 bugs in 6 groups
+to 5 in 11 offline. No campaign was run with that guard.
+
+Logging each adopted graft showed that four of the five older ones change the key of some build; the fifth serves JE's real bug, which this set
+lacks. So only the phantom rule and the conditions on damage were deleted, and the classifier is as long as before.
+
+## SQL databases
+
+PostgreSQL at repeatable read, checked as serializable with the shortcut for unprotected reads off, stands in for a broken certifier.
+53 of 177 findings had a second group, "needs a delete".
+
+| change | findings outside the main group |
+| --- | --- |
+| a `DELETE` of no row is a read; its minimal schedule had been harmless on a correct server | 53, now a delete and an insert |
+| rank that pair after a cycle, and give the new row its own key during minimization; removed | 17, in two groups |
+| the same edit as a graft on the finding | 4; 1 of 55 once it covered a write before the delete |
+
+Trying a scan's variant as a locking read cut MySQL's repeatable read from 6 groups to 4.
+
+Page locks cause aborts that look like needs. On PostgreSQL 12.3 an inserted key made a read-only transaction seem necessary, so that experiment now
+updates a row. One of 20 findings needed 300 earlier operations, probably to put its keys on different pages. Replacing them by a preload of the keys did not reproduce it, so a
+long history before a cycle is a variant; that rule was not measured.
+
+Failed: one group for all anomalies that are not reduced yet. The simulation of nights then exited 0 with a new bug, which had joined a muted or old group.
+
+The group count still grows with the sample: 351 findings of `four-bugs.yaml` gave 7 groups, three of them for the bug in `gc`.

@@ -100,3 +100,14 @@ signature on the same steps.
 The drain's wait for retries is now a quarter of a case's core time. With half, JE on 3 cores drained for 47 s.
 
 One preempted run used to keep a build that crashes in every run from stopping early. Nine of ten runs now suffice.
+
+## Second cases
+
+On JE a case costs about 35 core-seconds. One drain ran six publications for three causes, ahead of 27 unfinished jobs, because each anomaly without
+a cycle had the priority of a first reduction. A group now gets one required case with a cycle and one without, after the reductions. The other
+budgets fell from 21% to 16%. In one run of each of two JE builds, fuzzing rose from 33,000 and 35,000 statements a second to 48,000 and 50,000, and the drains fell
+from 82 and 58 s to 55 and 44 s. Other modules changed too, so no gain can be given for this alone.
+
+Lowering the budget of first cases from 15% to 12% or 10% left a bug to the drain in the simulation, and was reverted.
+
+In builds with several bugs, up to four of five publications of a cause moved to another cause, mostly by anomaly name. The next attempt now takes another name; its gain was not measured.

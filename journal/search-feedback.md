@@ -66,3 +66,14 @@ three runs of each build, and told apart by their cause keys.
   a crash ran 5% and 10% more statements, which is within the noise.
 - The runs on 3 cores were a poor design. There one slot alternates between publishing and reducing, so some runs reduced only 2 findings.
   No campaign longer than a minute was compared.
+
+## Crashes in background tasks
+
+On `lsm-development-5` a crash in a flush ended 125 of 154 runs, at a median of 1.3 s. Its trigger often lies in an earlier round, which may be why avoidance does not act.
+Accepting settings with a much lower share of the samples left 142 of 177, and was reverted. Not tried: omitting the verbs that the reduced crash needs.
+
+## Lock waits without a probe
+
+With bugs on, the locking engine's cores were 40% idle, and most slots slept in the timeout. A wrong guess of the `PING` barrier also raised the timeout's floor, and the reverse.
+Now only the mechanism in use becomes more cautious. One run each, with other changes: `locking-reserved-3` went from 5,400 to 25,800 statements a second,
+`locking-development-7` from 39,800 to 52,000, and the clean build from 55,900 to 70,700.
