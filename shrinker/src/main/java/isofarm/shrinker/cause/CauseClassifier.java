@@ -119,7 +119,11 @@ public final class CauseClassifier {
     Optional<Deviation> deviation =
         failure instanceof Anomaly ? finder.findDeviation(minimal.trace()) : Optional.empty();
     if (deviation.isEmpty() && !TargetFailure.FATAL_NAMES.contains(failure.anomaly())) {
-      deviation = finder.findEarlierDamage(minimal, begin);
+      Optional<Deviation> damage = finder.findEarlierDamage(minimal, begin);
+      if (damage.isPresent()
+          && analyzeDeviation(damage.get(), finder).filter(result.get()::followsFrom).isPresent()) {
+        deviation = damage;
+      }
     }
     return deviation.isPresent()
         ? explainDeviation(failure, deviation.get(), finder)
@@ -140,7 +144,10 @@ public final class CauseClassifier {
     }
     Explanation result = analyzed.get();
     Optional<Deviation> damage = finder.findEarlierDamage(result.occurrence(), begin);
-    analyzed = damage.isPresent() ? analyzeDeviation(damage.get(), finder) : Optional.empty();
+    analyzed =
+        damage.isPresent()
+            ? analyzeDeviation(damage.get(), finder).filter(result::followsFrom)
+            : Optional.empty();
     if (analyzed.isPresent()) {
       phenomenon = damage.orElseThrow().phenomenon();
       result = analyzed.get();

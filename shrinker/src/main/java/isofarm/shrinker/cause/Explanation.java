@@ -23,6 +23,15 @@ record Explanation(Occurrence occurrence, List<Need> needs) {
         occurrence, Stream.concat(evident, Stream.of(new Need(Kind.CHANCE))).toList());
   }
 
+  /**
+   * Returns whether {@code damage}, found in a prefix of this occurrence, explains it. Damage
+   * without needs is in the schedules of unrelated bugs too, and none explains a bug of scans.
+   */
+  boolean followsFrom(Explanation damage) {
+    return damage.needs.stream().anyMatch(need -> need.kind().rank != Need.Rank.DETAIL)
+        && needs.stream().noneMatch(need -> need.kind() == Kind.SCAN);
+  }
+
   /** Returns whether {@code other} still needs what distinguishes this one from other bugs. */
   boolean sharesTrigger(Explanation other) {
     boolean hasState = needs.stream().anyMatch(need -> need.kind().rank == Need.Rank.STATE);
