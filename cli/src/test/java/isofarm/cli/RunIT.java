@@ -53,26 +53,24 @@ class RunIT {
 
   @ParameterizedTest
   @CsvSource({
-    "snapshot, snapshot-isolation, lost-update, lost-update",
-    // With a scan, this bug has a shorter case, which is a phantom.
-    "snapshot, snapshot-isolation, read-skew, read-skew|phantom",
-    "serializable, serializable, write-skew, write-skew",
+    "snapshot, snapshot-isolation, lost-update, lost update",
+    "snapshot, snapshot-isolation, read-skew, read skew",
+    "serializable, serializable, write-skew, write skew",
     "locking, serializable, early-lock-release, ''"
   })
   void publishesShortCaseThatReplaysOnlyWithBug(
-      String engine, String isolation, String bug, String expectedAnomaly) throws Exception {
+      String engine, String isolation, String bug, String expectedTitle) throws Exception {
     Path buggy = writeStandinCampaign(directory, "--engine " + engine + " --bug " + bug, isolation);
     IsofarmProcess.Result result = runCampaign(buggy, "4s");
     assertThat(result.exitCode()).as(result.stderr()).isEqualTo(1);
     JsonNode published =
         listCases().stream()
-            .filter(
-                row ->
-                    row.get("anomaly").asText().matches(".*(" + expectedAnomaly + ").*")
-                        && row.get("label").asText().equals("confirmed"))
+            .filter(row -> row.get("label").asText().equals("confirmed"))
             .min(Comparator.comparingInt(row -> row.get("operation_count").asInt()))
             .orElseThrow();
     assertThat(published.get("minimal").asBoolean()).isTrue();
+    assertThat(readReport().get("groups").findValuesAsText("title"))
+        .anyMatch(title -> title.contains(expectedTitle));
     assertThat(published.get("operation_count").asInt()).isBetween(2, 6);
     assertThat(result.stdout()).contains("replay out/cases/");
     Path caseFile = directory.resolve("out").resolve(published.get("file").asText());

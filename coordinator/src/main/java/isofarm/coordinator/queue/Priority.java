@@ -15,7 +15,7 @@ public enum Priority {
   SAMPLE(0.07, true, 120),
   /** The few repeated reductions that a drain waits for. */
   FIRST_RETRY(0.02, true, 120),
-  /** A group's first case with a cycle, or its first without one. */
+  /** A group's first case with a cycle, its first without one, or a much shorter one. */
   SECOND_CASE(0.01, true, 120),
   /** The publication of another variant of a group that has a case. */
   VARIANT(0.01, false, 0),

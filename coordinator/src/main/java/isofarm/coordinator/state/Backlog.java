@@ -98,8 +98,7 @@ final class Backlog {
     /** The publications that gave no case, or one that 1-minimality moved to another cause. */
     int missCount;
 
-    /** Until then, further cases would delay the first, or each cost minutes. */
-    boolean hasShortCase;
+    int smallestOperationCount = Integer.MAX_VALUE;
 
     /** The anomalies of the findings whose cases moved. Others of that name would move too. */
     final Set<String> slippedAnomalies = new HashSet<>();
@@ -114,13 +113,25 @@ final class Backlog {
               .thenComparing(each -> each.getSchedule().size()));
     }
 
+    /** Until then, further cases would delay the first, or each cost minutes. */
+    boolean hasShortCase() {
+      return smallestOperationCount <= MAX_REPEATED_OPERATION_COUNT;
+    }
+
+    /** The first case comes from the first finding, whose cycle can be needlessly long. */
+    boolean isOnlyCaseMuchLongerThan(Candidate candidate) {
+      return labelsByCaseId.size() == 1
+          && missCount == 0
+          && 1.5 * candidate.getSchedule().size().operationCount() <= smallestOperationCount;
+    }
+
     void addCase(FindingRecord finding, Cause cause) {
       hasAcyclicFinding |= !finding.upload.confirmable();
       labelsByCaseId.put(finding.id, finding.getCase().label());
-      boolean isShort =
-          finding.getCase().schedule().size().operationCount() <= MAX_REPEATED_OPERATION_COUNT;
-      hasShortCase |= isShort;
-      if (finding.getCase().label() == Label.FLAKY && isShort) {
+      int operationCount = finding.getCase().schedule().size().operationCount();
+      smallestOperationCount = Math.min(smallestOperationCount, operationCount);
+      if (finding.getCase().label() == Label.FLAKY
+          && operationCount <= MAX_REPEATED_OPERATION_COUNT) {
         flakyCaseIds.add(finding.id);
       } else {
         reliableVariants.add(cause.variant());
@@ -266,7 +277,8 @@ final class Backlog {
     boolean needsCycle =
         List.copyOf(group.labelsByCaseId.values()).equals(List.of(Label.WITNESSED));
     // No case with a cycle shows a symptom such as a duplicate row.
-    boolean needsAcyclic = group.hasShortCase && !group.hasAcyclicFinding;
+    boolean needsAcyclic = group.hasShortCase() && !group.hasAcyclicFinding;
+    boolean needsShorter = true;
     group.sortCandidates();
     for (Candidate candidate : group.candidates) {
       boolean isFirst = servedVariants.isEmpty() && attemptCount < FIRST_RESULT_ATTEMPT_COUNT;
@@ -276,8 +288,12 @@ final class Backlog {
         servedVariants.add(candidate.cause().variant());
         int missCount = candidate.job().missCount;
         boolean hasCycle = candidate.finding().upload.confirmable();
+        boolean isShorter = hasCycle && needsShorter && group.isOnlyCaseMuchLongerThan(candidate);
         Priority variantPriority =
-            (hasCycle ? needsCycle : needsAcyclic) ? Priority.SECOND_CASE : Priority.VARIANT;
+            isShorter || (hasCycle ? needsCycle : needsAcyclic)
+                ? Priority.SECOND_CASE
+                : Priority.VARIANT;
+        needsShorter &= !isShorter;
         needsCycle &= !hasCycle;
         needsAcyclic &= hasCycle;
         Task task =

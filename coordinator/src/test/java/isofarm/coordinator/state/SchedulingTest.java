@@ -121,6 +121,23 @@ class SchedulingTest {
   }
 
   @Test
+  void drainWaitsForAVariantThatIsMuchShorterThanTheOnlyCase() {
+    String firstId = farm.addReducedFinding(campaignId, "first", "g");
+    var cause = FarmDriver.createCause("g", "first");
+    farm.runTask(
+        new Task.Publish(0, campaignId, firstId, cause, false, 0),
+        farm.createCase(8, Label.CONFIRMED, cause));
+    farm.runTask(
+        new Task.Reduce(0, campaignId, farm.addFinding(campaignId, "second"), false, 0),
+        new Outcome.Reduced(farm.createSchedule(4), FarmDriver.createCause("g", "second")));
+
+    farm.advanceSeconds(601, "a");
+
+    assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.DRAINING);
+    assertThat(farm.leaseTask("a")).isInstanceOf(Task.Publish.class);
+  }
+
+  @Test
   void drainGivesEverySlotToRequiredJobsAndRevokesOptionalOnes() {
     farm.publishCase(campaignId, "first", "g");
     farm.addReducedFinding(campaignId, "second", "g");
