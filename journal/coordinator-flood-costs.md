@@ -73,3 +73,9 @@ machine at a load average near 100. An idle machine is faster.
 
 After SIGKILL of the leader, the next acknowledgement came in 1.4 to 2.2 s. A restarted replica was open after 6 to 15 s
 under that load, and a cold start took 8.6 s.
+
+## 1,000 workers before the shorter heartbeat interval
+
+On one 8-core machine without TLS, with runs of 3 s and 200 heartbeats a second, the leader used 1.3 to 1.45 cores for 330 results a second, and
+1.74 with one sighting in each run. Findings of 500,000 operations took 2.0 to 2.6 s. In version 0.1, 400 workers with TLS all had a reply 2.3
+to 2.8 s after SIGKILL of the leader, and 2.2 to 2.3 s after SIGSTOP.

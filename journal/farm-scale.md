@@ -1,4 +1,4 @@
-# From 25 to 400 nodes
+# From 25 to 1,000 workers
 
 ## Roofline
 
@@ -104,3 +104,74 @@ operations, after about 10,000 replays on new processes.
 
 That is 12 times sooner; the goal is 10. The minimality check runs at 45 replays a second. The rest is mostly rounds
 that depend on each other.
+
+## 400 workers with the job queue, without faults
+
+`four-bugs.yaml` gave 98 million transactions, 3.3 million sightings, 307 findings, 14 cases and 9 groups. A group's first case came 7.1 s
+after its sighting at the median, and 13.7 s at worst. Acknowledgement took 1.7 s at the median and 31 s at p99. The drain took 10 s, and five
+findings stayed `not-reproduced`. The leader used 1.2 to 1.9 cores after a peak of 5.4. This led to [a new admission](sample-admission.md) and to
+[the work on a cold leader](coordinator-cold-start.md).
+
+## The rehearsal on 25 workers
+
+29ed9ac0, with 4-core replicas and the faults of the large run. `check-record --replay` found no violation in 16,670 calls. The five groups had
+their first cases 3.7 to 7.5 s after their sightings; the slowest had lost its worker. Acknowledgement took 0.14 s at the median and 10.6 s at
+p99. The worst first reply came 2.1 s after the leader's power loss and 2.8 s after its partition. The drain took 17 s.
+
+## 1,000 workers
+
+50a729f7; [the manual](../docs/performance/farm.md) has the results.
+
+**Why 696 machines.** Starting 4, 29, 53 and 103 machines took 33, 36, 39 and 76 s, all of it charged. The budget covered 1,000 cores for 16
+minutes, and 1,000 machines could have needed 11 of them to start. Eight-core machines therefore held 352 of the workers. The start took 405 s and
+the whole run 757 s, so with hindsight 1,000 machines might just have fitted. The pinned workers were as fast as the others: 31.1 against 31.3
+million transactions an hour.
+
+**The first 34 s.** All workers sight the bugs within two seconds of the start. Medians by the time of the request:
+
+| seconds after the start | offer | result | upload | history download |
+| --- | ---: | ---: | ---: | ---: |
+| 0 to 2 | 0.20 | | 4.0 | |
+| 6 to 8 | 0.03 | 4.2 | 4.5 | 5.4 |
+| 14 to 16 | 0.04 | 2.2 | 2.4 | 3.2 |
+| 26 to 28, second leader | 0.04 | 0.33 | 0.20 | 3.9 |
+| 28 to 30, as the first one rejoins | 0.09 | 3.4 | | 4.6 |
+| 38 to 40 | 0.03 | 0.03 | | 0.03 |
+
+Everything that needs a commit or a read barrier was slow, from before the first fault. Offers, which need neither, were fast, and collection
+pauses in the sampled part of the log were under 50 ms. It had these effects:
+
+- Only 16 history downloads are admitted at once, and each now took seconds. Workers got 7,600 refusals for overload, and over 100 of them took
+  5 s of refusals for an outage. The first publication was leased after 13 s, against 2 s on 25 workers.
+- Workers received the first known groups after 10 s. Until then every sighting was novel, and 299 of the 592 findings come from that time.
+  The threshold then admitted only one sighting of the time from 20 to 40 s. A rare bug sighted only then would have been sampled out.
+- A worker uploads the admitted sightings of an offer one after another. Four workers account for 22 of the 25 slowest acknowledgements.
+
+The cause of the slow commits is not known, because no profile was taken. The simulated flood does not show it, neither on separate machines nor
+with one replica, where a result and the next lease took 74 ms at p99. It offers 2 fingerprints at a time; the real workers offered up to 13,000 a
+second, and later downloaded the known groups over 200 times a second. Candidates are that traffic in the leader's tunnel, the thread that applies
+the log competing with the server's threads for the state's monitor, the grant decisions that run on that thread, and the replicas' new JVM
+options. The earlier run on 400 workers had its first cases within 14 s, so a regression is not excluded. The next run should profile the leader.
+
+**P5.** One finding was first leased at the end of fuzzing, and missed in its only attempt. The other missed three times, reached a checkpoint of
+406 from 1,769 operations, and was in its fourth attempt when the drain ended. Both are in the report as pending.
+
+**Failover.** Both elections ended about 0.9 s after the fault. A partition took 7 s to reach all machines, so some workers were cut off before the
+replicas were; counted from the command, first replies took 7.5 to 9.4 s.
+
+**An exception.** One of 26,817 seeds (132977887662312) failed once with `StringIndexOutOfBoundsException: begin 0, end 6, length 5`, and completed
+when it was leased again. Its stack trace was not kept.
+
+**Not covered.** The power loss kept `/dev/shm`, so no replica returned from a real reboot. The third leader's CPU was not sampled.
+
+## An upgrade under load, and a soak
+
+A cluster of f2a0127 with two workers was killed 150 s into `drill.yaml`, and a0c4772f started on the same directories. All 14 findings that the
+old version had acknowledged downloaded with their hashes and ended as cases or duplicates, and the campaign exited with 1. An earlier trial kept 11
+of 11; its old cases stayed in groups of their own for that campaign.
+
+The cluster then ran campaigns for 49 minutes on one core. Memory returns within about three minutes of a large finding, but its floor rose by
+120, 120 and 80 MB from one round of three campaigns to the next. That is too short to show that it levels off.
+
+A finding of 500,000 operations took 3.7 to 5.6 s from offer to acknowledgement. With the optimizing compiler it had taken 1.2 to 1.6 s, in runs
+that were not alternated; on two loaded cores the medians were 5.8 and 5.0 s. This is probably the price of the cold leader's gain.
