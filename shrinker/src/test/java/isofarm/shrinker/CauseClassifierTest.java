@@ -218,6 +218,20 @@ class CauseClassifierTest {
     assertThat(modes).containsOnly(ReplayMode.ACCELERATED).hasSizeLessThan(60);
   }
 
+  @Test
+  void causeIsReusedOnlyAfterTwoClassificationsInARowAgree() throws Exception {
+    InMemoryBuild build = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
+    Counterexample reduced = build.recordFinding(Scripts.LOST_UPDATE).counterexample();
+    CauseClassifier classifier = createClassifier(build);
+    Cause expected = classifier.classifyCounterexample(reduced, build);
+    Replayer misleading = build.withoutBugs();
+
+    assertThat(classifier.classifyCounterexample(reduced, misleading)).isNotEqualTo(expected);
+    for (Replayer replayer : List.of(build, build, misleading)) {
+      assertThat(classifier.classifyCounterexample(reduced, replayer)).isEqualTo(expected);
+    }
+  }
+
   /** Classifies {@code failure} on a target that shows it in every replay that has {@code verb}. */
   private static Cause classifyFailure(TargetFailure failure, Verb verb) throws Exception {
     InMemoryBuild build = InMemoryBuild.withBugs(Bug.LOST_UPDATE).withoutBugs();

@@ -23,8 +23,10 @@ import isofarm.shrinker.schedule.Schedule;
 import isofarm.target.TargetInfo;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /** Finds the {@link Cause} of counterexamples of one build. Thread-safe. */
@@ -32,10 +34,16 @@ public final class CauseClassifier {
   /** 40 statements: several times as many as a reduced crash has. */
   private static final int PLAIN_TRANSACTION_COUNT = 10;
 
+  private static final int MAXIMUM_CACHE_SIZE = 2_000;
+
   private final ConsistencyModel model;
   private final TargetInfo target;
   private final Request begin;
   private final Baseline baseline;
+  private final Map<Counterexample, CachedCause> cachedCauses = new ConcurrentHashMap<>();
+
+  /** Noise can mislead one classification, so a cause is reused only after two in a row agree. */
+  private record CachedCause(Cause cause, boolean isRepeated) {}
 
   /** Creates a classifier for a build whose plain transactions run at {@code isolation}. */
   public CauseClassifier(ConsistencyModel model, IsolationLevel isolation, TargetInfo target) {
@@ -52,6 +60,22 @@ public final class CauseClassifier {
 
   /** Returns what {@code reduced} needs, or its provisional cause if it does not reproduce. */
   public Cause classifyCounterexample(Counterexample reduced, Replayer replayer)
+      throws InterruptedException {
+    CachedCause cached = cachedCauses.get(reduced);
+    if (cached != null && cached.isRepeated()) {
+      return cached.cause();
+    }
+    Cause cause = runExperiments(reduced, replayer);
+    if (!cause.equals(guessCause(reduced))
+        && Schedule.fromSteps(reduced.steps()).isShort()
+        && (cached != null || cachedCauses.size() < MAXIMUM_CACHE_SIZE)) {
+      cachedCauses.put(
+          reduced, new CachedCause(cause, cached != null && cached.cause().equals(cause)));
+    }
+    return cause;
+  }
+
+  private Cause runExperiments(Counterexample reduced, Replayer replayer)
       throws InterruptedException {
     if (Schedule.fromSteps(reduced.steps()).hasFault()) {
       return FaultCause.describeCause(reduced);
