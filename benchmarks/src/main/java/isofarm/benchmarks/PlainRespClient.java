@@ -10,6 +10,7 @@ import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.util.List;
@@ -65,6 +66,14 @@ public final class PlainRespClient implements Closeable {
 
   public boolean hasReply() throws IOException {
     return input.available() > 0;
+  }
+
+  /** Closes the connection, and waits until the server has closed its side. */
+  public void closeAndWait() throws IOException {
+    try (socket) {
+      socket.shutdownOutput();
+      input.transferTo(OutputStream.nullOutputStream());
+    }
   }
 
   private String readLine() throws IOException {

@@ -151,7 +151,8 @@ final class PlainReplay {
       case "disconnect" -> {
         Connection connection = connections.remove(step.path("session").asInt());
         if (connection != null) {
-          connection.client.close();
+          // Otherwise WAITS can still list the waiters of this session's locks.
+          connection.client.closeAndWait();
         }
       }
       case "kill" -> killServer();
