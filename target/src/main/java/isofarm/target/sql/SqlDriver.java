@@ -268,13 +268,16 @@ final class SqlDriver implements Driver {
     return new WaitGraph(pairs);
   }
 
+  /** PostgreSQL's ids are process ids, so an open session can have the id of a closed one. */
   private int findSessionNumber(long sessionId) {
+    int number = WaitGraph.UNKNOWN_SESSION;
     for (SqlSession session : sessions.values()) {
-      if (session.sessionId == sessionId) {
-        return session.number;
+      if (session.sessionId == sessionId
+          && (number == WaitGraph.UNKNOWN_SESSION || !session.state.isClosed())) {
+        number = session.number;
       }
     }
-    return WaitGraph.UNKNOWN_SESSION;
+    return number;
   }
 
   @Override
