@@ -53,9 +53,11 @@ public final class KeySpace {
         key.rangePrefix.startsWith(KeySpelling.HIGH_BYTE_CHARACTER)
             ? KeySpelling.HIGH_BYTE_CHARACTER + spacePrefix
             : spacePrefix;
+    // A key of another space can have a shorter prefix.
+    int length = Math.min(key.rangePrefix.length(), prefix.length() + digitCount);
     return digitCount == 0
         ? new Request(Verb.SCAN, prefix + "0", prefix + "{")
-        : createPrefixScan(key.rangePrefix.substring(0, prefix.length() + digitCount));
+        : createPrefixScan(key.rangePrefix.substring(0, length));
   }
 
   static Request createPrefixScan(String prefix) {
