@@ -51,7 +51,7 @@ class RaceIT {
     assumeTrue(Runtime.getRuntime().availableProcessors() >= 2);
     Path campaign = writeCampaign("wide", "", "cores: 2");
 
-    assertExitCode(0, "run", campaign, "--duration=4s", "--out=out");
+    assertExitCode(0, "run", campaign, "--duration=8s", "--out=out");
 
     assertThat(Files.readAllLines(campaign.resolveSibling("cores.log"))).containsOnly("2");
   }

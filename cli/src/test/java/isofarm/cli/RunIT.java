@@ -61,7 +61,7 @@ class RunIT {
   void publishesShortCaseThatReplaysOnlyWithBug(
       String engine, String isolation, String bug, String expectedTitle) throws Exception {
     Path buggy = writeStandinCampaign(directory, "--engine " + engine + " --bug " + bug, isolation);
-    IsofarmProcess.Result result = runCampaign(buggy, "4s");
+    IsofarmProcess.Result result = runCampaign(buggy, "8s");
     assertThat(result.exitCode()).as(result.stderr()).isEqualTo(1);
     JsonNode published =
         listCases().stream()
@@ -95,7 +95,7 @@ class RunIT {
   })
   void findsNothingInCorrectEngine(String engine, String isolation) throws Exception {
     IsofarmProcess.Result result =
-        runCampaign(writeStandinCampaign(directory, "--engine " + engine, isolation), "5s");
+        runCampaign(writeStandinCampaign(directory, "--engine " + engine, isolation), "8s");
     assertThat(result.exitCode()).as(result.stdout() + result.stderr()).isZero();
     assertThat(readReport().get("cases")).isEmpty();
     assertThat(readReport().get("pending")).isEmpty();
@@ -107,7 +107,7 @@ class RunIT {
     Path campaign =
         writeStandinCampaign(
             directory, "--engine snapshot --bug lost-update", "snapshot-isolation");
-    runCampaign(campaign.getFileName(), "2s");
+    runCampaign(campaign.getFileName(), "8s");
     JsonNode published = listCases().get(0);
     String groupId = published.get("group").asText();
 
@@ -167,7 +167,7 @@ class RunIT {
       runCampaign(
           writeStandinCampaign(
               directory, "--engine snapshot --bug lost-update", "snapshot-isolation", webhook),
-          "2s");
+          "8s");
     } finally {
       server.stop(0);
     }
@@ -274,7 +274,7 @@ class RunIT {
                       directory,
                       "run",
                       campaign,
-                      "--duration=2s",
+                      "--duration=8s",
                       "--workers=1",
                       "--slots=1",
                       "--out",

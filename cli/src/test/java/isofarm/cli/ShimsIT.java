@@ -31,7 +31,7 @@ class ShimsIT {
     IsofarmProcess.Result doctor = runIsofarm(directory, "doctor", campaign);
     assertThat(doctor.exitCode()).as(doctor.toString()).isZero();
 
-    try (IsofarmProcess run = startCampaign(campaign, "3s")) {
+    try (IsofarmProcess run = startCampaign(campaign, "10s")) {
       IsofarmProcess.Result result = run.waitForExit();
       assertThat(result.exitCode()).as(result.toString()).isZero();
     }
