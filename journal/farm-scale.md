@@ -160,7 +160,8 @@ options. The earlier run on 400 workers had its first cases within 14 s, so a re
 replicas were; counted from the command, first replies took 7.5 to 9.4 s.
 
 **An exception.** One of 26,817 seeds (132977887662312) failed once with `StringIndexOutOfBoundsException: begin 0, end 6, length 5`, and completed
-when it was leased again. Its stack trace was not kept.
+when it was leased again. Its stack trace was not kept. `KeySpace.createWideScan` throws
+exactly this for a key of the main space in a space with a four-character prefix, and now clamps the length. The seed itself was not rerun.
 
 **Not covered.** The power loss kept `/dev/shm`, so no replica returned from a real reboot. The third leader's CPU was not sampled.
 

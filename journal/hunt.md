@@ -59,3 +59,14 @@ The levels at which the false alarms had appeared, serializable on PostgreSQL an
 - `shrink` did not reduce H2's error 90143 from 2,795 operations in 150 s. Keeping only the transactions on the failing scan's key range
   reproduced it, and gave 14 steps within a minute.
 - One bug of MariaDB's secondary indexes gives several groups, by verb.
+
+## A false hang from reused process ids
+
+A campaign on PostgreSQL 14.12 reported a hang after 76,008 operations, and this time the history was kept. Its last step was a locking
+read of a row that an open transaction had deleted: an ordinary wait, which the probe should have listed. The run had opened 194 sessions,
+on a machine whose 32,768 process ids wrapped quickly. The driver mapped the waiter's process id to the first session that ever had it,
+which could be a closed one, so the real waiter seemed to be running.
+
+To force that, `fuzz` ran on PostgreSQL 18.6 in a process namespace whose `ns_last_pid` was reset every 50 ms. Seeds 7, 14 and 16 of 16
+gave such a hang within 8,000 operations, and none of the three did once open sessions took precedence. There is no regression test, since it
+would need a privileged namespace. The hunt's undecided PostgreSQL hang fits this cause, but cannot be replayed.
