@@ -76,6 +76,33 @@ Seconds to a sighting and to a case, one default campaign each; a dash is none w
 
 The final campaigns were ended after 12 to 30 s, before a case was in their reports.
 
+## Publication
+
+One default campaign each at 93d2ac83, on 4 cores that a test suite shared, with a load average of 80 to 95 on 32 cores. Times are
+seconds. A campaign ended at its first case of a race, or after 75 s; on PostgreSQL after 300 s.
+
+| bug | sighted | published |
+| --- | --- | --- |
+| `threaded-unlocked-validation`, `threaded-early-timestamp` | 8, 5 | 24, 27 |
+| `h2-race-root-update` | 11 | 45 |
+| `je-race-lock-grant`; the case looks like JE's own race | 12 | 67 |
+| reserved `threaded-double-table-creation`, `threaded-early-memtable-switch` | 10, 50 | 48, 68 |
+| `threaded-unlocked-flush`, `je-race-log-write` | 47, 8 | no |
+| reserved `threaded-unlocked-cache-fill`, `h2-race-committing-bit`, `je-race-lock-release` | 36, 34, 9 | no |
+| `threaded-shared-buffer`, `threaded-unlocked-scan`, `threaded-unregistered-snapshot`, `h2-race-transaction-id` | no | no |
+| bug 17949 | 87 | no |
+| bug 17949 on 8 cores, after a case of another bug at 59 | not recorded | 152 |
+
+That is 4 of 15 within a minute, against 7 at 0ae82754 on 8 cores. More cores did not close the gap: at fc742bde on 8 loaded cores,
+`threaded-unlocked-flush` was sighted after 57 s and `threaded-shared-buffer` not within 75 s, against 11 and 18 s. The two versions were
+not compared under equal load, so a regression is not excluded.
+
+PostgreSQL 14.12 had no anomaly in 300 s on 4 cores. It had one unexplained `hang` of a `GETFORUPDATE`, still unreduced at the end, after
+76,008 operations of a run with 28 sessions and no races.
+
+One campaign got SIGTERM within about a second of its publication, and its `report.json` listed the finding as pending. `run` polls the report
+every 250 ms, or every second after two minutes, and not at shutdown. The next `run` with that `--out` reported and retested the case.
+
 ## The export
 
 | defect | evidence |
