@@ -138,3 +138,9 @@ and the output files 14%; the stand-in adds a third to that. Sleeps (4%) and rac
 
 A statement now needs 0.046 batches on `serializable`, where it needed 0.092. One seed on `locking` cancelled 302 statements by
 a disconnect with `batch`, and 289 without it.
+
+## Bugs found for each statement
+
+`benchmarks/run search --first-seed 101 --variants portfolio` on 52dc00b1 gave geometric means of 454 statements to a proof on the 26
+development bugs, and 1,673 on the 13 reserved ones. The 8 deep reserved bugs took 3,073, against 3,599 in the manual's comparison with the
+baselines. No bug was missed in most of its 10 campaigns.

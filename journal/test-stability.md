@@ -8,6 +8,7 @@ One failure in a full build rejects a change, so each was traced to a cause. Mos
 | `RecoveryTest`: a reserved port was in use 0.16 s later | not proven. A reservation was a `TIME_WAIT` entry, which a reset can end, and the machine had 27,000 such entries for 28,000 ports | a half-closed connection holds the port until the process exits |
 | `RunIT`: no case named `read-skew` | since a cycle's shape is only a variant, that bug's one confirmed case was a phantom in 5 of 6 runs | the test checks the group's title |
 | the same test's limit of 6 operations, in a manual run | a write skew's only case had 8 operations in 1 of 6 runs, because the drain did not wait for variants | it waits for one variant that is a third shorter. Afterwards 11 of 12 runs had a case of 4 or 5 operations; the other was starved, as in the next row |
+| `ScheduleReplayTest`: no raced step | probably none of 5 repetitions overlapped | 500 repetitions |
 | `ShimsIT`: exit 3 | a 3 s campaign sent 2 statements, and was rightly inconclusive | the shortest campaigns that need a verdict run for 8 to 10 s |
 
 A build took 22.5 minutes, because each module's unit tests ran in one process and the longest integration test started last. With one

@@ -327,7 +327,8 @@ class ScheduleReplayTest {
             1 COMMIT
             3 COMMIT
             """);
-    RaceBlock block = new RaceBlock(steps, new Action.Repeat(5, 1, 0));
+    // A statement that replies before the next one is sent is not recorded as raced.
+    RaceBlock block = new RaceBlock(steps, new Action.Repeat(500, 1, 0));
 
     Replay replay = replaySteps(createStandinSpec("--engine locking"), block.toSchedule());
 
