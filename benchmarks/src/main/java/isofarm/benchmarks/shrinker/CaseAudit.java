@@ -43,7 +43,9 @@ public final class CaseAudit {
    * with any anomaly. The checker can name a checkpoint's cycle differently.
    */
   public boolean provesOn(List<String> standinCommand, Anomaly stored) throws IOException {
-    return provesAny(standinCommand, stored, listRecordedOutcomes());
+    // A connection that a kill closed leaves its transaction unfinished, unlike a ROLLBACK.
+    return provesAny(standinCommand, stored, List.of(steps))
+        || provesAny(standinCommand, stored, listRecordedOutcomes());
   }
 
   /** As {@link #provesOn}, with one run of the gc task at any index, in place of a timer's. */
