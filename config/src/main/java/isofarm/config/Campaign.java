@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param drainTimeout the bound on confirming and shrinking after fuzzing ends
  * @param deadline when the report is due; fuzzing ends early enough for shrinking to finish
  * @param webhook a URL that is notified of each new group
+ * @param baseline the build to compare with; null selects that of the previous campaign
  */
 public record Campaign(
     String name,
@@ -24,7 +25,8 @@ public record Campaign(
     Duration duration,
     Duration drainTimeout,
     @Nullable Instant deadline,
-    @Nullable String webhook) {
+    @Nullable String webhook,
+    @Nullable TargetSpec baseline) {
   public static final Duration DEFAULT_DURATION = Duration.ofMinutes(10);
   public static final Duration DEFAULT_DRAIN_TIMEOUT = Duration.ofMinutes(30);
 
@@ -39,6 +41,7 @@ public record Campaign(
         SearchSettings.DEFAULT,
         DEFAULT_DURATION,
         DEFAULT_DRAIN_TIMEOUT,
+        null,
         null,
         null);
   }
@@ -69,26 +72,77 @@ public record Campaign(
             duration,
             drainTimeout,
             deadline,
-            webhook));
+            webhook,
+            other.baseline));
   }
 
   public Campaign withTarget(TargetSpec newTarget) {
     return new Campaign(
-        name, newTarget, isolation, model, search, duration, drainTimeout, deadline, webhook);
+        name,
+        newTarget,
+        isolation,
+        model,
+        search,
+        duration,
+        drainTimeout,
+        deadline,
+        webhook,
+        baseline);
   }
 
   public Campaign withSearch(SearchSettings newSearch) {
     return new Campaign(
-        name, target, isolation, model, newSearch, duration, drainTimeout, deadline, webhook);
+        name,
+        target,
+        isolation,
+        model,
+        newSearch,
+        duration,
+        drainTimeout,
+        deadline,
+        webhook,
+        baseline);
   }
 
   public Campaign withDuration(Duration newDuration) {
     return new Campaign(
-        name, target, isolation, model, search, newDuration, drainTimeout, deadline, webhook);
+        name,
+        target,
+        isolation,
+        model,
+        search,
+        newDuration,
+        drainTimeout,
+        deadline,
+        webhook,
+        baseline);
   }
 
   public Campaign withWebhook(@Nullable String newWebhook) {
     return new Campaign(
-        name, target, isolation, model, search, duration, drainTimeout, deadline, newWebhook);
+        name,
+        target,
+        isolation,
+        model,
+        search,
+        duration,
+        drainTimeout,
+        deadline,
+        newWebhook,
+        baseline);
+  }
+
+  public Campaign withBaseline(@Nullable TargetSpec newBaseline) {
+    return new Campaign(
+        name,
+        target,
+        isolation,
+        model,
+        search,
+        duration,
+        drainTimeout,
+        deadline,
+        webhook,
+        newBaseline);
   }
 }

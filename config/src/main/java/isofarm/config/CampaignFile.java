@@ -22,6 +22,7 @@ public final class CampaignFile {
           "isolation",
           "model",
           "faults",
+          "baseline",
           "sessions",
           "duration",
           "drain_timeout",
@@ -49,7 +50,7 @@ public final class CampaignFile {
 
   static Campaign readCampaign(Path file, SettingReader settings, ZonedDateTime now) {
     YamlSection root = YamlSection.readFile(file, KEYS);
-    Path directory = requireNonNull(file.toAbsolutePath().normalize().getParent());
+    Path directory = getDirectory(file);
     TargetSpec target =
         TargetSection.readTarget(
             root.requireSection("target", TargetSection.KEYS),
@@ -76,7 +77,34 @@ public final class CampaignFile {
         root.findValue("drain_timeout", Durations::parseDuration)
             .orElse(Campaign.DEFAULT_DRAIN_TIMEOUT),
         deadline.orElse(null),
-        root.findValue("webhook", Campaign::parseWebhook).orElse(null));
+        root.findValue("webhook", Campaign::parseWebhook).orElse(null),
+        root.findValue("baseline", text -> readBaseline(directory.resolve(text), target))
+            .orElse(null));
+  }
+
+  /**
+   * Reads only the target of {@code file}. It replays the schedules of {@code target}, with their
+   * faults.
+   */
+  public static TargetSpec readBaseline(Path file, TargetSpec target) {
+    YamlSection root = YamlSection.readFile(file, KEYS);
+    TargetSpec baseline =
+        TargetSection.readTarget(
+            root.requireSection("target", TargetSection.KEYS), getDirectory(file), target.faults());
+    PlaceholderRules.checkFaults(root, baseline);
+    if (baseline.nodes() != target.nodes()) {
+      throw root.describeKeyError(
+          "target",
+          "the baseline has "
+              + baseline.nodes()
+              + " nodes, but the campaign's target has "
+              + target.nodes());
+    }
+    return baseline;
+  }
+
+  private static Path getDirectory(Path file) {
+    return requireNonNull(file.toAbsolutePath().normalize().getParent());
   }
 
   private static SearchSettings readSearchSettings(YamlSection root) {

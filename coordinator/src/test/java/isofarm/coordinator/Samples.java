@@ -58,7 +58,8 @@ public final class Samples {
         duration,
         base.drainTimeout(),
         deadline,
-        webhook);
+        webhook,
+        null);
   }
 
   public static RunOrigin createOrigin(long seed) {

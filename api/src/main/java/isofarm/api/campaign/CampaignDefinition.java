@@ -1,7 +1,27 @@
 package isofarm.api.campaign;
 
 import isofarm.config.Campaign;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
-/** What a worker needs to run a campaign's tasks. It never changes, so workers cache it. */
-public record CampaignDefinition(String id, Campaign campaign, @Nullable String bundleHash) {}
+/**
+ * What a worker needs to run a campaign's tasks. It never changes, so workers cache it.
+ *
+ * @param baselineId the id of the definition of the build to compare with: that of an earlier
+ *     campaign, or {@code id} with {@link #BASELINE_SUFFIX} if the campaign file names a baseline
+ */
+public record CampaignDefinition(
+    String id, Campaign campaign, @Nullable String bundleHash, @Nullable String baselineId) {
+  public static final String BASELINE_SUFFIX = "-baseline";
+
+  /** Only a bundle proves that two definitions start the same programs. */
+  public boolean hasSameBuild(CampaignDefinition other) {
+    Path directory = Path.of("/");
+    return bundleHash != null
+        && bundleHash.equals(other.bundleHash)
+        && campaign
+            .target()
+            .withUnpackedBundle(directory)
+            .equals(other.campaign.target().withUnpackedBundle(directory));
+  }
+}

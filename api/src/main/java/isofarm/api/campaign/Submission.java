@@ -1,6 +1,9 @@
 package isofarm.api.campaign;
 
 import isofarm.config.Campaign;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param queued whether to wait until all earlier campaigns end instead of sharing the workers
  * @param resume whether an existing campaign with this key revokes its leases and, if it ended with
  *     unfinished work, drains again
+ * @param baselineBundleHash like {@code bundleHash}, for the campaign's {@code baseline}
  */
 public record Submission(
     String idempotencyKey,
@@ -19,10 +23,26 @@ public record Submission(
     long baseSeed,
     @Nullable String bundleHash,
     boolean queued,
-    boolean resume) {
+    boolean resume,
+    @Nullable String baselineBundleHash) {
   /**
    * As a campaign's {@code webhook}, this stands for the URL in the leader's environment variable
    * of the same name. That keeps the URL out of the data directory.
    */
   public static final String WEBHOOK_VARIABLE = "ISOFARM_WEBHOOK";
+
+  /** Creates a submission without a baseline bundle. */
+  public Submission(
+      String idempotencyKey,
+      Campaign campaign,
+      long baseSeed,
+      @Nullable String bundleHash,
+      boolean queued,
+      boolean resume) {
+    this(idempotencyKey, campaign, baseSeed, bundleHash, queued, resume, null);
+  }
+
+  public List<String> listBundleHashes() {
+    return Stream.of(bundleHash, baselineBundleHash).filter(Objects::nonNull).toList();
+  }
 }

@@ -20,9 +20,9 @@ public final class BundleUpload {
    * copies of their bundles.
    */
   public static @Nullable String uploadBundle(
-      CoordinatorClient client, TargetSpec target, Path outputDirectory)
+      CoordinatorClient client, @Nullable TargetSpec target, Path outputDirectory)
       throws IOException, InterruptedException {
-    if (target.bundle() == null) {
+    if (target == null || target.bundle() == null) {
       return null;
     }
     try (TemporaryDirectory directory = new TemporaryDirectory("isofarm-bundle")) {

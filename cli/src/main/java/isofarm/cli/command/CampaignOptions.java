@@ -22,8 +22,18 @@ final class CampaignOptions {
   @Option(names = "--seed", paramLabel = "S", description = "The first seed (default: random).")
   private @Nullable Long seed;
 
+  @Option(
+      names = "--baseline",
+      paramLabel = "FILE",
+      description =
+          "A campaign file whose target is the build to compare with, instead of the campaign's baseline.")
+  private @Nullable Path baselineFile;
+
   Campaign readCampaign(Path file) {
     Campaign campaign = readSearchCampaign(file);
+    if (baselineFile != null) {
+      campaign = campaign.withBaseline(CampaignFile.readBaseline(baselineFile, campaign.target()));
+    }
     return duration == null ? campaign : campaign.withDuration(duration);
   }
 

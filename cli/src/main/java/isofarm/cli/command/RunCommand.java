@@ -117,6 +117,7 @@ public final class RunCommand implements Callable<Integer> {
         campaignOptions.chooseBaseSeed(),
         BundleUpload.uploadBundle(client, campaign.target(), outputDirectory),
         false,
-        false);
+        false,
+        BundleUpload.uploadBundle(client, campaign.baseline(), outputDirectory));
   }
 }

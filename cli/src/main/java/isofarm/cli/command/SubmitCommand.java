@@ -103,11 +103,8 @@ public final class SubmitCommand implements Callable<Integer> {
 
   private String submitCampaign(CoordinatorClient client, Campaign campaign)
       throws IOException, InterruptedException {
-    String bundleHash =
-        BundleUpload.uploadBundle(
-            client,
-            campaign.target(),
-            requireNonNullElse(outputDirectory, OutputDirectory.DEFAULT_PARENT));
+    Path omittedDirectory = requireNonNullElse(outputDirectory, OutputDirectory.DEFAULT_PARENT);
+    String bundleHash = BundleUpload.uploadBundle(client, campaign.target(), omittedDirectory);
     if (idempotencyKey == null && !campaignOptions.hasSeed()) {
       for (CampaignSummary running : client.listCampaigns()) {
         if (!running.state().hasEnded()
@@ -124,7 +121,13 @@ public final class SubmitCommand implements Callable<Integer> {
     String key = idempotencyKey != null ? idempotencyKey : UUID.randomUUID().toString();
     return client.submitCampaign(
         new Submission(
-            key, campaign, campaignOptions.chooseBaseSeed(), bundleHash, isQueued, false));
+            key,
+            campaign,
+            campaignOptions.chooseBaseSeed(),
+            bundleHash,
+            isQueued,
+            false,
+            BundleUpload.uploadBundle(client, campaign.baseline(), omittedDirectory)));
   }
 
   private int followCampaign(CoordinatorClient client, String campaignId)

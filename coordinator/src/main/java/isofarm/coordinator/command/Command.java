@@ -149,8 +149,11 @@ public sealed interface Command {
    * Creates, finds or resumes a campaign.
    *
    * @param reopens whether a resumed campaign that has ended drains again
+   * @param previousCampaignId the campaign whose build is the baseline, if the submission names
+   *     none
    */
-  record Submit(Submission submission, boolean reopens) implements Command {}
+  record Submit(Submission submission, boolean reopens, @Nullable String previousCampaignId)
+      implements Command {}
 
   /** Ends a campaign. */
   record Cancel(String campaignId) implements Command {}

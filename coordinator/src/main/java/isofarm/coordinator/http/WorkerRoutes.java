@@ -136,7 +136,10 @@ final class WorkerRoutes {
     CampaignDefinition definition =
         services.state().readLocal(view -> view.getDefinition(context.pathParam("id")));
     return new CampaignDefinition(
-        definition.id(), definition.campaign().withWebhook(null), definition.bundleHash());
+        definition.id(),
+        definition.campaign().withWebhook(null),
+        definition.bundleHash(),
+        definition.baselineId());
   }
 
   private Object downloadBundle(Context context) throws Exception {

@@ -40,7 +40,11 @@ public final class Administration {
     boolean reopens =
         submission.resume()
             && state.readLocal(view -> view.hasUnfinishedWork(submission.idempotencyKey()));
-    return state.submitCommand(new Command.Submit(submission, reopens), Identifier.class).join();
+    String previousId =
+        state.readLocal(view -> view.findPreviousBuild(submission.campaign().name())).orElse(null);
+    return state
+        .submitCommand(new Command.Submit(submission, reopens, previousId), Identifier.class)
+        .join();
   }
 
   public Identifier cancelCampaign(String campaignId) {

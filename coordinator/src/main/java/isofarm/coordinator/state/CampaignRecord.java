@@ -35,6 +35,10 @@ final class CampaignRecord {
   private static final int BUILD_ID_DIGIT_COUNT = 12;
 
   final Header header;
+
+  /** See {@link isofarm.api.campaign.CampaignDefinition#baselineId}. */
+  @Nullable String baselineId;
+
   CampaignState state = CampaignState.QUEUED;
   @Nullable Instant startedAt;
   @Nullable Instant endedAt;

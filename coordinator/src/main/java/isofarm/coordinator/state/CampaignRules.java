@@ -2,6 +2,7 @@ package isofarm.coordinator.state;
 
 import isofarm.api.ApiException;
 import isofarm.api.ErrorCode;
+import isofarm.api.campaign.CampaignDefinition;
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.campaign.Submission;
 import isofarm.config.Campaign;
@@ -24,14 +25,19 @@ final class CampaignRules {
       }
     }
     Instant time = state.clock.getWallTime();
-    String bundleHash = submission.bundleHash();
-    if (bundleHash != null && state.bundles.replace(bundleHash, time) == null) {
-      throw FarmState.describeMissing("bundle", bundleHash);
+    for (String bundleHash : submission.listBundleHashes()) {
+      if (state.bundles.replace(bundleHash, time) == null) {
+        throw FarmState.describeMissing("bundle", bundleHash);
+      }
     }
     int index = state.campaigns.size();
     CampaignRecord campaign =
         new CampaignRecord(new CampaignRecord.Header(index, submission, time));
     campaign.wallOffsetMillis = state.clock.getWallOffsetMillis();
+    campaign.baselineId =
+        submission.campaign().baseline() == null
+            ? submit.previousCampaignId()
+            : campaign.getId() + CampaignDefinition.BASELINE_SUFFIX;
     state.campaigns.add(campaign);
     state.activeIndexes.add(index);
     return campaign.getId();
@@ -72,7 +78,7 @@ final class CampaignRules {
   static void removeBundles(FarmState state, List<String> hashes) {
     for (String hash : hashes) {
       if (state.listActiveCampaigns().stream()
-          .noneMatch(campaign -> hash.equals(campaign.header.submission().bundleHash()))) {
+          .noneMatch(campaign -> Definitions.listBundleHashes(state, campaign).contains(hash))) {
         state.bundles.remove(hash);
       }
     }

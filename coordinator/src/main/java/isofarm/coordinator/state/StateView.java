@@ -55,10 +55,13 @@ public final class StateView {
     return new ReportView(state);
   }
 
-  public CampaignDefinition getDefinition(String campaignId) {
-    CampaignRecord campaign = state.getCampaign(campaignId);
-    return new CampaignDefinition(
-        campaign.getId(), campaign.getCampaign(), campaign.header.submission().bundleHash());
+  /** Also accepts a {@link CampaignDefinition#baselineId}. */
+  public CampaignDefinition getDefinition(String id) {
+    return Definitions.getDefinition(state, id);
+  }
+
+  public Optional<String> findPreviousBuild(String campaignName) {
+    return Definitions.findPreviousBuild(state, campaignName);
   }
 
   public SchedulingPolicy getScheduling(Timeouts timeouts) {
