@@ -17,7 +17,7 @@ import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.UnitTree;
 import isofarm.shrinker.trial.BudgetExceededException;
 import isofarm.shrinker.trial.ReplayCost;
-import isofarm.shrinker.trial.TrialRunner;
+import isofarm.shrinker.trial.ReplayEvaluator;
 import isofarm.target.TargetInfo;
 import java.util.List;
 import java.util.Optional;
@@ -41,7 +41,7 @@ public final class Shrinker {
   private final TargetInfo target;
   private final CauseCache causes;
   private final ProgressTracker progress;
-  private final TrialRunner runner;
+  private final ReplayEvaluator runner;
   private ReductionCache reductions = new ReductionCache();
 
   public Shrinker(
@@ -54,7 +54,7 @@ public final class Shrinker {
     this.target = target;
     causes = new CauseCache(reduced -> classifier.classifyCounterexample(reduced, replayer));
     progress = new ProgressTracker(listener);
-    runner = new TrialRunner(replayer, progress::reportCost);
+    runner = new ReplayEvaluator(replayer, progress::reportCost);
   }
 
   /** Shares {@code cache} with the other shrinkers of the build. */

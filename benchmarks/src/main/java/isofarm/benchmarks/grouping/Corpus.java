@@ -14,7 +14,7 @@ import isofarm.search.SeedRunner;
 import isofarm.search.Sighting;
 import isofarm.shrinker.reduction.Reducer;
 import isofarm.shrinker.reduction.SearchContext;
-import isofarm.shrinker.trial.TrialRunner;
+import isofarm.shrinker.trial.ReplayEvaluator;
 import isofarm.target.Instance;
 import isofarm.target.TargetInfo;
 import java.time.Duration;
@@ -63,7 +63,7 @@ final class Corpus implements RunListener {
   private static Optional<Counterexample> reduceSighting(
       Counterexample sighting, Campaign campaign, LocalTarget target, TargetInfo info)
       throws InterruptedException {
-    TrialRunner runner = new TrialRunner(target.getReplayer(), unusedCost -> {});
+    ReplayEvaluator runner = new ReplayEvaluator(target.getReplayer(), unusedCost -> {});
 
     return new Reducer(
             new SearchContext(runner, campaign.model(), info, 0), sighting, unusedRecording -> {})

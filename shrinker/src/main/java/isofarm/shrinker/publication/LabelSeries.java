@@ -13,8 +13,8 @@ import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.statistics.SequentialTest.Decision;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
+import isofarm.shrinker.trial.ReplayEvaluator;
 import isofarm.shrinker.trial.Trial;
-import isofarm.shrinker.trial.TrialRunner;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -61,7 +61,7 @@ public final class LabelSeries {
     typicalRecording = recording;
   }
 
-  static LabelSeries runSeries(TrialRunner runner, ConsistencyModel model, Recording recording)
+  static LabelSeries runSeries(ReplayEvaluator runner, ConsistencyModel model, Recording recording)
       throws InterruptedException {
     LabelSeries series = new LabelSeries(model, recording);
     for (int count = series.countNextRuns(); count > 0; count = series.countNextRuns()) {
@@ -82,7 +82,7 @@ public final class LabelSeries {
       throws InterruptedException {
     Recording recording = Recording.fromCounterexample(finding.counterexample());
     LabelSeries series = new LabelSeries(finding.origin().model(), recording);
-    TrialRunner runner = new TrialRunner(replayer);
+    ReplayEvaluator runner = new ReplayEvaluator(replayer);
     // One replay of a long history at a time bounds the memory.
     while (series.runCount < FINDING_RUN_COUNT) {
       runner.collectFreshReplays(recording.schedule(), 1).forEach(series::addReplay);

@@ -14,8 +14,8 @@ import isofarm.shrinker.schedule.UnitTree;
 import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
+import isofarm.shrinker.trial.ReplayEvaluator;
 import isofarm.shrinker.trial.Trial;
-import isofarm.shrinker.trial.TrialRunner;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -132,7 +132,7 @@ final class RemovalCheck {
     List<Unit> bulk = listBulkUnits();
     List<Unit> others = new ArrayList<>(units);
     others.removeAll(Set.copyOf(bulk));
-    TrialRunner runner = context.runner();
+    ReplayEvaluator runner = context.runner();
     Optional<Trial> unrejected = runner.rejectTrials(createTrials(others, chooseTest));
     boolean isDecided =
         unrejected.isPresent()

@@ -7,8 +7,8 @@ import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
+import isofarm.shrinker.trial.ReplayEvaluator;
 import isofarm.shrinker.trial.Trial;
-import isofarm.shrinker.trial.TrialRunner;
 import isofarm.target.TargetInfo;
 import java.util.Optional;
 
@@ -18,7 +18,7 @@ import java.util.Optional;
  * @param effort the number of earlier attempts at this finding; each doubles the persistence
  */
 public record SearchContext(
-    TrialRunner runner, ConsistencyModel model, TargetInfo target, int effort) {
+    ReplayEvaluator runner, ConsistencyModel model, TargetInfo target, int effort) {
   /** At this effort a schedule that fails once in 200 runs is found. */
   private static final int MAXIMUM_EFFORT = 6;
 

@@ -28,7 +28,7 @@ import isofarm.shrinker.statistics.SequentialTest.Decision;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.shrinker.trial.Failures;
-import isofarm.shrinker.trial.TrialRunner;
+import isofarm.shrinker.trial.ReplayEvaluator;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -62,7 +62,7 @@ public final class ReplaySeries {
   private final ConsistencyModel model;
   private final Recording stored;
   private final SequentialTest absenceTest;
-  private final TrialRunner runner;
+  private final ReplayEvaluator runner;
   private final BitSet decisiveIndexes;
   private final List<Run> runs = new ArrayList<>();
   private final SortedMap<String, Counterexample> otherFailures = new TreeMap<>();
@@ -74,7 +74,7 @@ public final class ReplaySeries {
   public ReplaySeries(Finding finding, @Nullable ReplayCounts storedSeries, Replayer replayer) {
     model = finding.origin().model();
     stored = Recording.fromCounterexample(finding.counterexample());
-    runner = new TrialRunner(replayer);
+    runner = new ReplayEvaluator(replayer);
     decisiveIndexes = findDecisiveSteps(stored);
     double rate =
         storedSeries == null || storedSeries.runs() == 0

@@ -16,8 +16,8 @@ import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
+import isofarm.shrinker.trial.ReplayEvaluator;
 import isofarm.shrinker.trial.Trial;
-import isofarm.shrinker.trial.TrialRunner;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +73,7 @@ public final class Retest {
       return createResult(CaseVerdict.INCONCLUSIVE, report.doubt(), null);
     }
     Optional<Recording> neighbor =
-        findFailingNeighbor(new TrialRunner(newBuild), series.getAbsenceTest().highRate());
+        findFailingNeighbor(new ReplayEvaluator(newBuild), series.getAbsenceTest().highRate());
     if (neighbor.isPresent()) {
       return createResult(
           CaseVerdict.STILL_FAILING,
@@ -124,7 +124,7 @@ public final class Retest {
   }
 
   /** Searches with accelerated replays; only a hit on a fresh instance counts. */
-  private Optional<Recording> findFailingNeighbor(TrialRunner runner, double floor)
+  private Optional<Recording> findFailingNeighbor(ReplayEvaluator runner, double floor)
       throws InterruptedException {
     SequentialTest test = SequentialTest.forAbsence(floor, NEIGHBOR_MISS_PROBABILITY);
     Optional<Recording> failing = Optional.empty();
@@ -147,7 +147,7 @@ public final class Retest {
   }
 
   private Optional<Recording> testNeighbor(
-      TrialRunner runner, Schedule neighbor, SequentialTest test, ReplayMode mode)
+      ReplayEvaluator runner, Schedule neighbor, SequentialTest test, ReplayMode mode)
       throws InterruptedException {
     FailureMatcher matcher = new FailureMatcher(storedCase.origin().model(), stored, Criterion.ANY);
     return runner

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs trials on a {@link Replayer} and counts their cost. Callbacks run on the caller's thread.
  */
-public final class TrialRunner {
+public final class ReplayEvaluator {
   /** A batch is queued at once even on one core, so that its instances can start together. */
   private static final int MINIMUM_BATCH_WIDTH = 32;
 
@@ -51,12 +51,12 @@ public final class TrialRunner {
   private long costLimit = Long.MAX_VALUE;
 
   /** {@code costListener} is called after each replay. */
-  public TrialRunner(Replayer replayer, Consumer<ReplayCost> costListener) {
+  public ReplayEvaluator(Replayer replayer, Consumer<ReplayCost> costListener) {
     this.replayer = replayer;
     this.costListener = costListener;
   }
 
-  public TrialRunner(Replayer replayer) {
+  public ReplayEvaluator(Replayer replayer) {
     this(replayer, unusedCost -> {});
   }
 
