@@ -13,6 +13,10 @@ final class PlaceholderRules {
   private static final Pattern MISSPELLED_DATA_DIRECTORY =
       Pattern.compile("(?<!\\$)\\{(data-?dir|data[-_]?directory|DATA_?DIR)}");
 
+  /** Only a proxy placeholder takes a node number. */
+  private static final Pattern INVALID_PORT =
+      Pattern.compile("(?<!\\$)\\{port:(?![\\w.-]+})[\\w.:-]*}");
+
   private static final Pattern PROXY = Pattern.compile("(?<!\\$)\\{prox(?:y|ies):[^{}]*}");
   private static final Pattern VALID_PROXY =
       Pattern.compile("\\{(?:proxy|proxies(?=:[^:]*$)):([\\w.-]+)(?::([1-9]\\d{0,8}))?}");
@@ -38,6 +42,13 @@ final class PlaceholderRules {
     if (misspelled.find()) {
       throw section.describeKeyError(
           key, "unknown placeholder " + misspelled.group() + "; expected {data_dir}");
+    }
+    Matcher invalidPort = INVALID_PORT.matcher(text);
+    if (invalidPort.find()) {
+      throw section.describeKeyError(
+          key,
+          "unknown placeholder %s; expected {port:NAME}, or {proxy:NAME:NODE} for the address of another node"
+              .formatted(invalidPort.group()));
     }
     for (Matcher proxy = PROXY.matcher(text); proxy.find(); ) {
       Matcher parts = VALID_PROXY.matcher(proxy.group());

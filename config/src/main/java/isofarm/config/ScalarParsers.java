@@ -11,12 +11,15 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Parsers of the campaign file's scalar values. Each throws {@link InvalidInputException}. */
 final class ScalarParsers {
   private static final Pattern NAME = Pattern.compile("[^\\p{Cntrl}]{1,100}");
   private static final Pattern COUNT = Pattern.compile("[1-9]\\d{0,8}");
+  private static final Pattern BYTE_COUNT =
+      Pattern.compile("(\\d{1,12}(?:\\.\\d{1,3})?) ?(?:(?:([kmg])(i)?)?b)?");
   private static final Pattern SHARE = Pattern.compile("0|1|0?\\.\\d+|1\\.0+");
   private static final List<String> FEATURES =
       List.of(
@@ -42,6 +45,23 @@ final class ScalarParsers {
 
   static int parseCount(String text) {
     return Integer.parseInt(requireMatch(COUNT, text, "a positive integer"));
+  }
+
+  /** Parses {@code 4096}, {@code 64KiB} or {@code 1.5 MB}. */
+  static long parseByteCount(String text) {
+    Matcher size = BYTE_COUNT.matcher(text.strip().toLowerCase(Locale.ROOT));
+    if (size.matches()) {
+      int exponent = size.group(2) == null ? 0 : "kmg".indexOf(size.group(2)) + 1;
+      long byteCount =
+          Math.round(
+              Double.parseDouble(size.group(1))
+                  * Math.pow(size.group(3) == null ? 1000 : 1024, exponent));
+      if (byteCount > 0) {
+        return byteCount;
+      }
+    }
+    throw new InvalidInputException(
+        "expected a positive size such as 4096, 64KiB or 10MB, got '" + text + "'");
   }
 
   static double parseShare(String text) {

@@ -3,7 +3,9 @@ package isofarm.config;
 import isofarm.base.InvalidInputException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -27,6 +29,7 @@ final class TargetSection {
           "statement_timeout",
           "stop_timeout",
           "max_instances",
+          "limits",
           "bundle");
 
   private TargetSection() {}
@@ -61,10 +64,25 @@ final class TargetSection {
             section.findValue("cores", ScalarParsers::parseCount).orElse(null),
             faults,
             JdbcSection.readJdbcSpec(
-                section, protocol, word -> relocatePath(word, fileDirectory, directory)));
+                section, protocol, word -> relocatePath(word, fileDirectory, directory)),
+            readLimits(section));
     validateTarget(section, target);
     PlaceholderRules.checkTarget(section, target);
     return target;
+  }
+
+  private static Map<Limit, Long> readLimits(YamlSection target) {
+    if (!target.hasKey("limits")) {
+      return Map.of();
+    }
+    YamlSection section = target.requireSection("limits", Limit.KEYS);
+    Map<Limit, Long> limits = new EnumMap<>(Limit.class);
+    for (Limit limit : Limit.values()) {
+      section
+          .findValue(limit.toString(), limit::parseValue)
+          .ifPresent(value -> limits.put(limit, value));
+    }
+    return limits;
   }
 
   private static void validateTarget(YamlSection section, TargetSpec target) {

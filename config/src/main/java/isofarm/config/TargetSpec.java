@@ -2,6 +2,7 @@ package isofarm.config;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param cores the cores of one instance; null lets isofarm choose
  * @param faults the faults that the target promises to tolerate
  * @param jdbc null unless {@code protocol} is JDBC
+ * @param limits the limits that the campaign file declares
  */
 public record TargetSpec(
     Protocol protocol,
@@ -38,15 +40,17 @@ public record TargetSpec(
     int nodes,
     @Nullable Integer cores,
     List<FaultType> faults,
-    @Nullable JdbcSpec jdbc) {
+    @Nullable JdbcSpec jdbc,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Limit, Long> limits) {
   public static final Duration DEFAULT_START_TIMEOUT = Duration.ofSeconds(60);
   public static final Duration DEFAULT_STATEMENT_TIMEOUT = Duration.ofSeconds(10);
   public static final Duration DEFAULT_STOP_TIMEOUT = Duration.ofSeconds(5);
 
-  /** Applies the defaults of the components that format 1 lacks. */
+  /** Applies the defaults of the components that earlier formats lack. */
   public TargetSpec {
     nodes = Math.max(1, nodes);
     faults = requireNonNullElse(faults, List.<FaultType>of()).stream().distinct().sorted().toList();
+    limits = Map.copyOf(requireNonNullElse(limits, Map.of()));
   }
 
   /** Returns a RESP target with default settings that starts in the current directory. */
@@ -66,7 +70,8 @@ public record TargetSpec(
         1,
         null,
         List.of(),
-        null);
+        null,
+        Map.of());
   }
 
   /** Returns the number of a worker's slots that one instance occupies. */
@@ -96,7 +101,8 @@ public record TargetSpec(
         nodes,
         cores,
         faults,
-        jdbc);
+        jdbc,
+        limits);
   }
 
   public TargetSpec withNodesAndFaults(int nodeCount, List<FaultType> faultTypes) {
@@ -115,6 +121,7 @@ public record TargetSpec(
         nodeCount,
         cores,
         faultTypes,
-        jdbc);
+        jdbc,
+        limits);
   }
 }

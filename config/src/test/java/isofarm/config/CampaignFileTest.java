@@ -66,6 +66,43 @@ class CampaignFileTest {
         .hasMessageNotContaining("SECRET");
   }
 
+  private TargetSpec readLimits(String limits) throws IOException {
+    return readText(MINIMAL.replace("isolation", "  limits: {" + limits + "}\nisolation")).target();
+  }
+
+  @Test
+  void readsLimitsWithUnitsAndStoresThem() throws IOException {
+    TargetSpec target =
+        readLimits(
+            "Connections: 20, value_bytes: 64KiB, transaction-bytes: 1.5 MB, key_bytes: 511, transaction_time: 5s");
+    assertThat(target.limits())
+        .isEqualTo(
+            Map.of(
+                Limit.CONNECTIONS,
+                20L,
+                Limit.VALUE_BYTES,
+                65_536L,
+                Limit.TRANSACTION_BYTES,
+                1_500_000L,
+                Limit.KEY_BYTES,
+                511L,
+                Limit.TRANSACTION_TIME,
+                5_000L));
+    assertThat(Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(target), TargetSpec.class))
+        .isEqualTo(target);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "writes: 5, unknown key 'target.limits.writes'",
+    "connections: 2, at least 3",
+    "key_bytes: 1K, expected a positive size",
+    "scan_rows: 0, expected a positive integer"
+  })
+  void rejectsInvalidLimit(String limits, String message) {
+    assertThatThrownBy(() -> readLimits(limits)).hasMessageContainingAll("nightly.yaml:3", message);
+  }
+
   @Test
   void keepsScalarsAsTyped() throws IOException {
     Campaign campaign =

@@ -41,6 +41,7 @@ class PlaceholderRulesTest {
       delimiter = '|',
       value = {
         "3 | {proxy:peer:4} | kill | c.yaml:3: target.command: {proxy:peer:4} names node 4",
+        "3 | {port:peer:1} | kill | unknown placeholder {port:peer:1}; expected {port:NAME}",
         "3 | {proxy:peer:0} | kill | unknown placeholder",
         "3 | {proxies:peer:1} | kill | unknown placeholder",
         "3 | {proxies:raft} | kill | forwards to {port:raft}",

@@ -44,7 +44,8 @@ public final class TestTargets {
         1,
         null,
         List.of(),
-        null);
+        null,
+        Map.of());
   }
 
   /** Returns a {@link ThreadedServer} with {@code properties} such as {@code waits=true}. */

@@ -50,7 +50,8 @@ class InstancePoolTest {
             1,
             null,
             List.of(),
-            null);
+            null,
+            Map.of());
     return new Target(spec, this::startFakeInstance, () -> {});
   }
 

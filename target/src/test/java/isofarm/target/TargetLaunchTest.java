@@ -51,7 +51,8 @@ class TargetLaunchTest {
         1,
         null,
         List.of(),
-        null);
+        null,
+        Map.of());
   }
 
   private Target openWrapper(String script) {
