@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.file.PathUtils;
@@ -30,21 +31,29 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Opens the clusters of testdata/format-1, and compares the replies with those of the release. */
+/** Opens the clusters of testdata/, and compares the replies with those of their releases. */
 class ReleasedDataTest {
-  private static final Path FIXTURES = Path.of("../testdata/format-1");
+  private static final Path FIXTURES = Path.of("../testdata");
 
-  /** The values that change because c3 continues without its worker, and redefined counts. */
+  /** The values that change because the last campaign continues without its worker. */
   private static final Pattern VOLATILE_PATH =
       Pattern.compile(
-          "c3-.*/(elapsed_seconds|fuzz_seconds|progress|fuzzing_slot_count|\\d+/state"
-              + "|groups/\\d+/sighting_count|(seeds|counts)/(leased|pending))|.*/skipped_sighting_count");
+          ".*/(elapsed_seconds|fuzz_seconds|progress|fuzzing_slot_count|\\d+/state"
+              + "|groups/\\d+/sighting_count|(seeds|counts)/(leased|pending))");
 
   @TempDir Path root;
 
+  private Predicate<String> ignoredPaths;
+
   @ParameterizedTest
-  @CsvSource({"snapshot, 1", "log-only, 3"})
+  @CsvSource({
+    "format-1/snapshot, 1",
+    "format-1/log-only, 3",
+    "format-2/snapshot, 1",
+    "format-2/log-only, 3"
+  })
   void dataDirectoryOpensWhole(String name, int replicaCount) throws Exception {
     FileUtils.copyDirectory(FIXTURES.resolve(name).toFile(), root.toFile());
 
@@ -60,37 +69,49 @@ class ReleasedDataTest {
     }
   }
 
-  @Test
-  void backupIsRestoredWhole() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"format-1/snapshot", "format-2/snapshot"})
+  void backupIsRestoredWhole(String name) throws Exception {
     try (TestCluster cluster = new TestCluster(root, 1, false)) {
-      cluster.admin.restoreBackup(FIXTURES.resolve("snapshot/backup.zip"));
+      cluster.admin.restoreBackup(FIXTURES.resolve(name).resolve("backup.zip"));
 
-      assertReleasedReplies(cluster.admin, "snapshot");
+      assertReleasedReplies(cluster.admin, name);
     }
   }
 
   @Test
   void unknownFormatIsRefused() throws Exception {
     Path data = Files.createDirectory(root.resolve("r1"));
-    Files.createFile(data.resolve("replica-format-3"));
+    Files.createFile(data.resolve("replica-format-4"));
 
     assertThatThrownBy(() -> new TestCluster(root, 1, false))
         .isInstanceOf(InvalidInputException.class)
-        .hasMessage("data directory " + data + " has format 3; this version reads formats 1 and 2");
+        .hasMessage("data directory " + data + " has format 4; this version reads formats 1 to 3");
   }
 
-  @Test
-  void clusterConfigurationIsRead() throws IOException {
-    assertThat(new ClusterDirectory(FIXTURES).readConfig().members())
+  @ParameterizedTest
+  @ValueSource(strings = {"format-1", "format-2"})
+  void clusterConfigurationIsRead(String name) throws IOException {
+    assertThat(new ClusterDirectory(FIXTURES.resolve(name)).readConfig().members())
         .extracting(Member::id)
         .containsExactly("r1", "r2", "r3");
   }
 
   private void assertReleasedReplies(CoordinatorClient client, String name) throws Exception {
     Path expected = FIXTURES.resolve(name).resolve("expected");
-    for (String campaignId : List.of("c1", "c2", "c3")) {
+    int campaignCount = Files.exists(expected.resolve("c4-report.json")) ? 4 : 3;
+    for (int number = 1; number <= campaignCount; number++) {
+      String campaignId = "c" + number;
+      boolean isUnfinished = number == campaignCount;
+      boolean isFormat1 = name.startsWith("format-1");
+      // Format 2 redefined the count of skipped sightings.
+      ignoredPaths =
+          path ->
+              (isUnfinished && VOLATILE_PATH.matcher(path).matches())
+                  || (isFormat1 && path.endsWith("/skipped_sighting_count"));
       CampaignReport report = client.getReport(campaignId);
-      assertReply(expected, campaignId + "-report", removePendingGroups(report));
+      assertReply(
+          expected, campaignId + "-report", isFormat1 ? removePendingGroups(report) : report);
       assertReply(expected, campaignId + "-seeds", client.getSeeds(campaignId));
       assertReply(expected, campaignId + "-findings", client.listFindings(campaignId));
       for (FindingSummary finding : client.listFindings(campaignId)) {
@@ -100,7 +121,7 @@ class ReleasedDataTest {
       }
       for (TargetFailureSummary failure : report.targetFailures()) {
         assertReply(
-            FIXTURES.resolve("report/failures"),
+            isFormat1 ? FIXTURES.resolve("format-1/report/failures") : expected.resolve("failures"),
             Integer.toString(failure.index()),
             StepCodec.decodeSteps(client.downloadTargetFailure(campaignId, failure.index())));
       }
@@ -119,7 +140,7 @@ class ReleasedDataTest {
     }
   }
 
-  /** The release gave pending findings no group. */
+  /** Format 1 gave pending findings no group. */
   private static CampaignReport removePendingGroups(CampaignReport report) {
     List<GroupSummary> groups =
         report.groups().stream()
@@ -134,7 +155,7 @@ class ReleasedDataTest {
         report.progress());
   }
 
-  private static void assertReply(Path directory, String name, Object reply) throws IOException {
+  private void assertReply(Path directory, String name, Object reply) throws IOException {
     assertContains(
         name,
         Json.MAPPER.readTree(Json.MAPPER.writeValueAsBytes(reply)),
@@ -142,8 +163,8 @@ class ReleasedDataTest {
   }
 
   /** Asserts equality, except that the objects in {@code actual} may have further fields. */
-  private static void assertContains(String path, JsonNode actual, JsonNode expected) {
-    if (VOLATILE_PATH.matcher(path).matches()) {
+  private void assertContains(String path, JsonNode actual, JsonNode expected) {
+    if (ignoredPaths.test(path)) {
       return;
     }
     if (expected.isObject()) {

@@ -9,5 +9,8 @@ import java.time.Instant;
  * @param elapsedMillis how far the entry advances the cluster clock
  */
 public record LogEntry(int format, Instant time, long elapsedMillis, Command command) {
-  public static final int FORMAT = 2;
+  public static final int FORMAT = 3;
+
+  /** Its entries and snapshots are read into the present records, and applied by the same rules. */
+  public static final int PREVIOUS_FORMAT = 2;
 }

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class StateMachine implements Application {
   private FarmState state = new FarmState();
 
-  /** Holds the state until the first entry or snapshot of format 2. */
+  /** Holds the state until the first entry or snapshot of a later format. */
   private @Nullable LegacyStateMachine legacy = new LegacyStateMachine();
 
   /** The stored form of the state. */
@@ -50,7 +50,7 @@ public final class StateMachine implements Application {
         legacy.applyEntry(Json.MAPPER.readTree(command));
         return new byte[0];
       }
-      if (format != LogEntry.FORMAT) {
+      if (format != LogEntry.FORMAT && format != LogEntry.PREVIOUS_FORMAT) {
         throw new IOException("a log entry has format " + format + "; expected " + LogEntry.FORMAT);
       }
       return Json.MAPPER.writeValueAsBytes(
@@ -203,7 +203,7 @@ public final class StateMachine implements Application {
     state = restored;
   }
 
-  /** Every replica converts its state at the same log index: that of the first format-2 entry. */
+  /** Every replica converts its state at the same log index: that of the first newer entry. */
   private void migrateState() {
     if (legacy != null) {
       try {
@@ -224,9 +224,12 @@ public final class StateMachine implements Application {
     if (format == LegacyStateMachine.FORMAT) {
       return convertState(LegacyStateMachine.readSnapshot(content));
     }
-    if (format != LogEntry.FORMAT) {
+    if (format != LogEntry.FORMAT && format != LogEntry.PREVIOUS_FORMAT) {
       throw new InvalidInputException(
-          "the snapshot has format " + format + "; this version reads format " + LogEntry.FORMAT);
+          "the snapshot has format "
+              + format
+              + "; this version reads formats 1 to "
+              + LogEntry.FORMAT);
     }
     return Json.MAPPER.readValue(content, Snapshot.class).state();
   }

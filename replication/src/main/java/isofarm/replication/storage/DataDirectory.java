@@ -19,14 +19,14 @@ public final class DataDirectory implements AutoCloseable {
   /** The id of the only Raft group, after which Ratis names its directory. */
   public static final UUID GROUP_UUID = new UUID(0, 1);
 
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
   private static final String FORMAT_PREFIX = "replica-format-";
 
   /** The version is in the name of an empty file, whose content cannot become corrupt. */
   private static final String FORMAT_MARKER = FORMAT_PREFIX + FORMAT;
 
-  /** Format 1 has the same files, but its release cannot apply the commands that follow. */
-  private static final String PREVIOUS_MARKER = FORMAT_PREFIX + 1;
+  /** Earlier formats have the same files, but their releases cannot apply the later commands. */
+  private static final List<String> EARLIER_MARKERS = List.of(FORMAT_PREFIX + 1, FORMAT_PREFIX + 2);
 
   private final Path root;
   private final FileChannel lockChannel;
@@ -47,24 +47,25 @@ public final class DataDirectory implements AutoCloseable {
   /** Creates {@code root} if necessary, checks its format and locks it. */
   public static DataDirectory lockDirectory(Path root) throws IOException {
     validatePath(root);
+    String markerName = FORMAT_MARKER;
     for (Path path : DurableFiles.listDirectory(DurableFiles.createDirectories(root))) {
       String name = path.getFileName().toString();
-      if (name.startsWith(FORMAT_PREFIX)
-          && !List.of(FORMAT_MARKER, PREVIOUS_MARKER).contains(name)) {
+      if (EARLIER_MARKERS.contains(name)) {
+        markerName = name;
+      } else if (name.startsWith(FORMAT_PREFIX) && !name.equals(FORMAT_MARKER)) {
         throw new InvalidInputException(
-            "data directory %s has format %s; this version reads formats 1 and %d"
+            "data directory %s has format %s; this version reads formats 1 to %d"
                 .formatted(root, name.substring(FORMAT_PREFIX.length()), FORMAT));
       }
     }
-    boolean isUpgrade = Files.exists(root.resolve(PREVIOUS_MARKER));
-    Path marker = root.resolve(isUpgrade ? PREVIOUS_MARKER : FORMAT_MARKER);
+    Path marker = root.resolve(markerName);
     DurableFiles.createMarker(marker);
     FileChannel channel = FileChannel.open(marker, StandardOpenOption.WRITE);
     if (!tryLock(channel)) {
       channel.close();
       throw new IOException("data directory " + root + " is in use by another replica");
     }
-    if (isUpgrade) {
+    if (!markerName.equals(FORMAT_MARKER)) {
       DurableFiles.renameFile(marker, root.resolve(FORMAT_MARKER));
     }
     return new DataDirectory(root, channel);

@@ -114,9 +114,9 @@ class CommandTest {
       assertThatThrownBy(() -> group.startReplica("a")).hasMessageContaining("is in use");
 
       group.stopAll();
-      Files.createFile(group.getFiles().getDisk("a").resolve("replica-format-3"));
+      Files.createFile(group.getFiles().getDisk("a").resolve("replica-format-4"));
       assertThatThrownBy(() -> group.startReplica("a"))
-          .hasMessageEndingWith("has format 3; this version reads formats 1 and 2");
+          .hasMessageEndingWith("has format 4; this version reads formats 1 to 3");
     }
   }
 }

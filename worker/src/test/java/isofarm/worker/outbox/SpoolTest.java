@@ -15,6 +15,8 @@ import java.util.List;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SpoolTest {
   private static final FindingUpload UPLOAD =
@@ -34,15 +36,17 @@ class SpoolTest {
     assertThat(new Spool(directory).measureSize()).isZero();
   }
 
-  @Test
-  void opensReleasedSpool() throws IOException {
-    FileUtils.copyDirectory(new File("../testdata/format-1/spool"), directory.toFile());
+  @ParameterizedTest
+  @CsvSource({"format-1, c3, 4, late-read|read-skew", "format-2, c4, 3, 'non-repeatable-read'"})
+  void opensReleasedSpool(String name, String campaignId, int entryCount, String expectedKey)
+      throws IOException {
+    FileUtils.copyDirectory(new File("../testdata/" + name + "/spool"), directory.toFile());
     Spool spool = new Spool(directory);
 
-    assertThat(spool.listEntries("c3"))
-        .hasSize(4)
+    assertThat(spool.listEntries(campaignId))
+        .hasSize(entryCount)
         .extracting(entry -> entry.fingerprint().key())
-        .contains("late-read|read-skew");
+        .contains(expectedKey);
     for (Spool.Entry entry : spool.listEntries()) {
       Finding finding =
           FindingFormat.decodeFinding(spool.readUpload(entry).orElseThrow().finding());
