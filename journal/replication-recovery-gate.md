@@ -52,6 +52,8 @@ safety, leader completeness, state machine safety, catch-up before opening, and 
 
 ## Restarts while a member is lost
 
+This section and the next describe the record in shared memory, which [the stop record](#a-restored-snapshot) replaced.
+
 In a run on 400 machines, one replica was lost and a clean restart of another stopped the cluster until an operator forced
 a cold start.
 
@@ -99,6 +101,45 @@ simulation, which now moves replicas too.
 Two counterexamples were errors of the model. Its ideal peer confirmed a record that a restricted start elsewhere had
 superseded, so I made the invariant stricter. And a replica could open without a message from the term that committed its
 nonce. The first model had 393,548 states for one fault; it needed a single witness and appends merged with their sending.
+
+## A restored snapshot
+
+An outside check of 2ad86e63 restored one replica's disk together with its record in shared memory, while one peer lagged and the
+third was down. The lagging peer confirmed the record, and 72 of 350 acknowledged findings were lost. I had assumed that nothing
+rolls shared memory back, and so had the model. With one more transition, which restores both, the old model found it in three
+steps: the leader sends a command to 1, is restored, and rejoins through 2.
+
+The lagging peer B cannot tell these two executions apart:
+
+1. C dies. Later A is killed, and starts again.
+2. B is cut off from C, and later from A. A and C commit entries. C dies, and A is restored to the moment of that cut.
+
+So no rule can let A rejoin after a crash unless it trusts a clock or A's machine, or A gives up something beforehand.
+
+| Option | Result |
+|---|---|
+| A peer remembers the highest bounds that it has seen in the record | Rejected: in execution 2 it has seen nothing newer than the snapshot. |
+| Bind the record to the boot id and its inode's change time | Rejected: it detects a copied file, but not a snapshot of a virtual machine. |
+| A promises B to form no quorum with the silent C until B agrees | Not built. It is safe after a crash, but a partition that moves from C to B would stop a healthy majority. |
+| A clean stop tells both peers, and either may confirm | Unsafe with 2 faults: A rejoins through C, commits, is restored, and rejoins through B. |
+| A clean stop names its witnesses, and all must confirm that no other start has polled them | Chosen. |
+
+The record is now a file on the disk, which I had rejected because an old copy has it too. That is harmless once the witnesses make
+it single-use. It removed the file in shared memory, a write before every acknowledgement, and the polling between open replicas,
+and it survives a reboot. The cost is that a crash of a second replica of three is an outage again.
+
+| Faults | Terms | Entries | States without a violation |
+|---|---|---|---|
+| 3 | 1 | 2 | 207,837 |
+| 2 | 2 | 3 | 372,648 |
+| 2 | 3 | 4 | 2,210,168 |
+| 3 | 2 | 2 | 2,642,324 |
+
+Both peers are real witnesses in this model, and the old design is one of its planted defects. The simulation, whose rollbacks now
+restore the record too, had no violation in 20,000 seeds for each size (32,631 and 20,237 recovered rollbacks).
+
+I found one hole by reading: the shutdown hook and `close` both stop the replica, and two records of one start could name different
+witnesses, which is the unsafe fourth option. The gate now creates one record at most.
 
 ## A report without a quorum
 

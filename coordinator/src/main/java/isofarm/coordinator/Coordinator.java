@@ -111,7 +111,7 @@ public final class Coordinator implements AutoCloseable {
   public void prepareExit() {
     leaderLoop.shutdownNow();
     server.close();
-    boolean isSaved = replica.saveSnapshot().handle((reply, failure) -> failure == null).join();
+    boolean isSaved = replica.prepareExit().handle((reply, failure) -> failure == null).join();
     CompletableFuture<Void> closing = CompletableFuture.runAsync(replica::close);
     if (!isSaved) {
       closing.join();

@@ -85,7 +85,7 @@ final class InMemoryReplica implements Replica {
   public void forceColdStart() {}
 
   @Override
-  public CompletableFuture<?> saveSnapshot() {
+  public CompletableFuture<?> prepareExit() {
     return CompletableFuture.completedFuture(null);
   }
 

@@ -67,8 +67,8 @@ public interface Replica extends AutoCloseable {
    */
   void forceColdStart();
 
-  /** Writes a snapshot of the applied commands, as {@link #close} does. */
-  CompletableFuture<?> saveSnapshot();
+  /** Leaves all quorums, and writes the stop record and a snapshot, as {@link #close} does. */
+  CompletableFuture<?> prepareExit();
 
   @Override
   void close();

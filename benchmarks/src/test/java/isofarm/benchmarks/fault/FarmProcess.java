@@ -51,6 +51,12 @@ final class FarmProcess {
     }
   }
 
+  void terminateProcess() throws InterruptedException {
+    process.toHandle().destroy();
+    process.waitFor();
+    process = null;
+  }
+
   void sendSignal(String signal) throws IOException, InterruptedException {
     runCommand("sh", "-c", "kill -" + signal + " " + process.pid());
   }

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Random;
 
 /**
- * A replica restarts without a reboot, and reaches only a minority that lacks the latest
- * acknowledged findings. Together they are a majority, which may serve only if its disk is current.
+ * A replica restarts cleanly, and reaches only a minority that lacks the latest acknowledged
+ * findings. Together they are a majority, which may serve only if its disk is current.
  */
 enum RejoinFault {
   CURRENT_DISK,
@@ -29,8 +29,8 @@ enum RejoinFault {
     List<String> otherIds = new ArrayList<>(group.listIds());
     otherIds.removeAll(laggingIds);
     String id = otherIds.remove(random.nextInt(otherIds.size()));
-    group.getProcess(id).killProcess();
     group.setBlockedLinks((from, to) -> otherIds.contains(from) != otherIds.contains(to));
+    group.getProcess(id).terminateProcess();
     if (this == OLD_DISK) {
       group.getFiles().restoreDisk(id);
     } else if (this == EMPTY_DISK) {

@@ -1,5 +1,6 @@
 package isofarm.replication.gate;
 
+import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -9,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,14 +21,16 @@ import org.jspecify.annotations.Nullable;
 public final class RecoveryGate {
   private final String selfId;
   private final long nonce;
-  private final Map<String, RecordWitness> witnesses = new TreeMap<>();
+  private final Map<String, StartCounter> startCounters = new TreeMap<>();
   private final Map<String, ReplicaReport> reports = new TreeMap<>();
   private final Set<String> unreachableIds = new HashSet<>();
   private @Nullable Bounds bounds;
-  private Promises promises;
-  private Set<String> promisedMemberIds = Set.of();
+  private @Nullable StopRecord stopRecord;
   private boolean forced;
   private boolean open;
+  private boolean stopping;
+  private boolean stopped;
+  private boolean recorded;
 
   /** Upper bounds on the term and on the committed log that this replica can have forgotten. */
   private record Bounds(long term, LogPosition lastEntry) {
@@ -40,60 +44,40 @@ public final class RecoveryGate {
     }
   }
 
-  /** Creates the gate of the start with {@code nonce}, which found {@code promises} in memory. */
-  public RecoveryGate(String selfId, long nonce, Promises promises) {
+  /** Creates the gate of the start with {@code nonce}, which found {@code stopRecord} on disk. */
+  public RecoveryGate(String selfId, long nonce, @Nullable StopRecord stopRecord) {
     this.selfId = selfId;
     this.nonce = nonce;
-    this.promises = promises;
+    this.stopRecord = stopRecord;
   }
 
-  public synchronized ReportRequest createRequest() {
-    return new ReportRequest(selfId, usesInheritedRecord() ? promises.recordId() : nonce);
+  public ReportRequest createRequest() {
+    return new ReportRequest(selfId, nonce);
   }
 
-  /** Precedes each request whose reply is recorded. One per peer may be outstanding. */
-  public synchronized void startPoll(String peerId) {
-    witnesses.put(peerId, getWitness(peerId).startPoll());
+  /** Records a peer's request, and returns the counter for the reply. */
+  public synchronized StartCounter recordRequest(ReportRequest request) {
+    StartCounter counter =
+        startCounters
+            .getOrDefault(request.senderId(), new StartCounter(nonce, 0, 0))
+            .recordRequest(request.nonce());
+    startCounters.put(request.senderId(), counter);
+    return counter;
   }
 
-  /** Records a peer's request before the reply, and returns the record id to confirm in it. */
-  public synchronized long recordRequest(ReportRequest request) {
-    RecordWitness witness = getWitness(request.senderId()).recordRequest(request.recordId());
-    witnesses.put(request.senderId(), witness);
-    return witness.getConfirmedId();
-  }
-
-  /**
-   * Returns the record id for reports. An inherited record may be outdated until the gate opens.
-   */
-  public synchronized long getOfferedRecordId() {
-    return usesInheritedRecord() ? Promises.NO_RECORD : nonce;
-  }
-
-  /** Returns whether to poll {@code peerId}: an open replica witnesses only members' records. */
-  public synchronized boolean needsReport(String peerId) {
-    return !open || getMemberIds().contains(peerId);
+  /** Returns whether to poll the peers. */
+  public synchronized boolean needsReports() {
+    return !open || stopping;
   }
 
   /** Records the latest report of a peer or of this replica. */
   public synchronized void recordReport(ReplicaReport report) {
     reports.put(report.id(), report);
     unreachableIds.remove(report.id());
-    witnesses.put(report.id(), getWitness(report.id()).recordReply(report.offeredRecordId()));
-    updateBounds();
-  }
-
-  /**
-   * Compares the promises of earlier starts with this replica's first report, and returns those
-   * that remain valid.
-   */
-  public synchronized Promises validatePromises(ReplicaReport firstReport) {
-    if (promises.areCoveredBy(firstReport)) {
-      promisedMemberIds = firstReport.memberIds();
-    } else {
-      promises = Promises.UNKNOWN;
+    if (report.id().equals(selfId) && stopRecord != null && !stopRecord.isCoveredBy(report)) {
+      stopRecord = null;
     }
-    return promises;
+    updateBounds();
   }
 
   /** Records that a request for the report of {@code id} failed. */
@@ -112,6 +96,57 @@ public final class RecoveryGate {
   /** Opens the gate. The caller has applied this start's nonce. */
   public synchronized void openGate() {
     open = true;
+  }
+
+  /** Begins a clean stop: the peers are polled again, to find witnesses that are running now. */
+  public synchronized void prepareStop() {
+    stopping = true;
+    reports.clear();
+    unreachableIds.clear();
+  }
+
+  /** Returns whether a stop lacks witnesses, and a member's reply is still outstanding. */
+  public synchronized boolean awaitsWitnesses(Set<String> memberIds) {
+    return selectWitnesses(memberIds).isEmpty()
+        && memberIds.stream()
+            .anyMatch(
+                id ->
+                    !id.equals(selfId) && !reports.containsKey(id) && !unreachableIds.contains(id));
+  }
+
+  /** Ends this start's part in all quorums. */
+  public synchronized void stopGate() {
+    stopped = true;
+  }
+
+  /**
+   * Must be called after a vote or an entry has changed the Raft state, and before a peer can learn
+   * of it. A report that is created after {@link #stopGate} then covers all that peers know.
+   */
+  public synchronized void checkNotStopped() throws IOException {
+    if (stopped) {
+      throw new IOException("replica " + selfId + " is stopping");
+    }
+  }
+
+  /**
+   * Returns the record for the next start, at most once: a second one could name other witnesses.
+   *
+   * @param finalReport this replica's report after {@link #stopGate}
+   */
+  public synchronized Optional<StopRecord> createStopRecord(ReplicaReport finalReport) {
+    if (!open || recorded) {
+      return Optional.empty();
+    }
+    recorded = true;
+    return selectWitnesses(finalReport.memberIds())
+        .map(
+            witnesses ->
+                new StopRecord(
+                    finalReport.term(),
+                    finalReport.lastEntry(),
+                    finalReport.memberIds(),
+                    witnesses));
   }
 
   public synchronized GateState getState() {
@@ -155,7 +190,7 @@ public final class RecoveryGate {
 
   /** Returns what the latest reports lack for a recovery, as a sentence for operators. */
   public synchronized Optional<String> describeObstacle() {
-    if (open || hasOpenMajority() || hasColdStartReports() || arePromisesConfirmed()) {
+    if (open || hasOpenMajority() || hasColdStartReports() || findConfirmedRecord().isPresent()) {
       return Optional.empty();
     }
     if (!reports.containsKey(selfId)) {
@@ -179,9 +214,8 @@ public final class RecoveryGate {
     if (open || hasOpenMajority()) {
       return;
     }
-    if (arePromisesConfirmed()) {
-      lowerBounds(new Bounds(promises.term(), promises.lastEntry()));
-    }
+    findConfirmedRecord()
+        .ifPresent(record -> lowerBounds(new Bounds(record.term(), record.lastEntry())));
     if (!hasColdStartReports()) {
       return;
     }
@@ -198,24 +232,25 @@ public final class RecoveryGate {
   }
 
   /** The quorums intersect only within one membership, so the disk and the peers must agree. */
-  private boolean arePromisesConfirmed() {
-    List<String> confirmingIds =
-        selectMembers(
-            report ->
-                report.state() == GateState.OPEN
-                    && report.memberIds().equals(promisedMemberIds)
-                    && report.confirmedRecordId() == promises.recordId());
-    return promisedMemberIds.contains(selfId)
-        && promisedMemberIds.equals(getMemberIds())
-        && isMajority(confirmingIds.size() + 1);
+  private Optional<StopRecord> findConfirmedRecord() {
+    return Optional.ofNullable(stopRecord)
+        .filter(record -> reports.containsKey(selfId))
+        .filter(record -> record.memberIds().equals(getMemberIds()))
+        .filter(record -> record.isConfirmedBy(reports, nonce));
   }
 
-  private boolean usesInheritedRecord() {
-    return !open && promises.recordId() != Promises.NO_RECORD;
-  }
-
-  private RecordWitness getWitness(String peerId) {
-    return witnesses.getOrDefault(peerId, RecordWitness.NONE);
+  /** Returns the fewest open peers that form a majority of {@code memberIds} with this replica. */
+  private Optional<Map<String, StartCounter>> selectWitnesses(Set<String> memberIds) {
+    int requiredCount = memberIds.size() / 2;
+    Map<String, StartCounter> witnesses =
+        reports.values().stream()
+            .filter(report -> !report.id().equals(selfId) && memberIds.contains(report.id()))
+            .filter(report -> report.state() == GateState.OPEN)
+            .limit(requiredCount)
+            .collect(Collectors.toMap(ReplicaReport::id, ReplicaReport::startCounter));
+    return memberIds.contains(selfId) && witnesses.size() == requiredCount
+        ? Optional.of(witnesses)
+        : Optional.empty();
   }
 
   private boolean hasColdStartReports() {

@@ -7,8 +7,7 @@ import java.util.Set;
  *
  * @param memberIds the membership in its log; during a change, both the old and the new members
  * @param damaged whether it discarded corrupt data and has not been open since
- * @param offeredRecordId the id of its own {@link Promises} record, unless that may be outdated
- * @param confirmedRecordId the id of the requester's record, if it has seen no other one since
+ * @param startCounter its count of the requester's starts
  */
 public record ReplicaReport(
     String id,
@@ -17,5 +16,4 @@ public record ReplicaReport(
     LogPosition lastEntry,
     Set<String> memberIds,
     boolean damaged,
-    long offeredRecordId,
-    long confirmedRecordId) {}
+    StartCounter startCounter) {}

@@ -1,4 +1,4 @@
 package isofarm.replication.gate;
 
-/** A request for a {@link ReplicaReport}, with the id of the sender's {@link Promises} record. */
-public record ReportRequest(String senderId, long recordId) {}
+/** A request for a {@link ReplicaReport}, with the nonce of the sender's start. */
+public record ReportRequest(String senderId, long nonce) {}

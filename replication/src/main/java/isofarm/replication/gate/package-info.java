@@ -17,15 +17,16 @@
  * least as new as any that it can have forgotten. That is safe if at most a minority is rolled back
  * at the same time.
  *
- * <p>A process that restarts without a reboot has a second source of those bounds: the {@link
- * isofarm.replication.gate.Promises} that its predecessor wrote to memory before each vote and
- * acknowledgement. If its disk covers that record, it is restricted as soon as it forms a majority
- * with open peers that confirm the record.
+ * <p>A clean stop gives a second source of those bounds: the {@link
+ * isofarm.replication.gate.StopRecord}. It holds the final term and log position, and names
+ * <em>witnesses</em>: peers that form a majority with the replica. The next start is restricted as
+ * soon as every witness confirms that it has been running since, and that no other start of this
+ * replica has polled it.
  *
- * <p>The record is outdated if the replica has since voted or acknowledged on another machine. The
- * first start that did so had no confirmed record, so it polled a majority without itself, which
- * includes one of the confirming peers. A peer confirms only if it has been running since it saw
- * the record in use, and no start with another record has polled it ({@code RecordWitness}).
+ * <p>The record is outdated if a later start has voted or acknowledged. That start first polled all
+ * witnesses, all members, or a majority without itself, and each of these includes a witness. A
+ * crash leaves no record: a lagging peer cannot tell whether the replica and the unreachable
+ * members committed entries without it, and anything on the replica's machine can be restored.
  *
  * <p>The package does no I/O, so the server and the simulation in the tests share it.
  */

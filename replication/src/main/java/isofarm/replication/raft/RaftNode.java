@@ -12,7 +12,6 @@ import isofarm.replication.state.Outcome;
 import isofarm.replication.state.ReplicatedState;
 import isofarm.replication.storage.DataDirectory;
 import isofarm.replication.storage.LogRepair;
-import isofarm.replication.storage.PromiseFile;
 import isofarm.replication.transport.Connection;
 import isofarm.replication.transport.PeerClient;
 import isofarm.replication.transport.PeerMethod;
@@ -49,13 +48,12 @@ public final class RaftNode implements AutoCloseable {
       DataDirectory directory,
       ReplicatedState state,
       RecoveryGate gate,
-      PromiseFile promises,
       PeerClient client)
       throws IOException {
     this.config = config;
     LogRepair.repairDirectory(directory);
     LogDirectorySync directorySync = new LogDirectorySync(directory.getLogDirectory());
-    RaftSender sender = new RaftSender(config, client, gate, promises, directorySync);
+    RaftSender sender = new RaftSender(config, client, gate, directorySync);
     RaftGroup group =
         RaftGroup.valueOf(GROUP_ID, config.peers().stream().map(RatisTypes::toRaftPeer).toList());
     sender.addRaftPeers(group.getPeers());
@@ -77,7 +75,7 @@ public final class RaftNode implements AutoCloseable {
       server.close();
       throw e;
     }
-    receiver = new RaftReceiver(division, stateMachine, gate, promises, directorySync);
+    receiver = new RaftReceiver(division, stateMachine, gate, directorySync);
     requests = new RaftRequests(server);
     batcher = new CommandBatcher(requests::commitBatch);
   }
@@ -176,6 +174,11 @@ public final class RaftNode implements AutoCloseable {
       entry = snapshot.getTermIndex();
     }
     return entry == null ? LogPosition.EMPTY : new LogPosition(entry.getTerm(), entry.getIndex());
+  }
+
+  /** Returns whether {@code entry} is on disk. {@link #close} discards entries that are not. */
+  public boolean isFlushed(LogPosition entry) {
+    return division.getRaftLog().getFlushIndex() >= entry.index();
   }
 
   public boolean isChangingMembership() {

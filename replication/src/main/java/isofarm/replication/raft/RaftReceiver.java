@@ -1,9 +1,7 @@
 package isofarm.replication.raft;
 
 import isofarm.replication.gate.GateState;
-import isofarm.replication.gate.LogPosition;
 import isofarm.replication.gate.RecoveryGate;
-import isofarm.replication.storage.PromiseFile;
 import isofarm.replication.transport.Connection;
 import isofarm.replication.transport.PeerMethod;
 import java.io.DataInputStream;
@@ -46,7 +44,6 @@ final class RaftReceiver {
   private final RaftServer.Division division;
   private final RatisStateMachine stateMachine;
   private final RecoveryGate gate;
-  private final PromiseFile promises;
   private final LogDirectorySync directorySync;
   private CompletableFuture<?> lastAppend = CompletableFuture.completedFuture(null);
 
@@ -56,13 +53,11 @@ final class RaftReceiver {
       RaftServer.Division division,
       RatisStateMachine stateMachine,
       RecoveryGate gate,
-      PromiseFile promises,
       LogDirectorySync directorySync) {
     this.server = division.getRaftServer();
     this.division = division;
     this.stateMachine = stateMachine;
     this.gate = gate;
-    this.promises = promises;
     this.directorySync = directorySync;
   }
 
@@ -99,7 +94,7 @@ final class RaftReceiver {
     RequestVoteReplyProto reply = writeToDisk(() -> server.requestVote(request));
     if (!request.getPreVote()) {
       directorySync.syncVote();
-      promises.raiseBounds(reply.getTerm(), LogPosition.EMPTY);
+      gate.checkNotStopped();
     }
     // Ratis ignores a voter that reports an empty log. The gate has already decided that case.
     return reply.toBuilder().clearLastEntry().build();
@@ -121,9 +116,7 @@ final class RaftReceiver {
     if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS && !isFlushed(request)) {
       throw new IOException("entries from this replica's own leadership are not yet on disk");
     }
-    if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
-      promises.raiseBounds(request.getLeaderTerm(), RatisTypes.getLastEntry(request));
-    }
+    gate.checkNotStopped();
     return new AppendResponse(counted, reply);
   }
 

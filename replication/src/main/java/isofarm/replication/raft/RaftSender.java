@@ -2,9 +2,7 @@ package isofarm.replication.raft;
 
 import isofarm.replication.Peer;
 import isofarm.replication.ReplicaConfig;
-import isofarm.replication.gate.LogPosition;
 import isofarm.replication.gate.RecoveryGate;
-import isofarm.replication.storage.PromiseFile;
 import isofarm.replication.transport.PeerClient;
 import isofarm.replication.transport.PeerMethod;
 import java.io.IOException;
@@ -36,21 +34,15 @@ final class RaftSender implements RaftServerRpc {
   private final ReplicaConfig config;
   private final PeerClient client;
   private final RecoveryGate gate;
-  private final PromiseFile promises;
   private final LogDirectorySync directorySync;
   private final Duration timeout;
   private final Map<String, Peer> peersById = new ConcurrentHashMap<>();
 
   RaftSender(
-      ReplicaConfig config,
-      PeerClient client,
-      RecoveryGate gate,
-      PromiseFile promises,
-      LogDirectorySync directorySync) {
+      ReplicaConfig config, PeerClient client, RecoveryGate gate, LogDirectorySync directorySync) {
     this.config = config;
     this.client = client;
     this.gate = gate;
-    this.promises = promises;
     this.directorySync = directorySync;
     this.timeout = config.tuning().electionTimeout().multipliedBy(5);
   }
@@ -62,7 +54,7 @@ final class RaftSender implements RaftServerRpc {
     }
     if (!request.getPreVote()) {
       directorySync.syncVote();
-      promises.raiseBounds(request.getCandidateTerm(), LogPosition.EMPTY);
+      gate.checkNotStopped();
     }
     Peer peer = findRecipient(request.getServerRequest());
     return sendRequest(
@@ -70,7 +62,7 @@ final class RaftSender implements RaftServerRpc {
   }
 
   AppendResponse sendAppend(AppendEntriesRequestProto request) throws IOException {
-    promises.raiseBounds(request.getLeaderTerm(), RatisTypes.getLastEntry(request));
+    gate.checkNotStopped();
     return client.callPeer(
         findRecipient(request.getServerRequest()),
         PeerMethod.APPEND_ENTRIES,

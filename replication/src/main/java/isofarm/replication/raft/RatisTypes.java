@@ -4,8 +4,6 @@ import isofarm.replication.Peer;
 import isofarm.replication.gate.LogPosition;
 import isofarm.replication.gate.RecoveryGate;
 import isofarm.replication.storage.DataDirectory;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -43,15 +41,5 @@ final class RatisTypes {
     return request.getPreVote()
         ? gate.allowsPreVote(position)
         : gate.allowsVote(request.getCandidateTerm(), position);
-  }
-
-  /** Returns the end of the log prefix that a successful reply to {@code request} acknowledges. */
-  static LogPosition getLastEntry(AppendEntriesRequestProto request) {
-    if (request.getEntriesCount() == 0) {
-      return new LogPosition(
-          request.getPreviousLog().getTerm(), request.getPreviousLog().getIndex());
-    }
-    LogEntryProto entry = request.getEntries(request.getEntriesCount() - 1);
-    return new LogPosition(entry.getTerm(), entry.getIndex());
   }
 }

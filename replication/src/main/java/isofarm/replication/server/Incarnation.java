@@ -5,12 +5,13 @@ import isofarm.replication.Peer;
 import isofarm.replication.ReplicaStatus;
 import isofarm.replication.ReplicationException;
 import isofarm.replication.gate.GateState;
-import isofarm.replication.gate.Promises;
 import isofarm.replication.gate.RecoveryGate;
-import isofarm.replication.gate.ReplicaReport;
 import isofarm.replication.gate.ReportRequest;
+import isofarm.replication.gate.StartCounter;
+import isofarm.replication.gate.StopRecord;
 import isofarm.replication.raft.RaftNode;
 import isofarm.replication.state.Receipts;
+import isofarm.replication.storage.StopRecordFile;
 import isofarm.replication.transport.Connection;
 import isofarm.replication.transport.PeerMethod;
 import java.io.IOException;
@@ -18,7 +19,9 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +45,7 @@ final class Incarnation implements AutoCloseable {
   Incarnation(ReplicaResources resources) throws IOException {
     this.resources = resources;
     selfId = resources.config().id();
-    gate = new RecoveryGate(selfId, nonce, resources.promises().getPromises());
+    gate = new RecoveryGate(selfId, nonce, StopRecordFile.readRecord(resources.directory()));
     // Polling starts first, so that the TLS handshakes overlap with loading the log.
     poller = new ReportPoller(resources.config(), resources.client(), gate);
     try {
@@ -52,14 +55,12 @@ final class Incarnation implements AutoCloseable {
               resources.directory(),
               resources.state(),
               gate,
-              resources.promises(),
               resources.client());
     } catch (IOException | RuntimeException e) {
       poller.close();
       throw e;
     }
-    ReplicaReport firstReport = createReport().toGateReport();
-    resources.promises().updatePromises(earlier -> gate.validatePromises(firstReport));
+    poller.recordReport(createReport());
     registration =
         new NonceRegistration(selfId, nonce, node, resources.state(), resources.client());
     blobs = BlobStore.createStore(resources, node, nonce);
@@ -79,12 +80,31 @@ final class Incarnation implements AutoCloseable {
     }
     if (blobMaintenance.isCaughtUp(forced)) {
       resources.directory().clearDamage();
-      ReplicaReport report = createReport().toGateReport();
-      resources.promises().updatePromises(earlier -> earlier.recordOpening(nonce, report));
       gate.openGate();
       LOG.info("replica {} is open in term {}", selfId, node.getTerm());
     } else if (gate.allowsRegistration()) {
       node.getLeaderId().flatMap(this::findPeer).ifPresent(registration::submitNonce);
+    }
+  }
+
+  /** Leaves all quorums, and records the final state so that the next start can rejoin at once. */
+  void writeStopRecord() throws IOException, InterruptedException {
+    Set<String> memberIds = createReport().toGateReport().memberIds();
+    gate.prepareStop();
+    waitWhile(() -> gate.awaitsWitnesses(memberIds));
+    gate.stopGate();
+    Optional<StopRecord> record = gate.createStopRecord(createReport().toGateReport());
+    if (record.isPresent() && !node.isChangingMembership()) {
+      waitWhile(() -> !node.isFlushed(record.get().lastEntry()));
+      StopRecordFile.writeRecord(resources.directory(), record.get());
+    }
+  }
+
+  /** Gives up after the timeout of one poll, which at worst costs the next start its rejoin. */
+  private static void waitWhile(BooleanSupplier condition) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + PeerReport.TIMEOUT.toNanos();
+    while (condition.getAsBoolean() && System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(1);
     }
   }
 
@@ -96,15 +116,15 @@ final class Incarnation implements AutoCloseable {
 
   /** During a membership change, a majority of the reported members is no quorum. */
   PeerReport answerRequest(ReportRequest request) {
-    long confirmedRecordId = gate.recordRequest(request);
-    return createReport(node.isChangingMembership() ? Promises.NO_RECORD : confirmedRecordId);
+    StartCounter startCounter = gate.recordRequest(request);
+    return createReport(node.isChangingMembership() ? StartCounter.NONE : startCounter);
   }
 
   private PeerReport createReport() {
-    return createReport(Promises.NO_RECORD);
+    return createReport(StartCounter.NONE);
   }
 
-  private PeerReport createReport(long confirmedRecordId) {
+  private PeerReport createReport(StartCounter startCounter) {
     return new PeerReport(
         selfId,
         gate.getState(),
@@ -112,8 +132,7 @@ final class Incarnation implements AutoCloseable {
         node.getLastEntry(),
         node.listMembers(),
         resources.directory().isDamaged(),
-        gate.getOfferedRecordId(),
-        confirmedRecordId,
+        startCounter,
         resources.blobFiles().hasSpace(2 * LogMaintenance.BLOB_HEADROOM_BYTES));
   }
 

@@ -5,6 +5,7 @@ import isofarm.replication.gate.GateState;
 import isofarm.replication.gate.LogPosition;
 import isofarm.replication.gate.ReplicaReport;
 import isofarm.replication.gate.ReportRequest;
+import isofarm.replication.gate.StartCounter;
 import isofarm.replication.transport.PeerClient;
 import isofarm.replication.transport.PeerMethod;
 import java.io.DataInput;
@@ -29,10 +30,9 @@ record PeerReport(
     LogPosition lastEntry,
     List<Peer> members,
     boolean damaged,
-    long offeredRecordId,
-    long confirmedRecordId,
+    StartCounter startCounter,
     boolean hasSpace) {
-  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   /** Returns the report of {@code peer}, or nothing if its Raft server is not running. */
   static Optional<PeerReport> requestReport(PeerClient client, Peer peer, ReportRequest request)
@@ -43,7 +43,7 @@ record PeerReport(
         TIMEOUT,
         connection -> {
           connection.getOutput().writeUTF(request.senderId());
-          connection.getOutput().writeLong(request.recordId());
+          connection.getOutput().writeLong(request.nonce());
           DataInput input = connection.flushAndGetInput();
           return input.readBoolean() ? Optional.of(readFields(input)) : Optional.empty();
         });
@@ -62,8 +62,7 @@ record PeerReport(
 
   ReplicaReport toGateReport() {
     Set<String> memberIds = new TreeSet<>(members.stream().map(Peer::id).toList());
-    return new ReplicaReport(
-        id, state, term, lastEntry, memberIds, damaged, offeredRecordId, confirmedRecordId);
+    return new ReplicaReport(id, state, term, lastEntry, memberIds, damaged, startCounter);
   }
 
   private void writeFields(DataOutput output) throws IOException {
@@ -79,8 +78,9 @@ record PeerReport(
       output.writeInt(member.port());
     }
     output.writeBoolean(damaged);
-    output.writeLong(offeredRecordId);
-    output.writeLong(confirmedRecordId);
+    output.writeLong(startCounter.ownerNonce());
+    output.writeLong(startCounter.lastNonce());
+    output.writeLong(startCounter.count());
     output.writeBoolean(hasSpace);
   }
 
@@ -92,8 +92,7 @@ record PeerReport(
         new LogPosition(input.readLong(), input.readLong()),
         readMembers(input),
         input.readBoolean(),
-        input.readLong(),
-        input.readLong(),
+        new StartCounter(input.readLong(), input.readLong(), input.readLong()),
         input.readBoolean());
   }
 

@@ -15,7 +15,6 @@ import isofarm.replication.state.LogCommand;
 import isofarm.replication.state.Outcome;
 import isofarm.replication.state.ReplicatedState;
 import isofarm.replication.storage.DataDirectory;
-import isofarm.replication.storage.PromiseFile;
 import isofarm.replication.transport.Connection;
 import isofarm.replication.transport.PeerClient;
 import isofarm.replication.transport.PeerMethod;
@@ -49,17 +48,11 @@ public final class RaftReplica implements Replica {
       throws IOException {
     this.parts = parts;
     DataDirectory directory = addPart(DataDirectory.lockDirectory(config.dataDirectory()));
-    Peer self =
-        config.peers().stream()
-            .filter(peer -> peer.id().equals(config.id()))
-            .findAny()
-            .orElseThrow();
     SSLContext tls = config.tls().loadContext();
     resources =
         new ReplicaResources(
             config,
             directory,
-            addPart(PromiseFile.openFile(self)),
             new ReplicatedState(application),
             new BlobFiles(directory, config.tuning().reservedBytes()),
             addPart(new PeerClient(tls)));
@@ -196,7 +189,8 @@ public final class RaftReplica implements Replica {
   }
 
   @Override
-  public CompletableFuture<?> saveSnapshot() {
+  public CompletableFuture<?> prepareExit() {
+    supervisor.prepareStop();
     Optional<Incarnation> incarnation = supervisor.getIncarnation();
     return incarnation.isPresent()
         ? incarnation.get().getNode().getRequests().compactLog()

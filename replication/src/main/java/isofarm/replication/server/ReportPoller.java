@@ -3,7 +3,6 @@ package isofarm.replication.server;
 import isofarm.replication.Peer;
 import isofarm.replication.ReplicaConfig;
 import isofarm.replication.concurrent.PeriodicTask;
-import isofarm.replication.gate.GateState;
 import isofarm.replication.gate.LogPosition;
 import isofarm.replication.gate.RecoveryGate;
 import isofarm.replication.transport.PeerClient;
@@ -20,7 +19,6 @@ import javax.net.ssl.SSLHandshakeException;
 /** Feeds the gate with reports, with one thread per peer so that a silent one delays no other. */
 final class ReportPoller implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
-  private static final Duration OPEN_POLL_INTERVAL = Duration.ofMillis(500);
   private static final Duration HANDSHAKE_RETRY_DELAY = Duration.ofSeconds(1);
 
   private final ReplicaConfig config;
@@ -73,8 +71,7 @@ final class ReportPoller implements AutoCloseable {
 
   private Duration pollPeer(String id) {
     try {
-      if (gate.needsReport(id)) {
-        gate.startPoll(id);
+      if (gate.needsReports()) {
         PeerReport.requestReport(client, findPeer(id).orElseThrow(), gate.createRequest())
             .ifPresentOrElse(this::recordReport, () -> recordError(id, "its log is not loaded"));
       }
@@ -84,7 +81,7 @@ final class ReportPoller implements AutoCloseable {
         return HANDSHAKE_RETRY_DELAY;
       }
     }
-    return gate.getState() == GateState.OPEN ? OPEN_POLL_INTERVAL : POLL_INTERVAL;
+    return POLL_INTERVAL;
   }
 
   private synchronized void recordError(String id, String error) {

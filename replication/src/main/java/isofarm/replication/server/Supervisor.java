@@ -103,9 +103,24 @@ final class Supervisor implements AutoCloseable {
     }
   }
 
+  /** Ends the supervision, and lets an open incarnation write its stop record. */
+  void prepareStop() {
+    task.close();
+    Incarnation incarnation = current;
+    try {
+      if (incarnation != null && incarnation.isOpen()) {
+        incarnation.writeStopRecord();
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("cannot write the stop record, so the next start needs a majority of open peers", e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
   @Override
   public void close() throws IOException {
-    task.close();
+    prepareStop();
     stopIncarnation();
   }
 }

@@ -30,8 +30,8 @@ import java.util.stream.Stream;
 /**
  * A replica process whose own clients send it writes, blobs and reads whatever its role, and print
  * each success for {@link ClientRecord}. Times are {@link System#nanoTime}, which processes on one
- * machine share. The line {@code dump} on standard input prints the ledger; the end of input ends
- * the process.
+ * machine share. The line {@code dump} on standard input prints the ledger; the end of input stops
+ * the replica cleanly.
  */
 final class LoadedReplica {
   private static final int WRITER_COUNT = 8;
@@ -80,6 +80,7 @@ final class LoadedReplica {
     while (input.readLine() != null) {
       System.out.println("LEDGER " + String.join(",", application.listEntries()));
     }
+    replica.close();
   }
 
   private static void startClient(Duration delay, Callable<String> request) {

@@ -1,6 +1,9 @@
 package isofarm.replication.fault;
 
+import static isofarm.replication.fixture.LocalGroup.awaitCondition;
+
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -42,6 +45,33 @@ class ProcessFaultIT {
         }
         group.verifyRecord();
       }
+    }
+  }
+
+  /** The snapshot of a has a stop record that was valid, and b has missed all writes since. */
+  @ParameterizedTest
+  @ValueSource(strings = {"b", "c"})
+  void laggingPeerDoesNotConfirmARestoredSnapshot(String isolatedId) throws Exception {
+    try (ProcessGroup group = new ProcessGroup(root, 3)) {
+      group.startAll();
+      group.setBlockedLinks((from, to) -> from.equals(isolatedId) || to.equals(isolatedId));
+      group.stopReplica("a");
+      group.getFiles().backUpDisk("a");
+      group.startAll();
+      group.setBlockedLinks((from, to) -> from.equals("b") || to.equals("b"));
+      group.awaitProgress();
+
+      group.killReplica("a");
+      group.killReplica("c");
+      group.getFiles().restoreDisk("a");
+      group.setBlockedLinks((from, to) -> false);
+      group.startReplica("a");
+
+      awaitCondition()
+          .during(Duration.ofSeconds(3))
+          .until(group.getProcess("a")::getState, state -> state.contains("no reply from c"));
+      group.startAll();
+      group.verifyRecord();
     }
   }
 

@@ -41,7 +41,7 @@ final class ProcessGroup implements AutoCloseable {
   void startAll() throws IOException {
     for (String id : listIds()) {
       if (!processes.containsKey(id)) {
-        processes.put(id, new ReplicaProcess(id, peers, files, relays.get(id).getPort(), record));
+        startReplica(id);
       }
     }
     awaitCondition()
@@ -49,6 +49,14 @@ final class ProcessGroup implements AutoCloseable {
             this::describeStates,
             states -> states.values().stream().noneMatch(state -> state.startsWith("CLOSED")));
     awaitProgress();
+  }
+
+  void startReplica(String id) throws IOException {
+    processes.put(id, new ReplicaProcess(id, peers, files, relays.get(id).getPort(), record));
+  }
+
+  void stopReplica(String id) throws IOException, InterruptedException {
+    processes.remove(id).stopProcess();
   }
 
   void killReplica(String id) throws InterruptedException {

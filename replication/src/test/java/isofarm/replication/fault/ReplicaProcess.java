@@ -93,6 +93,12 @@ final class ReplicaProcess {
     reader.join();
   }
 
+  void stopProcess() throws IOException, InterruptedException {
+    process.getOutputStream().close();
+    process.waitFor();
+    reader.join();
+  }
+
   private static void runCommand(String... command) throws IOException, InterruptedException {
     assertThat(new ProcessBuilder(command).start().waitFor())
         .as("exit code of %s", List.of(command))

@@ -12,10 +12,6 @@ enum GateDefect {
   COUNTS_CLOSED_ACKNOWLEDGEMENTS,
   /** Every cold start is forced. */
   COLD_START_WITH_MAJORITY,
-  /** Acknowledgements are not recorded as promises. */
-  OMITS_ACKNOWLEDGEMENT_PROMISES,
-  /** The entries that a leader sends are not recorded as promises. */
-  OMITS_LEADER_PROMISES,
-  /** Votes are not recorded as promises. */
-  OMITS_VOTE_PROMISES
+  /** A witness does not count the starts that poll it. */
+  IGNORES_OTHER_STARTS
 }

@@ -9,10 +9,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A seeded execution of a Raft group under restarts, rollbacks, one-way partitions, and delayed,
@@ -29,18 +29,18 @@ final class GateSimulation {
   private final SplittableRandom random;
   private final Set<String> memberIds;
   private final SimulatedReplica[] replicas;
-  private final List<List<Disk>> diskHistories = new ArrayList<>();
+  private final List<List<Machine>> diskHistories = new ArrayList<>();
   private final SimulatedNetwork network;
   private final SafetyChecker checker = new SafetyChecker();
   private final BitSet rolledBack = new BitSet();
   private final int[] committedCountsAtStart;
-  private final Promises[] promises;
+  private final @Nullable StopRecord[] stopRecords;
   private final Machine[] idleMachines;
   private int startCount;
   private long valueCount;
   private int recoveredRollbackCount;
 
-  private record Machine(Disk disk, Promises promises) {}
+  private record Machine(Disk disk, @Nullable StopRecord stopRecord) {}
 
   private enum Action {
     DELIVER_MESSAGE(100, 600),
@@ -88,13 +88,12 @@ final class GateSimulation {
     network = new SimulatedNetwork(size, random);
     replicas = new SimulatedReplica[size];
     committedCountsAtStart = new int[size];
-    promises = new Promises[size];
-    Arrays.fill(promises, Promises.UNKNOWN);
+    stopRecords = new StopRecord[size];
     idleMachines = new Machine[size];
-    Arrays.fill(idleMachines, new Machine(Disk.EMPTY, Promises.UNKNOWN));
+    Arrays.fill(idleMachines, new Machine(Disk.EMPTY, null));
     for (int index = 0; index < size; index++) {
       diskHistories.add(new ArrayList<>());
-      startReplica(index, Disk.EMPTY);
+      startReplica(index, idleMachines[index]);
     }
   }
 
@@ -127,7 +126,7 @@ final class GateSimulation {
       case START_ELECTION_IF_CUT_OFF -> startElectionIfCutOff(index);
       case ROLL_BACK -> rollBackReplica(index, random.nextInt(diskHistories.get(index).size()));
       case ROLL_BACK_VOTE -> rollBackVote(index);
-      case RESTART -> restartReplica(index);
+      case RESTART -> startReplica(index, stopReplica(index));
       case SWITCH_MACHINE -> switchMachine(index);
       case MOVE_ACROSS_PARTITION -> network.moveReplica(index);
       case CHANGE_ONE_WAY_BLOCKS -> network.changeOneWayBlocks();
@@ -160,23 +159,22 @@ final class GateSimulation {
     }
   }
 
-  /** Restarts the replica on the disk that it had {@code age} writes ago. */
+  /** Restarts the replica on the disk and the stop record that it had {@code age} writes ago. */
   private void rollBackReplica(int index, int age) {
     if (allowsRollback(index)) {
-      List<Disk> history = diskHistories.get(index);
+      List<Machine> history = diskHistories.get(index);
       rolledBack.set(index);
       startReplica(index, history.get(history.size() - 1 - age));
     }
   }
 
-  /** Starts the replica on its other machine, with the disk and the promises that it left there. */
+  /** Starts the replica on its other machine, with the disk and the record that it left there. */
   private void switchMachine(int index) {
     if (allowsRollback(index)) {
       Machine target = idleMachines[index];
-      idleMachines[index] = new Machine(replicas[index].getDisk(), promises[index]);
-      promises[index] = target.promises();
+      idleMachines[index] = stopReplica(index);
       rolledBack.set(index);
-      startReplica(index, target.disk());
+      startReplica(index, target);
     }
   }
 
@@ -184,18 +182,20 @@ final class GateSimulation {
     return rolledBack.get(index) || rolledBack.cardinality() < size / 2;
   }
 
-  /** Half of the restarts are reboots, which lose the promises. */
-  private void restartReplica(int index) {
-    if (random.nextBoolean()) {
-      promises[index] = Promises.UNKNOWN;
-    }
-    startReplica(index, replicas[index].getDisk());
+  /** Half of the stops are crashes, which leave the record of an earlier stop. */
+  private Machine stopReplica(int index) {
+    Optional<StopRecord> record =
+        random.nextBoolean() ? Optional.empty() : replicas[index].stopReplica();
+    return new Machine(replicas[index].getDisk(), record.orElse(stopRecords[index]));
   }
 
-  private void startReplica(int index, Disk disk) {
+  private void startReplica(int index, Machine machine) {
     committedCountsAtStart[index] = checker.countCommitted();
-    recordDisk(index, disk);
-    replicas[index] = new SimulatedReplica(this, index, startCount++, disk, defect);
+    stopRecords[index] = machine.stopRecord();
+    recordDisk(index, machine.disk());
+    replicas[index] =
+        new SimulatedReplica(
+            this, index, startCount++, machine.disk(), machine.stopRecord(), defect);
   }
 
   /** Liveness: without faults, every replica opens and commits a new entry. */
@@ -241,19 +241,11 @@ final class GateSimulation {
   }
 
   void recordDisk(int index, Disk disk) {
-    diskHistories.get(index).add(disk);
+    diskHistories.get(index).add(new Machine(disk, stopRecords[index]));
   }
 
   long createValue() {
     return ++valueCount;
-  }
-
-  Promises getPromises(int index) {
-    return promises[index];
-  }
-
-  void updatePromises(int index, UnaryOperator<Promises> update) {
-    promises[index] = update.apply(promises[index]);
   }
 
   int getSize() {

@@ -35,9 +35,8 @@ class GateSimulationTest {
     "5, COUNTS_CLOSED_ACKNOWLEDGEMENTS",
     "3, COLD_START_WITH_MAJORITY",
     "5, COLD_START_WITH_MAJORITY",
-    "3, OMITS_ACKNOWLEDGEMENT_PROMISES",
-    "3, OMITS_LEADER_PROMISES",
-    "3, OMITS_VOTE_PROMISES"
+    "3, IGNORES_OTHER_STARTS",
+    "5, IGNORES_OTHER_STARTS"
   })
   void simulationDetectsADefect(int size, GateDefect defect) {
     Optional<String> lostEntry =

@@ -2,6 +2,7 @@ package isofarm.replication.gate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -10,10 +11,11 @@ class RecoveryGateTest {
   private static final LogPosition OLD = new LogPosition(2, 10);
   private static final LogPosition NEW = new LogPosition(3, 12);
 
-  private final RecoveryGate gate = new RecoveryGate("a", 1, Promises.UNKNOWN);
+  private final RecoveryGate gate = new RecoveryGate("a", 1, null);
 
   private void recordReport(String id, GateState state, long term, LogPosition lastEntry) {
-    gate.recordReport(new ReplicaReport(id, state, term, lastEntry, MEMBERS, false, 0, 0));
+    gate.recordReport(
+        new ReplicaReport(id, state, term, lastEntry, MEMBERS, false, StartCounter.NONE));
   }
 
   @Test
@@ -45,7 +47,8 @@ class RecoveryGateTest {
   void coldStartWaitsForTheMembersOfTheNewestLog() {
     recordReport("a", GateState.CLOSED, 2, OLD);
     gate.recordReport(
-        new ReplicaReport("b", GateState.CLOSED, 3, NEW, Set.of("a", "b", "d"), false, 0, 0));
+        new ReplicaReport(
+            "b", GateState.CLOSED, 3, NEW, Set.of("a", "b", "d"), false, StartCounter.NONE));
     recordReport("c", GateState.CLOSED, 2, OLD);
 
     assertThat(gate.describeObstacle()).get().asString().endsWith("no reply from d");
@@ -62,37 +65,35 @@ class RecoveryGateTest {
   }
 
   @Test
-  void requestWithAnotherRecordRevokesConfirmationUntilNextPoll() {
-    ReplicaReport offer = new ReplicaReport("b", GateState.OPEN, 2, OLD, MEMBERS, false, 7, 0);
-    ReportRequest request = new ReportRequest("b", 7);
-    gate.startPoll("b");
-    gate.recordReport(offer);
-    assertThat(gate.recordRequest(request)).isEqualTo(7);
-
-    gate.startPoll("b");
-    gate.recordRequest(new ReportRequest("b", 8));
-    gate.recordReport(offer);
-    assertThat(gate.recordRequest(request)).isEqualTo(Promises.NO_RECORD);
-
-    gate.startPoll("b");
-    gate.recordReport(offer);
-    assertThat(gate.recordRequest(request)).isEqualTo(7);
-  }
-
-  @Test
-  void rejoinRequiresConfirmationWithinTheMembershipOnDisk() {
-    RecoveryGate restarted = new RecoveryGate("a", 8, new Promises(7, 2, OLD));
-    ReplicaReport ownReport =
-        new ReplicaReport("a", GateState.CLOSED, 2, OLD, MEMBERS, false, 0, 0);
-    restarted.validatePromises(ownReport);
-    restarted.recordReport(ownReport);
+  void rejoinRequiresConfirmationWithinTheRecordedMembership() {
+    StartCounter counter = new StartCounter(5, 7, 1);
+    RecoveryGate restarted =
+        new RecoveryGate("a", 8, new StopRecord(2, OLD, MEMBERS, Map.of("b", counter)));
+    restarted.recordReport(
+        new ReplicaReport("a", GateState.CLOSED, 2, OLD, MEMBERS, false, StartCounter.NONE));
+    StartCounter confirmation = counter.recordRequest(8);
 
     restarted.recordReport(
-        new ReplicaReport("b", GateState.OPEN, 3, NEW, Set.of("a", "b", "d"), false, 0, 7));
+        new ReplicaReport("b", GateState.OPEN, 3, NEW, Set.of("a", "b", "d"), false, confirmation));
     assertThat(restarted.getState()).isEqualTo(GateState.CLOSED);
 
-    restarted.recordReport(new ReplicaReport("b", GateState.OPEN, 3, NEW, MEMBERS, false, 0, 7));
+    restarted.recordReport(
+        new ReplicaReport("b", GateState.OPEN, 3, NEW, MEMBERS, false, confirmation));
     assertThat(restarted.getState()).isEqualTo(GateState.RESTRICTED);
+  }
+
+  /** With two records of one start, a rejoin through one would not invalidate the other. */
+  @Test
+  void oneStartCreatesAtMostOneStopRecord() {
+    gate.openGate();
+    gate.prepareStop();
+    recordReport("c", GateState.OPEN, 3, NEW);
+    gate.stopGate();
+    ReplicaReport finalReport =
+        new ReplicaReport("a", GateState.OPEN, 3, NEW, MEMBERS, false, StartCounter.NONE);
+
+    assertThat(gate.createStopRecord(finalReport).orElseThrow().witnesses()).containsOnlyKeys("c");
+    assertThat(gate.createStopRecord(finalReport)).isEmpty();
   }
 
   @Test

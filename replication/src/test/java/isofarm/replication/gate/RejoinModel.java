@@ -1,60 +1,54 @@
 package isofarm.replication.gate;
 
-import static isofarm.replication.gate.Promises.NO_RECORD;
-
 import isofarm.replication.gate.GateSimulation.Violation;
 import isofarm.replication.gate.RejoinState.Entry;
 import isofarm.replication.gate.RejoinState.Machine;
 import isofarm.replication.gate.RejoinState.Node;
 import isofarm.replication.gate.RejoinState.Permissions;
+import isofarm.replication.gate.RejoinState.Promises;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 
 /**
- * The transitions of three Raft replicas, with the real gate, promises and witnesses.
+ * The transitions of three Raft replicas, with the real gate, stop records and start counters.
  *
- * <p>Replica 0 has two machines, keeps promises and suffers the disk faults. Its peers only reboot.
- * An exchange between replicas is atomic or lost, which includes every partition; only the reply
- * that establishes a confirmation can be delayed. {@link GateSimulation} delays all messages.
+ * <p>Replica 0 stops cleanly or crashes, and all of its state can be restored from a snapshot. Its
+ * peers only crash. An exchange between replicas is atomic or lost, which includes every partition.
+ * {@link GateSimulation} delays messages.
  *
- * <p>Two reductions bound the search. Only replica 2 has a witness: replica 1 confirms every record
- * that is in fact current, which by symmetry hides no first violation. After the last fault, only
- * polls follow, which decide the rejoin.
+ * <p>After the last fault, only polls follow, which decide the rejoin.
  */
 record RejoinModel(Defect defect, int maxFaultCount, int maxTerm, int maxLogLength) {
   private static final List<String> IDS = List.of("0", "1", "2");
-  private static final int WITNESS_INDEX = 2;
   private static final Set<String> MEMBER_IDS = Set.copyOf(IDS);
+  private static final StartCounter FIRST_COUNTER = new StartCounter(1, 1, 1);
 
   /** A deliberate deviation, which the search must detect. */
   enum Defect {
     NONE,
-    /** A peer confirms the latest nonce of replica 0 that it can have applied. */
-    CONFIRMS_APPLIED_NONCE,
-    /** A peer confirms the latest nonce of replica 0 in its log, committed or not. */
-    CONFIRMS_LOGGED_NONCE,
-    /** A delayed reply establishes a confirmation although another start has polled meanwhile. */
-    TRUSTS_DELAYED_REPLY,
-    /** A start offers its inherited record before it is open. */
-    OFFERS_INHERITED_RECORD,
-    /** The acknowledgement is sent before it is recorded, with a crash in between. */
-    RECORDS_AFTER_REPLY
+    /** The record is kept current while the replica runs, so that it can rejoin after a crash. */
+    RECORDS_WHILE_RUNNING,
+    /** A witness confirms a record although another start has polled it. */
+    IGNORES_OTHER_STARTS,
+    /** Both peers are witnesses, and either one suffices. */
+    ACCEPTS_EITHER_WITNESS,
+    /** A witness confirms a record although its own restart has erased its counter. */
+    IGNORES_WITNESS_RESTART
   }
 
-  /** Every replica is open with one committed entry, and both peers confirm replica 0. */
+  /** Every replica is open with one committed entry. */
   static RejoinState createInitialState(int leaderIndex) {
-    List<Entry> log = List.of(new Entry(1, 1));
-    Machine machine = new Machine(1, log, Promises.UNKNOWN);
-    Promises promises = new Promises(1, 1, machine.getLastEntry());
+    Machine machine = new Machine(1, List.of(new Entry(1, 1)), null);
     List<Node> nodes = new ArrayList<>();
     for (int index = 0; index < IDS.size(); index++) {
-      Machine own = index == 0 ? machine.replacePromises(promises) : machine;
-      RecordWitness witness = index == WITNESS_INDEX ? new RecordWitness(1, 1) : RecordWitness.NONE;
-      nodes.add(new Node(own, 1, Permissions.OPEN, index == leaderIndex, witness, NO_RECORD));
+      nodes.add(new Node(machine, 1, Permissions.OPEN, index == leaderIndex, FIRST_COUNTER));
     }
-    return new RejoinState(nodes, Machine.EMPTY, List.of(), promises, 0).commitLog(machine);
+    return new RejoinState(
+            nodes, Machine.EMPTY, List.of(), new Promises(1, machine.getLastEntry()), 0)
+        .commitLog(machine);
   }
 
   /** A transition's label: {@code action} is a format for the two replica indexes. */
@@ -95,19 +89,11 @@ record RejoinModel(Defect defect, int maxFaultCount, int maxTerm, int maxLogLeng
   }
 
   private static boolean awaitsRejoin(Node node) {
-    return node.permissions().state() == GateState.CLOSED
-        && node.machine().promises().recordId() != NO_RECORD;
+    return node.permissions().state() == GateState.CLOSED && node.machine().stopRecord() != null;
   }
 
   private void visitPolls(
       RejoinState state, int index, int peer, BiConsumer<String, RejoinState> output) {
-    if (index == WITNESS_INDEX && peer == 0) {
-      output.accept(
-          state.getNode(index).offerInFlight() == NO_RECORD
-              ? "%d requests the record id"
-              : "%d receives the record id",
-          advanceWitness(state, index));
-    }
     if (index == peer && state.faultCount() < maxFaultCount) {
       output.accept(
           "%d polls both peers", pollPeers(state, index, (index + 1) % 3, (index + 2) % 3));
@@ -122,55 +108,42 @@ record RejoinModel(Defect defect, int maxFaultCount, int maxTerm, int maxLogLeng
     if (!node.leader() || node.machine().term() < state.getNode(peer).machine().term()) {
       return;
     }
-    visitReplication("%d sends its log to %d", state, index, peer, output);
-    visitReplication("%d sends a command to %d", appendEntry(state, index, 0), index, peer, output);
+    output.accept("%d sends its log to %d", replicateLog(state, index, peer));
+    output.accept(
+        "%d sends a command to %d", replicateLog(appendEntry(state, index, 0), index, peer));
     for (Node registrant : state.nodes()) {
       if (registrant.permissions().allowsRegistration()) {
-        visitReplication(
+        output.accept(
             "%d sends a nonce to %d",
-            appendEntry(state, index, registrant.nonce()), index, peer, output);
+            replicateLog(appendEntry(state, index, registrant.nonce()), index, peer));
       }
     }
   }
 
-  private void visitReplication(
-      String action,
-      RejoinState state,
-      int index,
-      int peer,
-      BiConsumer<String, RejoinState> output) {
-    RejoinState replicated = replicateLog(state, index, peer);
-    output.accept(action, replicated);
-    if (peer == 0) {
-      Machine before = state.getNode(0).machine();
-      Machine after = replicated.getNode(0).machine();
-      output.accept(
-          "%d replicates to %d, which crashes before the record write",
-          startReplica(
-              defect == Defect.RECORDS_AFTER_REPLY ? replicated : state,
-              0,
-              after.replacePromises(before.promises()),
-              state.idleMachine()));
-      output.accept(
-          "%d replicates to %d, which crashes before the disk write",
-          startReplica(state, 0, before.replacePromises(after.promises()), state.idleMachine()));
+  private void visitFaults(RejoinState state, int index, BiConsumer<String, RejoinState> output) {
+    Node node = state.getNode(index);
+    if (index != 0) {
+      output.accept("%d crashes", startReplica(state, index, node.machine(), state.snapshot()));
+      return;
+    }
+    visitStarts("%d crashes", state, output);
+    for (int witness = 1; witness < IDS.size(); witness++) {
+      if (node.isOpen() && state.getNode(witness).isOpen()) {
+        RejoinState stopped = writeStopRecord(state, witness);
+        visitStarts("%d stops with witness " + witness, stopped, output);
+        if (defect == Defect.RECORDS_WHILE_RUNNING) {
+          output.accept("%d updates its record", stopped);
+        }
+      }
     }
   }
 
-  private static void visitFaults(
-      RejoinState state, int index, BiConsumer<String, RejoinState> output) {
-    Machine machine = state.getNode(index).machine();
-    Machine idle = state.idleMachine();
-    output.accept(
-        "%d reboots", startReplica(state, index, machine.replacePromises(Promises.UNKNOWN), idle));
-    if (index != 0) {
-      return;
-    }
-    output.accept("%d restarts", startReplica(state, 0, machine, idle));
-    output.accept("%d moves", startReplica(state, 0, idle, machine));
-    output.accept(
-        "%d moves with a copy of its disk",
-        startReplica(state, 0, machine.replacePromises(idle.promises()), machine));
+  private void visitStarts(String stop, RejoinState state, BiConsumer<String, RejoinState> output) {
+    Machine machine = state.getNode(0).machine();
+    Machine snapshot = state.snapshot();
+    output.accept(stop + " and restarts", startReplica(state, 0, machine, snapshot));
+    output.accept(stop + " and is copied", startReplica(state, 0, machine, machine));
+    output.accept(stop + " and is restored", startReplica(state, 0, snapshot, machine));
     // This includes the empty disk, and a leader's crash between sending an entry and its fsync.
     for (int length = 0; length <= machine.log().size(); length++) {
       List<Entry> prefix = List.copyOf(machine.log().subList(0, length));
@@ -178,26 +151,39 @@ record RejoinModel(Defect defect, int maxFaultCount, int maxTerm, int maxLogLeng
           term <= machine.term();
           term++) {
         output.accept(
-            "%d restarts on an old disk",
-            startReplica(state, 0, new Machine(term, prefix, machine.promises()), idle));
+            stop + " and is restored to an older log",
+            startReplica(state, 0, new Machine(term, prefix, machine.stopRecord()), snapshot));
       }
     }
   }
 
-  private static RejoinState startReplica(
-      RejoinState state, int index, Machine machine, Machine idle) {
-    Node node =
-        new Node(
-            machine,
-            state.faultCount() + 2L,
-            Permissions.CLOSED,
-            false,
-            RecordWitness.NONE,
-            NO_RECORD);
-    Promises valid = createGate(index, node).validatePromises(createReport(index, node, NO_RECORD));
+  private static RejoinState writeStopRecord(RejoinState state, int witness) {
+    Node node = state.getNode(0);
+    RejoinState next = countStart(state, witness);
+    RecoveryGate gate = createGate(0, node);
+    gate.prepareStop();
+    gate.recordReport(createReport(witness, next.getNode(witness)));
+    gate.stopGate();
+    StopRecord record = gate.createStopRecord(createReport(0, node)).orElseThrow();
+    return next.replaceNode(
+        0, node.replaceMachine(node.machine().replaceRecord(record), node.leader()));
+  }
+
+  /** Delivers a poll of replica 0 to {@code peer}. */
+  private static RejoinState countStart(RejoinState state, int peer) {
+    Node polled = state.getNode(peer);
+    return state.replaceNode(
+        peer, polled.replaceCounter(polled.counter().recordRequest(state.getNode(0).nonce())));
+  }
+
+  private RejoinState startReplica(
+      RejoinState state, int index, Machine machine, Machine snapshot) {
+    long nonce = state.faultCount() + 2L;
+    StartCounter counter =
+        defect == Defect.IGNORES_WITNESS_RESTART ? FIRST_COUNTER : new StartCounter(nonce, 0, 0);
     return new RejoinState(
-            state.nodes(), idle, state.commits(), state.promised(), state.faultCount() + 1)
-        .replaceNode(index, node.replaceMachine(machine.replacePromises(valid), false));
+            state.nodes(), snapshot, state.commits(), state.promised(), state.faultCount() + 1)
+        .replaceNode(index, new Node(machine, nonce, Permissions.CLOSED, false, counter));
   }
 
   private RejoinState pollPeers(RejoinState state, int index, int... peers) {
@@ -205,73 +191,37 @@ record RejoinModel(Defect defect, int maxFaultCount, int maxTerm, int maxLogLeng
     if (node.isOpen()) {
       return state;
     }
+    StopRecord record = node.machine().stopRecord();
+    if (record != null && defect == Defect.ACCEPTS_EITHER_WITNESS) {
+      record =
+          new StopRecord(
+              record.term(),
+              record.lastEntry(),
+              MEMBER_IDS,
+              Map.of(IDS.get(peers[0]), FIRST_COUNTER));
+    }
     RejoinState next = state;
-    RecoveryGate gate = createGate(index, node);
-    ReplicaReport ownReport = createReport(index, node, NO_RECORD);
-    gate.validatePromises(ownReport);
-    Promises recorded = node.machine().promises();
-    boolean current =
-        recorded.recordId() == state.promised().recordId()
-            && state.promised().areCoveredBy(ownReport)
-            && isUpperBound(recorded, state.promised());
+    RecoveryGate gate = new RecoveryGate(IDS.get(index), node.nonce(), record);
     for (int peer : peers) {
-      long confirmedId = current ? recorded.recordId() : NO_RECORD;
-      Node polled = state.getNode(peer);
-      if (index == 0 && peer == WITNESS_INDEX) {
-        polled =
-            polled.replaceWitness(
-                polled.witness().recordRequest(gate.createRequest().recordId()),
-                polled.offerInFlight());
-        next = next.replaceNode(peer, polled);
-        confirmedId = getConfirmedId(polled);
-      }
-      gate.recordReport(createReport(peer, polled, confirmedId));
+      RejoinState counted = index == 0 ? countStart(next, peer) : next;
+      gate.recordReport(createReport(peer, counted.getNode(peer)));
+      next = defect == Defect.IGNORES_OTHER_STARTS ? next : counted;
     }
-    gate.recordReport(ownReport);
-    if (index == 0
+    gate.recordReport(createReport(index, node));
+    // An outdated record is harmless beside a current disk, so it does not count as a detection.
+    boolean isCurrent =
+        record != null
+            && (defect != Defect.NONE
+                || state.promised().areCoveredBy(record.term(), record.lastEntry()))
+            && state.promised().areCoveredBy(node.machine().term(), node.machine().getLastEntry());
+    if (peers.length == 1
+        && node.permissions().state() == GateState.CLOSED
         && gate.getState() == GateState.RESTRICTED
-        && recorded.recordId() != state.promised().recordId()) {
-      next = next.replaceCurrentRecord(NO_RECORD);
-    }
-    boolean rejoined = peers.length == 1 && gate.getState() == GateState.RESTRICTED;
-    if (rejoined && !current) {
+        && !isCurrent) {
       throw new Violation("0 rejoins through " + peers[0] + " with an outdated disk or record");
     }
     return next.replaceNode(
         index, node.replacePermissions(node.permissions().addPermissions(gate)));
-  }
-
-  private static boolean isUpperBound(Promises recorded, Promises actual) {
-    return recorded.raiseBounds(actual.term(), actual.lastEntry()).equals(recorded);
-  }
-
-  private long getConfirmedId(Node peer) {
-    List<Entry> log = peer.machine().log();
-    return switch (defect) {
-      case CONFIRMS_APPLIED_NONCE -> findLatestNonce(log.subList(0, Math.max(1, log.size() - 1)));
-      case CONFIRMS_LOGGED_NONCE -> findLatestNonce(log);
-      default -> peer.witness().getConfirmedId();
-    };
-  }
-
-  private static long findLatestNonce(List<Entry> log) {
-    return log.stream().mapToLong(Entry::nonce).max().orElseThrow();
-  }
-
-  private RejoinState advanceWitness(RejoinState state, int index) {
-    Node node = state.getNode(index);
-    if (node.offerInFlight() == NO_RECORD) {
-      RecoveryGate gate = createGate(0, state.getNode(0));
-      long offer =
-          defect == Defect.OFFERS_INHERITED_RECORD
-              ? gate.createRequest().recordId()
-              : gate.getOfferedRecordId();
-      return state.replaceNode(index, node.replaceWitness(node.witness().startPoll(), offer));
-    }
-    RecordWitness witness =
-        defect == Defect.TRUSTS_DELAYED_REPLY ? RecordWitness.NONE : node.witness();
-    return state.replaceNode(
-        index, node.replaceWitness(witness.recordReply(node.offerInFlight()), NO_RECORD));
   }
 
   private RejoinState electLeader(RejoinState state, int index, int peer) {
@@ -320,23 +270,19 @@ record RejoinModel(Defect defect, int maxFaultCount, int maxTerm, int maxLogLeng
     return next.commitLog(leader);
   }
 
-  /** Writes the disk and the record. A vote promises no entry: its log ends in an older term. */
+  /** A vote promises no entry: its log ends in an older term. */
   private static RejoinState writeDisk(
       RejoinState state, int index, long term, List<Entry> log, boolean leader) {
     Node node = state.getNode(index);
-    Promises recorded = node.machine().promises();
-    Machine written = new Machine(term, log, recorded);
+    Machine written = new Machine(term, log, node.machine().stopRecord());
     LogPosition entry =
         written.getLastEntry().term() == term ? written.getLastEntry() : LogPosition.EMPTY;
-    if (recorded.recordId() != NO_RECORD) {
-      written = written.replacePromises(recorded.raiseBounds(term, entry));
-    }
     Promises promised =
         index == 0 && node.permissions().countsAcknowledgement(term)
             ? state.promised().raiseBounds(term, entry)
             : state.promised();
     return new RejoinState(
-            state.nodes(), state.idleMachine(), state.commits(), promised, state.faultCount())
+            state.nodes(), state.snapshot(), state.commits(), promised, state.faultCount())
         .replaceNode(index, node.replaceMachine(written, leader));
   }
 
@@ -348,26 +294,18 @@ record RejoinModel(Defect defect, int maxFaultCount, int maxTerm, int maxLogLeng
     if (node.isOpen() || !containsNonce(applied, node.nonce())) {
       return state;
     }
-    RejoinState next = state;
-    if (index == 0) {
-      Promises promises =
-          machine.promises().recordOpening(node.nonce(), createReport(0, node, NO_RECORD));
-      machine = machine.replacePromises(promises);
-      next = state.replaceCurrentRecord(node.nonce());
-    }
-    return next.replaceNode(
-        index, node.replaceMachine(machine, node.leader()).replacePermissions(Permissions.OPEN));
+    return state.replaceNode(index, node.replacePermissions(Permissions.OPEN));
   }
 
   private static RecoveryGate createGate(int index, Node node) {
-    RecoveryGate gate = new RecoveryGate(IDS.get(index), node.nonce(), node.machine().promises());
+    RecoveryGate gate = new RecoveryGate(IDS.get(index), node.nonce(), node.machine().stopRecord());
     if (node.isOpen()) {
       gate.openGate();
     }
     return gate;
   }
 
-  private static ReplicaReport createReport(int index, Node node, long confirmedRecordId) {
+  private static ReplicaReport createReport(int index, Node node) {
     return new ReplicaReport(
         IDS.get(index),
         node.permissions().state(),
@@ -375,8 +313,7 @@ record RejoinModel(Defect defect, int maxFaultCount, int maxTerm, int maxLogLeng
         node.machine().getLastEntry(),
         MEMBER_IDS,
         false,
-        NO_RECORD,
-        confirmedRecordId);
+        node.counter());
   }
 
   private static boolean containsNonce(List<Entry> log, long nonce) {

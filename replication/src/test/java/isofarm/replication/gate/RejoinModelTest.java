@@ -44,11 +44,10 @@ class RejoinModelTest {
 
   @ParameterizedTest
   @CsvSource({
-    "CONFIRMS_APPLIED_NONCE, 2, 0 moves.*0 moves",
-    "CONFIRMS_LOGGED_NONCE, 3, 0 moves.*0 moves",
-    "TRUSTS_DELAYED_REPLY, 2, 0 moves.*receives the record id",
-    "OFFERS_INHERITED_RECORD, 2, 0 moves.*0 moves.*requests the record id",
-    "RECORDS_AFTER_REPLY, 1, crashes before the record write"
+    "RECORDS_WHILE_RUNNING, 1, updates its record.*is restored",
+    "IGNORES_OTHER_STARTS, 2, 0 stops.*is restored",
+    "ACCEPTS_EITHER_WITNESS, 2, 0 stops.*is restored",
+    "IGNORES_WITNESS_RESTART, 3, 0 stops.*is restored.*[12] crashes"
   })
   void searchDetectsDefect(Defect defect, int faultCount, String expectedTrace) {
     assertThatThrownBy(() -> searchStates(new RejoinModel(defect, faultCount, 1, 2)))

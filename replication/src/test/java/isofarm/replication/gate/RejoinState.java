@@ -1,23 +1,31 @@
 package isofarm.replication.gate;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One immutable state of {@link RejoinModel}.
  *
- * @param idleMachine the machine on which replica 0 is not running
- * @param promised the true bounds on what replica 0 has promised, on any machine, with the id of
- *     the only record that can be current
+ * @param snapshot a copy of a disk of replica 0, or the disk of its other machine
+ * @param promised what replica 0 has in fact promised its peers, in any start
  */
 record RejoinState(
-    List<Node> nodes,
-    Machine idleMachine,
-    List<Commit> commits,
-    Promises promised,
-    int faultCount) {
+    List<Node> nodes, Machine snapshot, List<Commit> commits, Promises promised, int faultCount) {
+
+  /** The highest term of a vote or an acknowledgement, and the newest acknowledged entry. */
+  record Promises(long term, LogPosition lastEntry) {
+    Promises raiseBounds(long newTerm, LogPosition newEntry) {
+      return new Promises(Math.max(term, newTerm), Collections.max(List.of(lastEntry, newEntry)));
+    }
+
+    boolean areCoveredBy(long otherTerm, LogPosition otherEntry) {
+      return otherTerm >= term && otherEntry.compareTo(lastEntry) >= 0;
+    }
+  }
 
   /** A log entry: a start's nonce, or a command if {@code nonce} is 0. */
   record Entry(long term, long nonce) {}
@@ -25,9 +33,9 @@ record RejoinState(
   /** An entry and the term of the leader that committed it. */
   record Commit(Entry entry, long term) {}
 
-  /** A disk ({@code term} and {@code log}) and the memory-backed record. */
-  record Machine(long term, List<Entry> log, Promises promises) {
-    static final Machine EMPTY = new Machine(0, List.of(), Promises.UNKNOWN);
+  /** Everything that outlives a process. */
+  record Machine(long term, List<Entry> log, @Nullable StopRecord stopRecord) {
+    static final Machine EMPTY = new Machine(0, List.of(), null);
 
     LogPosition getLastEntry() {
       return log.isEmpty()
@@ -35,14 +43,14 @@ record RejoinState(
           : new LogPosition(log.get(log.size() - 1).term(), log.size());
     }
 
-    Machine replacePromises(Promises newPromises) {
-      return new Machine(term, log, newPromises);
+    Machine replaceRecord(@Nullable StopRecord newRecord) {
+      return new Machine(term, log, newRecord);
     }
 
     Machine appendEntry(long nonce) {
       List<Entry> extended = new ArrayList<>(log);
       extended.add(new Entry(term, nonce));
-      return new Machine(term, List.copyOf(extended), promises);
+      return new Machine(term, List.copyOf(extended), stopRecord);
     }
   }
 
@@ -96,39 +104,23 @@ record RejoinState(
     }
   }
 
-  /**
-   * A running start. {@code witness} observes replica 0, whose reply in flight has {@code
-   * offerInFlight}.
-   */
+  /** A running start. {@code counter} counts the starts of replica 0. */
   record Node(
-      Machine machine,
-      long nonce,
-      Permissions permissions,
-      boolean leader,
-      RecordWitness witness,
-      long offerInFlight) {
+      Machine machine, long nonce, Permissions permissions, boolean leader, StartCounter counter) {
     boolean isOpen() {
       return permissions.state() == GateState.OPEN;
     }
 
     Node replaceMachine(Machine newMachine, boolean isLeader) {
-      return new Node(newMachine, nonce, permissions, isLeader, witness, offerInFlight);
+      return new Node(newMachine, nonce, permissions, isLeader, counter);
     }
 
     Node replacePermissions(Permissions newPermissions) {
-      return new Node(machine, nonce, newPermissions, leader, witness, offerInFlight);
+      return new Node(machine, nonce, newPermissions, leader, counter);
     }
 
-    Node replaceWitness(RecordWitness newWitness, long newOfferInFlight) {
-      // Without a reply in flight, all witnesses that confirm nothing are equivalent.
-      boolean idle = newOfferInFlight == Promises.NO_RECORD;
-      return new Node(
-          machine,
-          nonce,
-          permissions,
-          leader,
-          idle ? newWitness.startPoll() : newWitness,
-          newOfferInFlight);
+    Node replaceCounter(StartCounter newCounter) {
+      return new Node(machine, nonce, permissions, leader, newCounter);
     }
   }
 
@@ -144,21 +136,16 @@ record RejoinState(
     leader.log().stream()
         .skip(commits.size())
         .forEach(entry -> extended.add(new Commit(entry, leader.term())));
-    return new RejoinState(nodes, idleMachine, List.copyOf(extended), promised, faultCount);
+    return new RejoinState(nodes, snapshot, List.copyOf(extended), promised, faultCount);
   }
 
   Node getNode(int index) {
     return nodes.get(index);
   }
 
-  RejoinState replaceCurrentRecord(long recordId) {
-    Promises updated = new Promises(recordId, promised.term(), promised.lastEntry());
-    return new RejoinState(nodes, idleMachine, commits, updated, faultCount);
-  }
-
   RejoinState replaceNode(int index, Node node) {
     List<Node> updated = new ArrayList<>(nodes);
     updated.set(index, node);
-    return new RejoinState(List.copyOf(updated), idleMachine, commits, promised, faultCount);
+    return new RejoinState(List.copyOf(updated), snapshot, commits, promised, faultCount);
   }
 }

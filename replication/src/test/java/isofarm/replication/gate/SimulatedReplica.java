@@ -14,7 +14,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One start of a textbook Raft replica (Raft paper, figure 2) behind the real gate. */
 final class SimulatedReplica {
@@ -26,6 +28,7 @@ final class SimulatedReplica {
   private final long nonce;
   private final RecoveryGate gate;
   private final GateDefect defect;
+  private final @Nullable StopRecord stopRecord;
   private final BitSet votes = new BitSet();
   private final int[] matchLengths;
   private final int[] pollNumbers;
@@ -38,17 +41,23 @@ final class SimulatedReplica {
     static final Disk EMPTY = new Disk(0, NOBODY, List.of());
   }
 
-  SimulatedReplica(GateSimulation simulation, int index, int start, Disk disk, GateDefect defect) {
+  SimulatedReplica(
+      GateSimulation simulation,
+      int index,
+      int start,
+      Disk disk,
+      @Nullable StopRecord stopRecord,
+      GateDefect defect) {
     this.simulation = simulation;
     this.index = index;
     this.start = start;
     this.disk = disk;
     this.defect = defect;
+    this.stopRecord = stopRecord;
     nonce = simulation.createValue();
     matchLengths = new int[simulation.getSize()];
     pollNumbers = new int[simulation.getSize()];
-    gate = new RecoveryGate(Integer.toString(index), nonce, simulation.getPromises(index));
-    simulation.updatePromises(index, earlier -> gate.validatePromises(createReport()));
+    gate = new RecoveryGate(Integer.toString(index), nonce, stopRecord);
     if (defect == GateDefect.NO_GATE) {
       gate.openGate();
     } else if (defect == GateDefect.COLD_START_WITH_MAJORITY) {
@@ -82,7 +91,6 @@ final class SimulatedReplica {
       writeDisk(new Disk(disk.term, index, disk.log));
       if (gate.allowsVote(disk.term, getLastEntry())) {
         votes.set(index);
-        recordPromise(List.of(), GateDefect.OMITS_VOTE_PROMISES);
         broadcast(new VoteRequest(disk.term, getLastEntry()));
       } else {
         // Stands for the pre-vote of Ratis: nobody grants it, but the replies reveal their terms.
@@ -101,7 +109,6 @@ final class SimulatedReplica {
   void sendEntries(int omittedCount) {
     if (leader) {
       int length = Math.max(0, disk.log.size() - omittedCount);
-      recordPromise(disk.log.subList(0, length), GateDefect.OMITS_LEADER_PROMISES);
       broadcast(new AppendRequest(disk.term, disk.log.subList(0, length), commitLength));
     }
   }
@@ -125,6 +132,12 @@ final class SimulatedReplica {
     if (gate.describeObstacle().filter(text -> text.endsWith("force a cold start")).isPresent()) {
       gate.forceColdStart();
     }
+  }
+
+  /** Stops cleanly, with witnesses from reports of any age. */
+  Optional<StopRecord> stopReplica() {
+    gate.stopGate();
+    return gate.createStopRecord(createReport());
   }
 
   void pollPeer(int peer) {
@@ -157,12 +170,26 @@ final class SimulatedReplica {
     } else if (body instanceof PollReply reply
         && reply.pollNumber() == pollNumbers[message.from()]) {
       highestReportedTerm = Math.max(highestReportedTerm, reply.report().term());
-      gate.recordReport(reply.report());
+      gate.recordReport(applyDefect(reply.report()));
       pollNumbers[message.from()]++;
-      gate.startPoll(reply.report().id());
     } else if (body instanceof NonceRequest request) {
       registerNonce(request.nonce());
     }
+  }
+
+  /** Returns {@code report} as a witness with {@link GateDefect#IGNORES_OTHER_STARTS} sends it. */
+  private ReplicaReport applyDefect(ReplicaReport report) {
+    StartCounter recorded = stopRecord == null ? null : stopRecord.witnesses().get(report.id());
+    return defect != GateDefect.IGNORES_OTHER_STARTS || recorded == null
+        ? report
+        : new ReplicaReport(
+            report.id(),
+            report.state(),
+            report.term(),
+            report.lastEntry(),
+            report.memberIds(),
+            false,
+            recorded.recordRequest(nonce));
   }
 
   private VoteReply decideVote(int candidate, VoteRequest request) {
@@ -176,7 +203,6 @@ final class SimulatedReplica {
             && request.lastEntry().compareTo(getLastEntry()) >= 0;
     if (granted) {
       writeDisk(new Disk(disk.term, candidate, disk.log));
-      recordPromise(List.of(), GateDefect.OMITS_VOTE_PROMISES);
     }
     return new VoteReply(disk.term, granted);
   }
@@ -208,7 +234,6 @@ final class SimulatedReplica {
       writeDisk(new Disk(disk.term, disk.votedFor, prefix));
     }
     commitEntries(Math.min(request.commitLength(), prefix.size()));
-    recordPromise(prefix, GateDefect.OMITS_ACKNOWLEDGEMENT_PROMISES);
     boolean countedByDefect =
         defect == GateDefect.COUNTS_CLOSED_ACKNOWLEDGEMENTS
             && gate.allowsRegistration()
@@ -237,7 +262,6 @@ final class SimulatedReplica {
       simulation.getChecker().checkCommit(disk.term, committed);
       if (!isOpen() && containsValue(committed, nonce)) {
         gate.openGate();
-        simulation.updatePromises(index, earlier -> earlier.recordOpening(nonce, createReport()));
         simulation.recordOpening(index);
       }
     }
@@ -282,18 +306,11 @@ final class SimulatedReplica {
     return last < 0 ? LogPosition.EMPTY : new LogPosition(log.get(last).term(), last);
   }
 
-  private void recordPromise(List<Entry> prefix, GateDefect omittingDefect) {
-    if (defect != omittingDefect) {
-      simulation.updatePromises(
-          index, earlier -> earlier.raiseBounds(disk.term, getLastEntry(prefix)));
-    }
-  }
-
   private ReplicaReport createReport() {
-    return createReport(Promises.NO_RECORD);
+    return createReport(StartCounter.NONE);
   }
 
-  private ReplicaReport createReport(long confirmedRecordId) {
+  private ReplicaReport createReport(StartCounter startCounter) {
     return new ReplicaReport(
         Integer.toString(index),
         gate.getState(),
@@ -301,8 +318,7 @@ final class SimulatedReplica {
         getLastEntry(),
         simulation.getMemberIds(),
         false,
-        gate.getOfferedRecordId(),
-        confirmedRecordId);
+        startCounter);
   }
 
   @Override

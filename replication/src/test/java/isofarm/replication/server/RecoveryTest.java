@@ -13,7 +13,6 @@ import isofarm.replication.Replica;
 import isofarm.replication.ReplicationException;
 import isofarm.replication.fixture.GroupFiles;
 import isofarm.replication.fixture.LocalGroup;
-import isofarm.replication.storage.PromiseFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -178,19 +177,18 @@ class RecoveryTest {
 
   enum LostProof {
     OLD_DISK,
-    REBOOT,
-    /** The replica ran elsewhere, so its old machine has an old disk with matching promises. */
-    OLD_MACHINE
+    /** As after a crash. */
+    NO_STOP_RECORD,
+    OLD_LOG_WITH_CURRENT_RECORD
   }
 
   @ParameterizedTest
   @EnumSource(LostProof.class)
   void replicaThatCannotProveItsDiskCurrentStaysClosed(LostProof fault) throws IOException {
     try (LocalGroup group = LocalGroup.startGroup(root, 3, TUNING)) {
-      Path promiseFile = PromiseFile.getPath(group.getPeers().get(1));
+      Path recordFile = group.getFiles().getDisk("b").resolve("stop-record.json");
       group.stopReplica("b");
       group.getFiles().backUpDisk("b");
-      byte[] oldPromises = Files.readAllBytes(promiseFile);
       group.startAll();
       group.stopReplica("c");
       group.commitEntries("only on a and b", 3);
@@ -198,10 +196,11 @@ class RecoveryTest {
 
       switch (fault) {
         case OLD_DISK -> group.getFiles().restoreDisk("b");
-        case REBOOT -> Files.delete(promiseFile);
-        case OLD_MACHINE -> {
+        case NO_STOP_RECORD -> Files.delete(recordFile);
+        case OLD_LOG_WITH_CURRENT_RECORD -> {
+          byte[] record = Files.readAllBytes(recordFile);
           group.getFiles().restoreDisk("b");
-          Files.write(promiseFile, oldPromises);
+          Files.write(recordFile, record);
         }
       }
 
@@ -213,17 +212,15 @@ class RecoveryTest {
   @Test
   void startOnAnotherMachineRevokesTheOldMachinesRecord() throws IOException {
     try (LocalGroup group = LocalGroup.startGroup(root, 3, TUNING)) {
-      Path promiseFile = PromiseFile.getPath(group.getPeers().get(1));
+      Path recordFile = group.getFiles().getDisk("b").resolve("stop-record.json");
       group.stopReplica("c");
       group.stopReplica("b");
       group.getFiles().backUpDisk("b");
-      byte[] oldPromises = Files.readAllBytes(promiseFile);
-      Files.delete(promiseFile);
+      Files.delete(recordFile);
       assertStaysClosed(group, "b");
       group.stopReplica("b");
 
       group.getFiles().restoreDisk("b");
-      Files.write(promiseFile, oldPromises);
 
       assertStaysClosed(group, "b");
     }
