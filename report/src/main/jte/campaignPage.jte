@@ -9,6 +9,7 @@
 @import isofarm.report.table.ControlCharacters
 @import isofarm.report.table.Formats
 @import isofarm.report.table.ReportPaths
+@import isofarm.report.table.Table
 @import java.util.List
 @param PageMode mode
 @param CampaignView campaign
@@ -36,21 +37,40 @@
     </p>
   @endif
   @template.facts(facts = campaign.listHeadlineFigures(), style = "tiles")
-  @if(!report.groups().isEmpty())
-    <h2>Groups (${report.groups().size()})</h2>
-    @template.table(table = CampaignTables.tabulateGroups(report))
-    @template.glossary()
+  !{Table groups = CampaignTables.tabulateGroups(report, false);}
+  @if(!groups.rows().isEmpty())
+    <section id="groups">
+      <h2>Groups (${groups.rows().size()})</h2>
+      @template.table(table = groups)
+      @template.glossary()
+    </section>
   @endif
-  @if(!report.pending().isEmpty())
-    <h2>Pending findings (${report.pending().size()})</h2>
-    @template.table(table = CampaignTables.tabulatePending(report))
+  !{Table fixed = CampaignTables.tabulateGroups(report, true);}
+  @if(!fixed.rows().isEmpty())
+    <details id="fixed-earlier">
+      <summary>Fixed earlier, and still absent (${fixed.rows().size()})</summary>
+      @template.table(table = fixed)
+    </details>
+  @endif
+  !{Table unreduced = CampaignTables.tabulateUnreduced(report);}
+  @if(!report.pending().isEmpty() || !unreduced.rows().isEmpty())
+    <section id="pending">
+      <h2>Pending findings (${report.pending().size()})</h2>
+      @if(!unreduced.rows().isEmpty())
+        <p class="muted">An unreduced finding proves a failure, but not yet which bug caused it. Those that resemble no group are collected by type, and affect the exit code like a group.</p>
+        @template.table(table = unreduced)
+      @endif
+      @if(!report.pending().isEmpty())
+        @template.table(table = CampaignTables.tabulatePending(report))
+      @endif
+    </section>
   @endif
   @if(!report.targetFailures().isEmpty())
     <h2>Target failures</h2>
     @template.targetFailures(campaign = campaign)
   @endif
   @if(!campaign.bestCases().isEmpty())
-    <h2>Best cases (${campaign.bestCases().size()} of ${Formats.formatCount(report.groups().size(), "group")})</h2>
+    <h2>Best cases (${campaign.bestCases().size()} of ${Formats.formatCount(groups.rows().size(), "group")})</h2>
   @endif
   @for(CaseView view : campaign.bestCases())
     @template.caseCard(view = view, root = "")

@@ -15,6 +15,9 @@
     <p>${ControlCharacters.escapeLine(view.subtitle())}</p>
   </header>
   @template.note(text = view.group().note())
+  @if(!view.remarks().isEmpty())
+    @template.facts(facts = view.remarks(), style = "facts remarks")
+  @endif
   !{ScheduleView schedule = view.schedule();}
   @if(schedule != null)
     <div class="evidence-panes">

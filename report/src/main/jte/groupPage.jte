@@ -18,6 +18,7 @@
     @template.facts(facts = row.listFacts())
     @template.note(text = group.note())
   </section>
+  <p class="verdict anomaly preformatted" id="edit-error" hidden></p>
   <form method="post" class="card" id="split">
     <ul class="members">
       @for(CaseSummary summary : row.cases())
@@ -39,6 +40,7 @@
   </form>
   @if(mode == PageMode.EDITABLE)
     <form method="post" class="card" id="annotate">
+      <input type="hidden" name="expected_note" value="${group.note()}">
       <label for="note">Note</label>
       <textarea id="note" name="note" rows="3">${group.note()}</textarea>
       <button name="command" value="annotate">Save the note</button>
@@ -48,12 +50,12 @@
       <span class="muted">A muted group is reported and retested, but does not affect exit codes.</span>
     </form>
     @if(report.groups().size() > 1)
-      <form method="post" class="card" id="merge">
+      <form method="post" class="card" id="merge" data-confirm="Merge ${group.id()} into the chosen group? Its future cases will go there too.">
         <label for="target">Move this group's present and future cases into</label>
         <select id="target" name="target" required>
           <option value="">Choose a group</option>
           @for(GroupSummary other : report.groups())
-            @if(!other.id().equals(group.id()))
+            @if(!other.id().equals(group.id()) && !other.provisional())
               <option value="${other.id()}">${other.id()}: ${other.title()}</option>
             @endif
           @endfor

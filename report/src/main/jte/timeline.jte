@@ -22,7 +22,7 @@
             <td></td>
           @else
             <td><div class="event ${EnumNames.formatName(event.kind())}${event.sentenceIndexes().isEmpty() ? "" : " evidence"}${event.isFailure() ? " failure" : ""}"
-                data-session="${session}" data-transaction="${event.transaction()}"
+                data-session="${session}" data-tag="${timeline.formatSessionTag(session)}" data-transaction="${event.transaction()}"
                 data-edge="${event.sentenceIndexes().stream().map(String::valueOf).collect(Collectors.joining(" "))}">
               @if(event.transaction() != null)<b>${timeline.getTransactionName(event.transaction())}</b>@endif
               <code>${event.request()}</code>

@@ -189,6 +189,15 @@ public final class CoordinatorClient implements WorkerApi, ReportSource {
 
   // Read token.
 
+  /** Records the logout of a dashboard session. */
+  public void endSession(String sessionId) throws InterruptedException {
+    send(Call.withoutBody("PUT", formatPath("sessions", sessionId, "/logout")), Boolean.class);
+  }
+
+  public boolean hasSessionEnded(String sessionId) throws InterruptedException {
+    return get(formatPath("sessions", sessionId, "/logout"), Boolean.class);
+  }
+
   @Override
   public ClusterStatus getStatus() throws InterruptedException {
     return get("/v1/status", ClusterStatus.class);

@@ -101,7 +101,7 @@ class DashboardBrowserTest {
     waitUntil(() -> assertThat(getTexts("[role=alert]").get(0)).contains("triage token"));
 
     openPage(followerId, groupPage);
-    submitForm("logout");
+    clickAndAwaitPage("button[value=logout]");
     assertThat(browser.manage().getCookies()).isEmpty();
 
     // Another port of the host is the same site, so the browser sends the cookie.
@@ -192,7 +192,15 @@ class DashboardBrowserTest {
   }
 
   private void submitForm(String command) {
-    clickAndAwaitPage("button[value=" + command + "]");
+    browser.executeScript("window.previousCount = submissionCount");
+    browser.findElement(cssSelector("button[value=" + command + "]")).click();
+    if (command.equals("merge")) {
+      browser.switchTo().alert().accept();
+    }
+    waitUntil(
+        () ->
+            assertThat(browser.executeScript("return window.previousCount === submissionCount"))
+                .isEqualTo(false));
   }
 
   private void clickAndAwaitPage(String selector) {

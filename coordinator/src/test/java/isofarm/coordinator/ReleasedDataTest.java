@@ -150,6 +150,7 @@ class ReleasedDataTest {
         report.summary(),
         groups,
         report.cases(),
+        report.maskedCases(),
         report.pending(),
         report.targetFailures(),
         report.progress());

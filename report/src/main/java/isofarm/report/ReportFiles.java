@@ -29,8 +29,10 @@ import isofarm.report.text.CaseText;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The files of one campaign's report. Each is listed before the files that refer to it. */
 final class ReportFiles {
@@ -46,6 +48,7 @@ final class ReportFiles {
   private final boolean includesHistories;
   private final List<GroupRow> groups;
   private final CaseViews views;
+  private final Set<String> shownIds = new HashSet<>();
   private final List<ReportFile> files = new ArrayList<>();
 
   ReportFiles(
@@ -58,6 +61,7 @@ final class ReportFiles {
     this.report = report;
     this.includesHistories = includesHistories;
     this.groups = GroupRow.listGroups(report);
+    groups.forEach(row -> row.cases().forEach(summary -> shownIds.add(summary.id())));
     this.views = new CaseViews(context.replayCommand(), includesHistories);
   }
 
@@ -103,7 +107,9 @@ final class ReportFiles {
               summary,
               () -> CaseFormat.encodeCase(source.getConfirmedCase(id))));
     }
-    if (summary.retainedSize() != null) {
+    // A masked case that the report shows adds its file itself.
+    if (summary.retainedSize() != null
+        && !shownIds.contains(CaseSummary.parseFindingId(id) + CaseSummary.MASKED_SUFFIX)) {
       files.add(
           new ReportFile(
               ReportPaths.getRetainedFile(id),
@@ -117,7 +123,7 @@ final class ReportFiles {
               version,
               () -> format.exportCase(fetcher.renderContent())));
     }
-    addHistory(id);
+    addHistory(CaseSummary.parseFindingId(id));
     files.add(
         ReportFile.ofText(
             ReportPaths.getCasePage(id),
@@ -137,6 +143,7 @@ final class ReportFiles {
   private Object computePageVersion(GroupRow row) {
     return List.of(
         row.group().id(),
+        row.group().title(),
         row.describeStatus(),
         row.group().note(),
         row.listFacts(),
@@ -233,7 +240,8 @@ final class ReportFiles {
           context.replayCommand().listPageCommands(best.id(), ReportPaths.getCaseFile(best.id()));
       String command = commands.get(commands.size() - 1).value();
       textsByGroup.put(
-          row.group().id(), CaseText.renderCase(context.schedules().getCase(best), command));
+          row.group().id(),
+          CaseText.renderBestCase(context.schedules().getCase(best), row, command));
     }
     return textsByGroup;
   }

@@ -40,6 +40,8 @@ final class ReportJson {
     root.set("totals", convertTotals(summary.totals()));
     ArrayNode cases = root.putArray("cases");
     report.cases().forEach(each -> cases.add(convertCase(each)));
+    ArrayNode maskedCases = root.putArray("masked_cases");
+    report.maskedCases().forEach(each -> maskedCases.add(convertCase(each)));
     ArrayNode groups = root.putArray("groups");
     GroupRow.listGroups(report).forEach(row -> groups.add(convertGroup(row)));
     ArrayNode pending = root.putArray("pending");

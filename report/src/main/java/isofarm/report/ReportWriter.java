@@ -1,6 +1,7 @@
 package isofarm.report;
 
 import isofarm.api.report.CampaignReport;
+import isofarm.api.report.CaseSummary;
 import isofarm.api.report.ReportSource;
 import isofarm.base.DurableFiles;
 import isofarm.base.InconclusiveException;
@@ -18,12 +19,22 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Keeps a directory up to date with a campaign's report. Each file is replaced atomically, only
  * when its content changed, and before any file that refers to it. Not thread-safe.
  */
 public final class ReportWriter {
+  private static final Pattern PAGE_NAME =
+      Pattern.compile(
+          "(g\\d+|u\\p{XDigit}{8}|c\\d+-\\p{XDigit}{12}("
+              + CaseSummary.MASKED_SUFFIX
+              + ")?)\\.html");
+
   private final ReportSource source;
   private final Path directory;
   private final ReportContext context;
@@ -85,8 +96,9 @@ public final class ReportWriter {
 
   private void writeFiles(CampaignReport report, boolean includesHistories)
       throws IOException, InterruptedException {
-    for (ReportFile file :
-        new ReportFiles(source, context, report, includesHistories).listFiles()) {
+    List<ReportFile> files =
+        new ReportFiles(source, context, report, includesHistories).listFiles();
+    for (ReportFile file : files) {
       if (!file.version().equals(writtenVersions.get(file.path()))) {
         DurableFiles.writeAtomically(resolvePath(file.path()), file.renderer().renderContent());
         writtenVersions.put(file.path(), file.version());
@@ -95,6 +107,27 @@ public final class ReportWriter {
     for (var published : report.cases()) {
       Files.deleteIfExists(resolvePath(ReportPaths.getPendingPage(published.id())));
       Files.deleteIfExists(resolvePath(ReportPaths.getPendingFile(published.id())));
+    }
+    if (includesHistories) {
+      deleteOutdatedPages(files.stream().map(ReportFile::path).collect(Collectors.toSet()));
+    }
+  }
+
+  /** The page of a group or case that has left the report would keep showing its last status. */
+  private void deleteOutdatedPages(Set<String> currentPaths) throws IOException {
+    for (String name : ReportPaths.PAGE_DIRECTORIES) {
+      if (Files.isDirectory(directory.resolve(name))) {
+        try (Stream<Path> pages = Files.list(directory.resolve(name))) {
+          for (Path page : pages.toList()) {
+            String path = name + "/" + page.getFileName();
+            if (PAGE_NAME.matcher(page.getFileName().toString()).matches()
+                && !currentPaths.contains(path)) {
+              Files.deleteIfExists(page);
+              writtenVersions.remove(path);
+            }
+          }
+        }
+      }
     }
   }
 

@@ -20,6 +20,7 @@ import isofarm.api.report.TargetFailureSummary;
 import isofarm.api.status.ClusterStatus;
 import isofarm.api.status.ReplicaSummary;
 import isofarm.api.status.WorkerSummary;
+import isofarm.api.work.BaselineResult;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
 import isofarm.config.ConsistencyModel;
@@ -59,6 +60,11 @@ public final class FakeSource implements ReportSource {
   public long sightingCount;
   public long lostSightingCount;
   public TaskResult.Failed failure;
+  // These apply to the cases and groups that are added next.
+  public BaselineResult baseline;
+  public boolean isProvisional;
+  public boolean isFixedEarlier;
+
   public int downloadCount;
   public int caseFetchCount;
 
@@ -119,18 +125,23 @@ public final class FakeSource implements ReportSource {
         new GroupSummary(
             member.group(),
             List.of(),
+            caseIds.isEmpty() && retests.isEmpty() && isProvisional,
             member.counterexample().failure().anomaly(),
             member.counterexample().failure().anomaly(),
             "",
             status,
             verdict,
+            (status.isFailing() && baseline != null) ? baseline.verdict() == Verdict.ABSENT : null,
             muted,
             "",
             CAMPAIGN_ID,
             null,
             new BuildSummary(CAMPAIGN_ID, build, CAMPAIGN_ID),
+            status == GroupStatus.FIXED ? new BuildSummary("c2", "build-2", "c2") : null,
+            status == GroupStatus.FIXED && isFixedEarlier,
             12,
-            caseIds,
+            caseIds.stream().filter(id -> !CaseSummary.isMaskedId(id)).toList(),
+            caseIds.stream().filter(CaseSummary::isMaskedId).toList(),
             retests,
             pending.stream().map(FindingSummary::id).filter(member.id()::equals).toList(),
             Map.of()));
@@ -149,7 +160,7 @@ public final class FakeSource implements ReportSource {
         counterexample.failure().signature(),
         7,
         stored.label(),
-        true,
+        !CaseSummary.isMaskedId(stored.id()),
         stored.replays(),
         ScheduleSize.measureSchedule(counterexample),
         1.5,
@@ -157,7 +168,9 @@ public final class FakeSource implements ReportSource {
         new ScheduleSize(900, 200, 1300),
         null,
         null,
-        null);
+        null,
+        CaseSummary.isMaskedId(stored.id()) ? List.of("g1") : List.of(),
+        baseline);
   }
 
   public CampaignReport createReport() {
@@ -219,12 +232,13 @@ public final class FakeSource implements ReportSource {
     return new CampaignReport(
         summary,
         List.copyOf(groups),
-        List.copyOf(published),
+        published.stream().filter(each -> !each.isMasked()).toList(),
+        published.stream().filter(CaseSummary::isMasked).toList(),
         List.copyOf(pending),
         List.copyOf(targetFailures),
         List.of(
-            new ProgressSample(10, 1500, 300, 0),
-            new ProgressSample(60, 10_000, 420, published.size())));
+            new ProgressSample(10, 1500, 300, 0, 0),
+            new ProgressSample(60, 10_000, 420, published.size(), groups.size())));
   }
 
   /** Returns 400 workers, of which worker-399 is lost, and one unreachable replica of two. */

@@ -3,6 +3,7 @@ package isofarm.api.campaign;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An administrator's change to a group. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
@@ -19,8 +20,16 @@ public sealed interface GroupEdit {
   /** Moves {@code caseIds} into a new group. */
   record Split(List<String> caseIds) implements GroupEdit {}
 
-  /** Replaces the group's note. */
-  record Annotate(String note) implements GroupEdit {}
+  /**
+   * Replaces the group's note.
+   *
+   * @param expectedNote if not null, the edit is refused if it would overwrite any other note
+   */
+  record Annotate(String note, @Nullable String expectedNote) implements GroupEdit {
+    public Annotate(String note) {
+      this(note, null);
+    }
+  }
 
   /** A muted group is reported, but does not affect exit codes. */
   record Mute(boolean muted) implements GroupEdit {}

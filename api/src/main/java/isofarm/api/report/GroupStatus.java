@@ -11,6 +11,8 @@ public enum GroupStatus {
   STILL_FAILING,
   /** A retest gave no evidence, lacks its control, or has not finished. */
   INCONCLUSIVE,
+  /** Its findings never replayed, and enough fuzzing has not shown it again. */
+  LAPSED,
   FIXED;
 
   public boolean isFailing() {

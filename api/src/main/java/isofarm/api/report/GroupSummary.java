@@ -10,13 +10,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param formerIds the groups that were merged into this one, and the provisional ones that it
  *     replaced
+ * @param provisional whether it only collects the unreduced findings of one type of failure
  * @param title the failure and what it needs
  * @param verdict the evidence of all the group's findings and retests on this campaign's build. It
  *     is {@code ABSENT} only if every retest is; an unfinished retest counts as {@code UNUSABLE}
+ * @param introduced true if a case fails on this build and is absent on the baseline, false if its
+ *     cases fail on both, and null if that is unknown or the group does not fail
  * @param lastGoodBuild the latest build before {@code firstBadBuild} on which the group was absent
  * @param firstBadBuild the first of the latest consecutive builds that showed the group
+ * @param fixedBuild the first build without the group, if its status is {@code FIXED}
+ * @param fixedEarlier whether an earlier campaign has already reported that fix
  * @param sightingCount an estimate: each fingerprint key's sightings are divided like its findings
  * @param caseIds this campaign's cases in the group, best first; may be empty
+ * @param maskedCaseIds this campaign's masked cases in the group, best first
  * @param retests the earlier cases that this campaign retests
  * @param pendingIds the group's findings in {@link CampaignReport#pending}
  * @param pendingRetests by finding id, the finished retests of earlier findings without a case
@@ -24,18 +30,23 @@ import org.jspecify.annotations.Nullable;
 public record GroupSummary(
     String id,
     List<String> formerIds,
+    boolean provisional,
     String anomaly,
     String title,
     String description,
     GroupStatus status,
     Verdict verdict,
+    @Nullable Boolean introduced,
     boolean muted,
     String note,
     String firstCampaignId,
     @Nullable BuildSummary lastGoodBuild,
     BuildSummary firstBadBuild,
+    @Nullable BuildSummary fixedBuild,
+    boolean fixedEarlier,
     long sightingCount,
     List<String> caseIds,
+    List<String> maskedCaseIds,
     List<RetestSummary> retests,
     List<String> pendingIds,
     Map<String, RetestSummary.Result> pendingRetests) {}

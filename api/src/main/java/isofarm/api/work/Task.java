@@ -138,20 +138,29 @@ public sealed interface Task {
   }
 
   /**
-   * Replay a new group's case on earlier builds, until it is absent from one.
+   * Replay a case on the baseline, and then on earlier builds until it is absent from one.
    *
    * @param earlierCampaignIds the campaigns of those builds, newest first
+   * @param retained whether to replay the finding's masked case instead of its 1-minimal one
+   * @param baselineId null if the campaign has no baseline, or its verdict is known
    */
-  record Backdate(long taskId, String campaignId, String findingId, List<String> earlierCampaignIds)
+  record Backdate(
+      long taskId,
+      String campaignId,
+      String findingId,
+      List<String> earlierCampaignIds,
+      boolean retained,
+      @Nullable String baselineId)
       implements FindingTask {
     @Override
     public String getJobId() {
-      return "backdate/" + findingId;
+      return (retained ? "backdate-retained/" : "backdate/") + findingId;
     }
 
     @Override
     public Backdate withTaskId(long newTaskId) {
-      return new Backdate(newTaskId, campaignId, findingId, earlierCampaignIds);
+      return new Backdate(
+          newTaskId, campaignId, findingId, earlierCampaignIds, retained, baselineId);
     }
   }
 

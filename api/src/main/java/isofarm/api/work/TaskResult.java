@@ -88,9 +88,13 @@ public sealed interface TaskResult {
   /**
    * The result of a backdate task.
    *
-   * @param lastGoodCampaignId null if the case is absent from none of the builds
+   * @param lastGoodCampaignId null if the case is absent from none of the earlier builds
+   * @param baseline null if the task names no baseline
    */
-  record Backdated(@Nullable String lastGoodCampaignId, String firstBadCampaignId)
+  record Backdated(
+      @Nullable String lastGoodCampaignId,
+      String firstBadCampaignId,
+      @Nullable BaselineResult baseline)
       implements TaskResult {}
 
   /** The worker returns the task unfinished, for example because it is shutting down. */

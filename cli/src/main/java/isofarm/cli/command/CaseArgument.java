@@ -2,6 +2,7 @@ package isofarm.cli.command;
 
 import isofarm.api.CoordinatorClient;
 import isofarm.api.campaign.CampaignDefinition;
+import isofarm.api.report.CaseSummary;
 import isofarm.base.InputFiles;
 import isofarm.config.TargetSpec;
 import isofarm.coordinator.setup.Role;
@@ -18,7 +19,8 @@ import picocli.CommandLine.Parameters;
 
 /** A case or a finding, given as a file or by its id on a cluster. */
 final class CaseArgument {
-  private static final Pattern ID_FORMAT = Pattern.compile("c\\d+-\\p{XDigit}+");
+  private static final Pattern ID_FORMAT =
+      Pattern.compile("c\\d+-\\p{XDigit}+(" + CaseSummary.MASKED_SUFFIX + ")?");
 
   @Parameters(
       paramLabel = "CASE",

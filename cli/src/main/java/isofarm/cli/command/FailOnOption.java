@@ -9,7 +9,7 @@ import picocli.CommandLine.Option;
 final class FailOnOption {
   @Option(
       names = "--fail-on",
-      paramLabel = "new|regressed|any",
+      paramLabel = "new|regressed|introduced|any",
       split = ",",
       description = "The groups that give exit code 1 (default: any).")
   private List<FailOn> rules = new ArrayList<>();

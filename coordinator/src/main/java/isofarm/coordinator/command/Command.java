@@ -44,6 +44,9 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.Submit.class, name = "submit"),
   @JsonSubTypes.Type(value = Command.Cancel.class, name = "cancel"),
   @JsonSubTypes.Type(value = Command.EditGroup.class, name = "edit-group"),
+  @JsonSubTypes.Type(value = Command.RouteCause.class, name = "route-cause"),
+  @JsonSubTypes.Type(value = Command.AnnounceGroup.class, name = "announce-group"),
+  @JsonSubTypes.Type(value = Command.EndSession.class, name = "end-session"),
   @JsonSubTypes.Type(value = Command.DismissNotification.class, name = "dismiss-notification"),
   @JsonSubTypes.Type(value = Command.SetEndpoints.class, name = "set-endpoints"),
   @JsonSubTypes.Type(value = Command.RestorePart.class, name = "restore-part")
@@ -160,6 +163,19 @@ public sealed interface Command {
 
   /** Applies an edit by an administrator or by the leader. */
   record EditGroup(String groupId, GroupEdit edit) implements Command {}
+
+  /**
+   * Chooses the group for a campaign's present and future findings with one cause key.
+   *
+   * @param groupId null for a new group, unless the key has a route already
+   */
+  record RouteCause(String campaignId, String key, @Nullable String groupId) implements Command {}
+
+  /** Adds a webhook notification for the group of a case to the outbox. */
+  record AnnounceGroup(String campaignId, String caseId) implements Command {}
+
+  /** Records the logout of a dashboard session whose cookie is valid until {@code expiresAt}. */
+  record EndSession(String sessionId, Instant expiresAt) implements Command {}
 
   /** Removes a group's webhook notification from the outbox. */
   record DismissNotification(String groupId) implements Command {}

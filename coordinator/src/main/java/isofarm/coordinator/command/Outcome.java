@@ -35,7 +35,8 @@ public sealed interface Outcome {
       String signature,
       Cause cause,
       @Nullable CaseRef smallestConfirmed,
-      @Nullable CaseRef retained)
+      @Nullable CaseRef retained,
+      @Nullable String retainedSignature)
       implements Outcome {}
 
   /**

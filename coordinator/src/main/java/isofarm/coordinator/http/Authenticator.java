@@ -8,15 +8,18 @@ import isofarm.api.ErrorCode;
 import isofarm.base.InvalidInputException;
 import isofarm.coordinator.setup.ClusterDirectory;
 import isofarm.coordinator.setup.Role;
-import isofarm.replication.BlobHash;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.EnumMap;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 
 /** Maps tokens to roles, in constant time. */
 public final class Authenticator {
@@ -63,18 +66,22 @@ public final class Authenticator {
         .findFirst();
   }
 
-  /**
-   * Returns the value of the dashboard's cookie. Browsers send cookies to every port of a host, so
-   * it is derived from the token instead of being that token.
-   */
-  String computeSessionKey(Role role) {
-    return BlobHash.computeHash(("dashboard " + tokens.get(role)).getBytes(UTF_8)).hex();
+  /** Returns the HMAC of {@code text} with the token of {@code role} as its key. */
+  String signText(Role role, String text) {
+    try {
+      Mac mac = Mac.getInstance("HmacSHA256");
+      mac.init(
+          new SecretKeySpec(
+              Objects.requireNonNull(tokens.get(role)).getBytes(UTF_8), mac.getAlgorithm()));
+      return HexFormat.of().formatHex(mac.doFinal(text.getBytes(UTF_8)));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("every JDK provides HmacSHA256", e);
+    }
   }
 
-  Optional<Role> findSessionRole(String sessionKey) {
+  Optional<Role> findSigner(String text, String signature) {
     return tokens.keySet().stream()
-        .filter(
-            role -> role.includesRole(Role.READ) && areEqual(sessionKey, computeSessionKey(role)))
+        .filter(role -> areEqual(signature, signText(role, text)))
         .findFirst();
   }
 

@@ -32,11 +32,19 @@ record DashboardForm(Fields fields) {
     return requireNonNullElse(fields.getValue(name), "");
   }
 
+  /** Browsers send every line break as CRLF. */
+  private String getText(String name) {
+    return getField(name).replace("\r\n", "\n").strip();
+  }
+
   GroupEdit parseEdit() {
     return switch (getField("command")) {
       case "mute" -> new GroupEdit.Mute(true);
       case "unmute" -> new GroupEdit.Mute(false);
-      case "annotate" -> new GroupEdit.Annotate(getField("note").replace("\r\n", "\n").strip());
+      case "annotate" ->
+          new GroupEdit.Annotate(
+              getText("note"),
+              fields.get("expected_note") == null ? null : getText("expected_note"));
       case "merge" -> new GroupEdit.Merge(getField("target"));
       case "split" -> new GroupEdit.Split(fields.getValuesOrEmpty("case"));
       default ->

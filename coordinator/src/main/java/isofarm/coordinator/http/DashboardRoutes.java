@@ -31,7 +31,7 @@ import java.util.regex.Pattern;
  */
 final class DashboardRoutes {
   private static final String COOKIE_NAME = "isofarm_session";
-  private static final Duration COOKIE_LIFETIME = Duration.ofDays(30);
+
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(3);
   private static final Pattern GROUP_PAGE = Pattern.compile(".*/groups/(\\w+)\\.html");
 
@@ -82,7 +82,7 @@ final class DashboardRoutes {
     }
     if (context.header("Authorization") != null) {
       authenticator.requireRole(context, Set.of(Role.READ));
-    } else if (findSessionRole(context).isEmpty()) {
+    } else if (!requests.runAdmitted(0, () -> isLoggedIn(context))) {
       context.status(HttpStatus.UNAUTHORIZED).html(Pages.renderLogin(""));
       return;
     }
@@ -118,6 +118,10 @@ final class DashboardRoutes {
       throw new ApiException(ErrorCode.FORBIDDEN, "the form was not sent by a dashboard page");
     }
     if (form.getField("command").equals("logout")) {
+      Optional<DashboardSession> session = parseSession(context);
+      if (session.isPresent()) {
+        client.endSession(session.get().id());
+      }
       setCookie(context, "", Duration.ZERO);
     } else {
       editGroup(context, form);
@@ -128,7 +132,10 @@ final class DashboardRoutes {
     Optional<Role> role =
         authenticator.findRole(token).filter(each -> each.includesRole(Role.READ));
     if (role.isPresent()) {
-      setCookie(context, authenticator.computeSessionKey(role.get()), COOKIE_LIFETIME);
+      setCookie(
+          context,
+          DashboardSession.createCookie(authenticator, role.get()),
+          DashboardSession.LIFETIME);
     } else {
       context.status(HttpStatus.UNAUTHORIZED);
       context.html(Pages.renderLogin("That is not this cluster's read or triage token."));
@@ -137,7 +144,7 @@ final class DashboardRoutes {
 
   private void editGroup(Context context, DashboardForm form) throws InterruptedException {
     Matcher page = GROUP_PAGE.matcher(context.path());
-    if (!page.matches() || !mayEditGroups(context)) {
+    if (!page.matches() || !mayEditGroups(context) || !isLoggedIn(context)) {
       throw new ApiException(
           ErrorCode.FORBIDDEN, "an edit needs a group's page and a login with the triage token");
     }
@@ -146,11 +153,19 @@ final class DashboardRoutes {
   }
 
   private boolean mayEditGroups(Context context) {
-    return findSessionRole(context).filter(role -> role.includesRole(Role.TRIAGE)).isPresent();
+    return parseSession(context)
+        .filter(session -> session.role().includesRole(Role.TRIAGE))
+        .isPresent();
   }
 
-  private Optional<Role> findSessionRole(Context context) {
-    return authenticator.findSessionRole(requireNonNullElse(context.cookie(COOKIE_NAME), ""));
+  private boolean isLoggedIn(Context context) throws InterruptedException {
+    Optional<DashboardSession> session = parseSession(context);
+    return session.isPresent() && !client.hasSessionEnded(session.get().id());
+  }
+
+  private Optional<DashboardSession> parseSession(Context context) {
+    return DashboardSession.parseCookie(
+        authenticator, requireNonNullElse(context.cookie(COOKIE_NAME), ""));
   }
 
   /** Sets the session cookie, and has the browser request the same page again. */

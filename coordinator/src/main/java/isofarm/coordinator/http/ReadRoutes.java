@@ -1,17 +1,20 @@
 package isofarm.coordinator.http;
 
 import static io.javalin.http.HandlerType.GET;
+import static io.javalin.http.HandlerType.PUT;
 
 import io.javalin.http.Context;
 import isofarm.api.ApiException;
 import isofarm.api.ErrorCode;
 import isofarm.api.report.CampaignReport;
+import isofarm.coordinator.command.Command;
 import isofarm.coordinator.leader.ScheduleStore;
 import isofarm.coordinator.leader.Services;
 import isofarm.coordinator.setup.Role;
 import isofarm.coordinator.state.ReportView;
 import isofarm.replication.ReplicaStatus;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Set;
 import java.util.function.BiFunction;
 
@@ -52,6 +55,7 @@ final class ReadRoutes {
     addReadRoute(
         "/v1/campaigns/{id}/target-failures/{index}", READERS, scheduleReads, this::downloadCrash);
     addScheduleRoutes();
+    addSessionRoutes();
     addReplicaRoutes(metrics);
   }
 
@@ -75,6 +79,32 @@ final class ReadRoutes {
     addScheduleRoute(
         "/v1/cases/{id}/confirmed",
         context -> schedules.readConfirmedCase(context.pathParam("id")));
+  }
+
+  /** Every replica serves the dashboard, and asks the leader about logouts. */
+  private void addSessionRoutes() {
+    String path = "/v1/sessions/{id}/logout";
+    addReadRoute(
+        path,
+        READERS,
+        reads,
+        context ->
+            services.state().readLocal(view -> view.hasSessionEnded(context.pathParam("id"))));
+    router.addLeaderRoute(
+        PUT,
+        path,
+        READERS,
+        context -> {
+          String id = context.pathParam("id");
+          if (!id.matches(DashboardSession.ID_FORMAT)) {
+            throw new ApiException(ErrorCode.INVALID, "a session id must be a UUID");
+          }
+          return services
+              .state()
+              .submitCommand(
+                  new Command.EndSession(id, Instant.now().plus(DashboardSession.LIFETIME)),
+                  Boolean.class);
+        });
   }
 
   private void addReplicaRoutes(Metrics metrics) {

@@ -143,7 +143,10 @@ public final class ResultIntake {
         result.shrunkCase().counterexample().failure().signature(),
         result.cause(),
         confirmed == null ? null : stageCase(findingId, confirmed, blobs),
-        result.retained() == null ? null : stageCase(findingId, result.retained(), blobs));
+        result.retained() == null ? null : stageCase(findingId, result.retained(), blobs),
+        result.retained() == null
+            ? null
+            : result.retained().counterexample().failure().signature());
   }
 
   private CaseRef stageCase(String findingId, ShrunkCase shrunk, List<String> blobs)

@@ -3,6 +3,7 @@ package isofarm.coordinator.leader;
 import isofarm.api.ApiException;
 import isofarm.api.ErrorCode;
 import isofarm.api.finding.ScheduleSize;
+import isofarm.api.report.CaseSummary;
 import isofarm.base.Json;
 import isofarm.coordinator.command.CaseRef;
 import isofarm.coordinator.command.ScheduleRef;
@@ -87,7 +88,10 @@ public final class ScheduleStore {
 
   public Case readCase(String caseId) throws IOException {
     StateView.StoredFinding finding = getFinding(caseId);
-    return assembleCase(caseId, finding, finding.publishedCase());
+    return assembleCase(
+        caseId,
+        finding,
+        CaseSummary.isMaskedId(caseId) ? finding.retained() : finding.publishedCase());
   }
 
   public Case readConfirmedCase(String caseId) throws IOException {
@@ -98,9 +102,8 @@ public final class ScheduleStore {
   /** Returns the schedule of a retest. That of a pending finding has no replay counts. */
   public Case readRetestCase(String findingId, boolean retained) throws IOException {
     StateView.StoredFinding finding = getFinding(findingId);
-    if (retained || finding.publishedCase() != null) {
-      return assembleCase(
-          findingId, finding, retained ? finding.retained() : finding.publishedCase());
+    if (retained || CaseSummary.isMaskedId(findingId) || finding.publishedCase() != null) {
+      return readCase(retained ? findingId + CaseSummary.MASKED_SUFFIX : findingId);
     }
     Counterexample schedule =
         finding.checkpoint() == null ? readReducedSchedule(findingId) : readBestSchedule(findingId);

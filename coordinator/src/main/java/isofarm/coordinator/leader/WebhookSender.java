@@ -11,7 +11,9 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -44,23 +46,43 @@ final class WebhookSender {
     }
     Map<String, Notification> outbox = state.readLocal(StateView::listNotifications);
     attempts.keySet().retainAll(outbox.keySet());
+    // Any other call starts when those for introduced groups have ended, so that it arrives later.
+    List<CompletableFuture<?>> introducedCalls = new ArrayList<>();
+    for (boolean isIntroduced : List.of(true, false)) {
+      CompletableFuture<?> start =
+          CompletableFuture.allOf(introducedCalls.toArray(CompletableFuture[]::new))
+              .exceptionally(unused -> null);
+      outbox.forEach(
+          (groupId, notification) -> {
+            if (Boolean.TRUE.equals(notification.payload().introduced()) == isIntroduced) {
+              introducedCalls.add(
+                  startDueAttempt(groupId, notification, endpoint, start).completion());
+            }
+          });
+    }
+  }
+
+  /** Returns the latest attempt, which is a new one that follows {@code start} if one is due. */
+  private Attempt startDueAttempt(
+      String groupId, Notification notification, URI endpoint, CompletableFuture<?> start) {
     long now = System.nanoTime();
-    outbox.forEach(
-        (groupId, notification) -> {
-          Attempt last = attempts.get(groupId);
-          if (last == null || (last.completion().isDone() && now - last.retryNanos() >= 0)) {
-            int number = last == null ? 1 : Math.min(MAX_ATTEMPT_COUNT, last.number() + 1);
-            long retryNanos = now + TimeUnit.SECONDS.toNanos(1L << (number - 1));
-            attempts.put(
-                groupId,
-                new Attempt(
-                    number, retryNanos, sendNotification(groupId, notification, number, endpoint)));
-          }
-        });
+    Attempt last = attempts.get(groupId);
+    if (last != null && (!last.completion().isDone() || now - last.retryNanos() < 0)) {
+      return last;
+    }
+    int number = last == null ? 1 : Math.min(MAX_ATTEMPT_COUNT, last.number() + 1);
+    long retryNanos = now + TimeUnit.SECONDS.toNanos(1L << (number - 1));
+    Attempt attempt =
+        new Attempt(
+            number,
+            retryNanos,
+            start.thenCompose(unused -> sendNotification(groupId, notification, number, endpoint)));
+    attempts.put(groupId, attempt);
+    return attempt;
   }
 
   /** The URL is often a secret, so it is never logged. */
-  private CompletableFuture<?> sendNotification(
+  private synchronized CompletableFuture<?> sendNotification(
       String groupId, Notification notification, int number, URI endpoint) {
     String url =
         notification.url().equals(Submission.WEBHOOK_VARIABLE)

@@ -1,51 +1,166 @@
 package isofarm.coordinator.state;
 
+import isofarm.api.campaign.CampaignState;
+import isofarm.api.work.BaselineResult;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
+import isofarm.api.work.Verdict;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the cases to replay on earlier builds. That an earlier campaign did not find a group is
- * no evidence that its build lacks the bug.
+ * Chooses the cases of one campaign to replay on its baseline and on earlier builds, and evaluates
+ * the results. That an earlier campaign did not find a group is no evidence that its build lacks
+ * the bug.
  */
 final class Backdating {
   private static final int MAX_BUILD_COUNT = 16;
 
-  private Backdating() {}
+  private final FarmState state;
+  private final CampaignRecord campaign;
+  private final @Nullable String baselineId;
+
+  /** Whether the baseline is the campaign's own build, on which every failure occurs too. */
+  private final boolean isBuildUnchanged;
+
+  Backdating(FarmState state, CampaignRecord campaign) {
+    this.state = state;
+    this.campaign = campaign;
+    baselineId = campaign.baselineId;
+    isBuildUnchanged =
+        baselineId != null
+            && Definitions.getDefinition(state, campaign.getId())
+                .hasSameBuild(Definitions.getDefinition(state, baselineId));
+  }
 
   /**
-   * Returns the unfinished tasks: one for the first case of each cause that is not retested. They
-   * do not depend on groups, because a new task after a split would reopen a finished campaign.
+   * Returns the unfinished tasks. Every case that fails on the campaign's build needs a verdict on
+   * the baseline. The first case of each cause that is not retested is replayed on earlier builds
+   * too. Tasks do not depend on groups, because a new task after a split would reopen a finished
+   * campaign.
    */
   static List<Task.Backdate> listTasks(FarmState state, CampaignRecord campaign) {
-    List<String> earlierIds = listRetainedCampaignIds(state, campaign);
+    Backdating backdating = new Backdating(state, campaign);
     List<Task.Backdate> tasks = new ArrayList<>();
-    if (earlierIds.isEmpty()) {
-      return tasks;
-    }
     Set<String> causeKeys = new HashSet<>();
     for (RetestRecord retest : campaign.retests.values()) {
-      state
-          .getFinding(retest.task().findingId())
-          .findLatestCause()
-          .ifPresent(cause -> causeKeys.add(cause.key()));
-    }
-    for (FindingRecord finding : state.listFindings(campaign.caseIds)) {
-      if (causeKeys.add(finding.findLatestCause().orElseThrow().key())
-          && finding.backdating == null) {
-        tasks.add(new Task.Backdate(0, campaign.getId(), finding.id, earlierIds));
+      GroupMember member = GroupMember.fromRetest(state, retest);
+      member.findCause().ifPresent(cause -> causeKeys.add(cause.getPlainKey()));
+      if (member.isCase() && retest.getVerdict() == Verdict.REPRODUCED) {
+        backdating.createTask(member, List.of()).ifPresent(tasks::add);
       }
+    }
+    List<String> earlierIds = listRetainedCampaignIds(state, campaign);
+    for (GroupMember member : GroupMember.listMembers(state, campaign.caseIds)) {
+      boolean needsRange =
+          !member.masked()
+              && causeKeys.add(member.findCause().orElseThrow().key())
+              && member.finding().backdating == null;
+      backdating.createTask(member, needsRange ? earlierIds : List.of()).ifPresent(tasks::add);
     }
     return tasks;
   }
 
+  static void recordResult(FarmState state, Task.Backdate task, TaskResult.Backdated result) {
+    GroupMember member = new GroupMember(state.getFinding(task.findingId()), task.retained());
+    if (!task.earlierCampaignIds().isEmpty()) {
+      member.finding().backdating =
+          new TaskResult.Backdated(result.lastGoodCampaignId(), result.firstBadCampaignId(), null);
+    }
+    if (result.baseline() != null) {
+      state
+          .getCampaign(task.campaignId())
+          .grouping
+          .baselineResults
+          .put(member.getId(), result.baseline());
+    }
+  }
+
+  /**
+   * Returns what a case that fails on the campaign's build does on the baseline, if that is known.
+   */
+  Optional<BaselineResult> findResult(GroupMember member) {
+    BaselineResult result = campaign.grouping.baselineResults.get(member.getId());
+    if (result != null || baselineId == null) {
+      return Optional.ofNullable(result);
+    } else if (isBuildUnchanged) {
+      return Optional.of(describeKnownFailure(campaign, "the baseline is the same build"));
+    } else if (CampaignRecord.parseIndex(baselineId) < 0) {
+      return Optional.empty();
+    }
+    // A known absence is replayed again, which also gives the first difference.
+    CampaignRecord previous = state.getCampaign(baselineId);
+    boolean hasFailed =
+        member.finding().upload.campaignId().equals(baselineId)
+            || previous.retests.values().stream()
+                .anyMatch(
+                    retest ->
+                        retest.getVerdict() == Verdict.REPRODUCED
+                            && retest.task().findingId().equals(member.finding().id)
+                            && retest.task().retained() == member.masked());
+    return hasFailed
+        ? Optional.of(describeKnownFailure(previous, "it failed in campaign " + baselineId))
+        : Optional.empty();
+  }
+
+  boolean isAbsentOnBaseline(GroupMember member) {
+    return hasVerdict(member, Verdict.ABSENT);
+  }
+
+  boolean failsOnBaseline(GroupMember member) {
+    return hasVerdict(member, Verdict.REPRODUCED);
+  }
+
+  /** Returns {@code introduced} for a failing group whose failing cases are {@code cases}. */
+  @Nullable Boolean decideIntroduced(List<GroupMember> cases) {
+    if (cases.stream().anyMatch(this::isAbsentOnBaseline)) {
+      return true;
+    } else if (isBuildUnchanged
+        || (!cases.isEmpty() && cases.stream().allMatch(this::failsOnBaseline))) {
+      return false;
+    }
+    return null;
+  }
+
+  /** Returns whether the campaign may still show that some case is introduced. */
+  boolean expectsResults() {
+    return baselineId != null
+        && !isBuildUnchanged
+        && !campaign.state.hasEnded()
+        && (campaign.state == CampaignState.FUZZING || !listTasks(state, campaign).isEmpty());
+  }
+
+  private boolean hasVerdict(GroupMember member, Verdict verdict) {
+    return findResult(member).filter(result -> result.verdict() == verdict).isPresent();
+  }
+
+  private static BaselineResult describeKnownFailure(CampaignRecord source, String reason) {
+    return new BaselineResult(source.counters.build, Verdict.REPRODUCED, reason, null);
+  }
+
+  private Optional<Task.Backdate> createTask(GroupMember member, List<String> earlierIds) {
+    String undecidedId = findResult(member).isEmpty() ? baselineId : null;
+    return undecidedId == null && earlierIds.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new Task.Backdate(
+                0,
+                campaign.getId(),
+                member.finding().id,
+                earlierIds,
+                member.masked(),
+                undecidedId));
+  }
+
   static boolean isResultOf(Task.Backdate task, TaskResult.Backdated result) {
     String lastGoodId = result.lastGoodCampaignId();
-    return (lastGoodId == null || task.earlierCampaignIds().contains(lastGoodId))
+    return (task.baselineId() == null) == (result.baseline() == null)
+        && (lastGoodId == null || task.earlierCampaignIds().contains(lastGoodId))
         && (result.firstBadCampaignId().equals(task.campaignId())
             || task.earlierCampaignIds().contains(result.firstBadCampaignId()));
   }

@@ -250,11 +250,11 @@ final class Backlog {
       Cause caseCause = finding.caseCause;
       if (caseCause != null) {
         getGroup.apply(caseCause).addCase(finding, caseCause);
-        if (cause != null && finding.retained != null) {
+        if (cause != null && finding.retained == null && !cause.key().equals(caseCause.key())) {
           getGroup.apply(cause).missCount++;
           getGroup.apply(cause).slippedAnomalies.add(finding.upload.anomaly());
         } else if (cause != null) {
-          // The reduction was imprecise, so the case serves its cause too.
+          // The masked case, or a case of another variant, serves the finding's own cause.
           getGroup.apply(cause).addCase(finding, cause);
         }
       } else if (cause != null) {

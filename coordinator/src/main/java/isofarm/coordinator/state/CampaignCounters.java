@@ -70,8 +70,9 @@ final class CampaignCounters {
     return series;
   }
 
+  /** Groups can merge and split later, so {@link ReportView} counts them. */
   private ProgressSample createSample(double elapsedSeconds, int caseCount) {
     return new ProgressSample(
-        elapsedSeconds, statistics.transactionCount(), patternCount, caseCount);
+        elapsedSeconds, statistics.transactionCount(), patternCount, caseCount, 0);
   }
 }

@@ -73,6 +73,7 @@ final class CampaignRecord {
   /** The fingerprints of the reductions that missed. They would otherwise stay novel for ever. */
   KnownGroup missedSamples = new KnownGroup("not-reproduced");
 
+  final CampaignGrouping grouping = new CampaignGrouping();
   final SeedLedger seeds = new SeedLedger();
   final CampaignCounters counters = new CampaignCounters();
 

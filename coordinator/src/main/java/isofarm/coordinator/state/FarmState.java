@@ -48,6 +48,9 @@ final class FarmState {
   /** By group id, the webhook calls that are not yet delivered. */
   final NavigableMap<String, Notification> notifications = new TreeMap<>();
 
+  /** By id, the dashboard sessions that have logged out, and when their cookies expire. */
+  final NavigableMap<String, Instant> endedSessions = new TreeMap<>();
+
   final NavigableMap<String, URI> endpoints = new TreeMap<>();
 
   byte[] restoreContent = new byte[0];

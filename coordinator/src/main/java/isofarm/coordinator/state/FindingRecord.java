@@ -53,14 +53,19 @@ final class FindingRecord {
   /** The cause of {@link #publishedCase}. */
   @Nullable Cause caseCause;
 
-  /** A schedule with {@link #cause}, if 1-minimality gave the case another cause. */
+  /** The masked case: a schedule with {@link #cause}, if 1-minimality gave the case another. */
   @Nullable CaseRef retained;
+
+  @Nullable String retainedSignature;
 
   /** What {@link #publishedCase} showed on earlier builds. */
   TaskResult.@Nullable Backdated backdating;
 
   /** The group that a split or the migration chose, which overrides that of the cause. */
   @Nullable String assignedGroupId;
+
+  /** Like {@link #assignedGroupId}, for {@link #retained}. */
+  @Nullable String assignedMaskedGroupId;
 
   @JsonCreator
   FindingRecord(@JsonProperty("id") String id, @JsonProperty("upload") Command.AddFinding upload) {
@@ -91,11 +96,6 @@ final class FindingRecord {
       throw FarmState.describeMissing("case", id);
     }
     return publishedCase;
-  }
-
-  /** Returns the case's anomaly type, which is the finding's unless the checker renamed it. */
-  String getCaseAnomaly() {
-    return caseSignature.split(":", 2)[0];
   }
 
   void offerCheckpoint(ScheduleRef schedule, long taskId) {

@@ -94,6 +94,7 @@ final class FindingRules {
       finding.caseSignature = result.signature();
       finding.caseCause = result.cause();
       finding.retained = result.retained();
+      finding.retainedSignature = result.retainedSignature();
       finding.publishedAfterSeconds = campaign.getElapsedSeconds(state.getNow());
       finding.publishedAt = state.clock.getWallTime();
       campaign.caseIds.add(finding.id);

@@ -15,6 +15,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One group's part of the {@link VerdictMatrix}, and the statuses that follow from it. */
@@ -31,10 +32,10 @@ final class GroupHistory {
   private final VerdictMatrix matrix;
   private final NavigableMap<Integer, Column> columns = new TreeMap<>();
 
-  /** The group's findings and retests in one campaign. */
-  record Column(CampaignRecord campaign, List<FindingRecord> findings, List<RetestRecord> retests) {
+  /** The group's members and retests in one campaign. */
+  record Column(CampaignRecord campaign, List<GroupMember> members, List<RetestRecord> retests) {
     boolean isFailing() {
-      return !findings.isEmpty() || hasReproduction();
+      return !members.isEmpty() || hasReproduction();
     }
 
     /**
@@ -47,8 +48,18 @@ final class GroupHistory {
       }
       Instant endedAt = campaign.endedAt;
       return hasReproduction()
-          || findings.stream()
-              .anyMatch(finding -> endedAt == null || !finding.acknowledgedAt.isAfter(endedAt));
+          || members.stream()
+              .anyMatch(
+                  member -> endedAt == null || !member.finding().acknowledgedAt.isAfter(endedAt));
+    }
+
+    /** Returns the campaign's own cases, and the earlier ones that its retests reproduced. */
+    List<GroupMember> listFailingCases(FarmState state) {
+      Stream<GroupMember> reproduced =
+          retests.stream()
+              .filter(retest -> retest.getVerdict() == Verdict.REPRODUCED)
+              .map(retest -> GroupMember.fromRetest(state, retest));
+      return Stream.concat(members.stream(), reproduced).filter(GroupMember::isCase).toList();
     }
 
     private boolean hasReproduction() {
@@ -79,10 +90,10 @@ final class GroupHistory {
     return columns.firstEntry().getValue().campaign();
   }
 
-  /** Returns the findings of the campaigns below {@code endIndex}, oldest first. */
-  List<FindingRecord> listFindings(int endIndex) {
+  /** Returns the members of the campaigns below {@code endIndex}, oldest first. */
+  List<GroupMember> listMembers(int endIndex) {
     return columns.headMap(endIndex).values().stream()
-        .flatMap(column -> column.findings().stream())
+        .flatMap(column -> column.members().stream())
         .toList();
   }
 
@@ -125,17 +136,38 @@ final class GroupHistory {
       }
     }
     TaskResult.Backdated range =
-        columns.firstEntry().getValue().findings().stream()
-            .map(finding -> finding.backdating)
+        columns.firstEntry().getValue().members().stream()
+            .filter(member -> !member.masked())
+            .map(member -> member.finding().backdating)
             .filter(Objects::nonNull)
             .min(
                 Comparator.comparingInt(
                     each -> CampaignRecord.parseIndex(each.firstBadCampaignId())))
-            .orElse(new TaskResult.Backdated(null, getFirstCampaign().getId()));
+            .orElse(
+                new TaskResult.Backdated(findGoodBaselineId(), getFirstCampaign().getId(), null));
     String lastGoodId = range.lastGoodCampaignId();
     return new RegressionRange(
         lastGoodId == null ? null : matrix.getBuild(lastGoodId),
         matrix.getBuild(range.firstBadCampaignId()));
+  }
+
+  /** Returns the campaign whose build was the baseline of an introduced first case, if any. */
+  private @Nullable String findGoodBaselineId() {
+    CampaignRecord first = getFirstCampaign();
+    boolean wasIntroduced =
+        getColumn(first).members().stream()
+            .map(member -> first.grouping.baselineResults.get(member.getId()))
+            .anyMatch(result -> result != null && result.verdict() == Verdict.ABSENT);
+    return wasIntroduced && first.getCampaign().baseline() == null ? first.baselineId : null;
+  }
+
+  /** Returns the campaigns that found the group absent since it last failed, newest first. */
+  List<CampaignRecord> listGoodCampaigns(CampaignRecord campaign) {
+    return listColumnsBackFrom(campaign).stream()
+        .takeWhile(column -> !column.isFailing())
+        .filter(this::isGood)
+        .map(Column::campaign)
+        .toList();
   }
 
   /** A regression needs only an absence before it, with or without a control. */

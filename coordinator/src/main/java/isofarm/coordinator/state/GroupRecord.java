@@ -2,6 +2,8 @@ package isofarm.coordinator.state;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The id of a group and an administrator's edits. {@link GroupMembers} derives its findings. */
@@ -17,6 +19,9 @@ final class GroupRecord {
 
   /** The group that took over this one's findings. */
   @Nullable String mergedInto;
+
+  /** The findings that a provisional group had at its edits. Their later groups inherit those. */
+  final NavigableSet<String> editedFindingIds = new TreeSet<>();
 
   @JsonCreator
   GroupRecord(@JsonProperty("id") String id, @JsonProperty("campaign_name") String campaignName) {

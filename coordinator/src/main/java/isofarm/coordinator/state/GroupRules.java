@@ -6,10 +6,13 @@ import static java.util.Objects.requireNonNull;
 import isofarm.api.ApiException;
 import isofarm.api.ErrorCode;
 import isofarm.api.campaign.GroupEdit;
-import isofarm.history.finding.Label;
+import isofarm.coordinator.command.Command;
+import isofarm.history.finding.Cause;
 import isofarm.replication.BlobHash;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -19,6 +22,8 @@ import java.util.stream.Collectors;
 final class GroupRules {
   private static final int HASH_DIGIT_COUNT = 8;
 
+  private static final String PROVISIONAL_PREFIX = "u";
+
   private GroupRules() {}
 
   static void recordCause(FarmState state, CampaignRecord campaign, FindingRecord finding) {
@@ -27,18 +32,27 @@ final class GroupRules {
         .groupIdsByKey
         .computeIfAbsent(name, unused -> new TreeMap<>())
         .computeIfAbsent(
-            finding.findLatestCause().orElseThrow().key(), unused -> createGroup(state, name));
+            finding.findLatestCause().orElseThrow().getPlainKey(),
+            unused -> createGroup(state, name));
   }
 
   static void recordCase(FarmState state, CampaignRecord campaign, FindingRecord finding) {
     recordCause(state, campaign, finding);
-    String webhook = campaign.getCampaign().webhook();
-    GroupRecord group = state.getGroup(getGroupId(state, finding));
-    if (webhook != null
-        && !Boolean.TRUE.equals(group.muted)
-        && listCaseIds(state, group).size() == 1) {
-      state.notifications.put(
-          group.id, new Notification(webhook, describeGroup(campaign, group, finding)));
+    for (GroupMember member : GroupMember.listMembers(state, List.of(finding.id))) {
+      if (campaign.getCampaign().webhook() != null
+          && listCaseIds(state, state.getGroup(getGroupId(state, member))).size() == 1) {
+        Announcements.announceGroup(state, campaign, member);
+      }
+    }
+  }
+
+  static void routeCause(FarmState state, Command.RouteCause route) {
+    CampaignRecord campaign = state.getCampaign(route.campaignId());
+    if (route.groupId() == null) {
+      campaign.grouping.routes.computeIfAbsent(
+          route.key(), unused -> createGroup(state, campaign.getCampaign().name()));
+    } else {
+      campaign.grouping.routes.put(route.key(), route.groupId());
     }
   }
 
@@ -48,21 +62,33 @@ final class GroupRules {
     }
   }
 
-  /**
-   * Returns the group that a split or the finding's cause names. Findings without a cause have one
-   * group for each campaign name and type of failure, whose id is derived from those.
-   */
-  static String getGroupId(FarmState state, FindingRecord finding) {
-    if (finding.assignedGroupId != null) {
-      return resolveMerges(state, finding.assignedGroupId);
-    }
-    String name = state.getCampaign(finding).getCampaign().name();
+  /** Returns the group that a split, a route or the member's cause names, in that order. */
+  static String getGroupId(FarmState state, GroupMember member) {
+    FindingRecord finding = member.finding();
+    CampaignRecord campaign = state.getCampaign(finding);
     return resolveMerges(
         state,
-        finding
-            .findLatestCause()
-            .map(cause -> requireNonNull(state.groupIdsByKey.get(name)).get(cause.key()))
-            .orElseGet(() -> "u" + hashText(name + "\n" + finding.upload.anomaly())));
+        Optional.ofNullable(
+                member.masked() ? finding.assignedMaskedGroupId : finding.assignedGroupId)
+            .or(() -> member.findRouteKey(state).map(campaign.grouping.routes::get))
+            .or(() -> member.findCause().map(cause -> getDefaultGroupId(state, campaign, cause)))
+            .orElseGet(() -> computeProvisionalId(campaign, finding.upload.anomaly())));
+  }
+
+  /** Returns the group of a recorded cause that has no route. */
+  static String getDefaultGroupId(FarmState state, CampaignRecord campaign, Cause cause) {
+    Map<String, String> idsByKey =
+        requireNonNull(state.groupIdsByKey.get(campaign.getCampaign().name()));
+    return resolveMerges(state, requireNonNull(idsByKey.get(cause.getPlainKey())));
+  }
+
+  /** Findings without a cause have one group for each campaign name and type of failure. */
+  static String computeProvisionalId(CampaignRecord campaign, String anomaly) {
+    return PROVISIONAL_PREFIX + hashText(campaign.getCampaign().name() + "\n" + anomaly);
+  }
+
+  static boolean isProvisional(String groupId) {
+    return groupId.startsWith(PROVISIONAL_PREFIX);
   }
 
   /** Returns the id of the resulting group. */
@@ -75,15 +101,27 @@ final class GroupRules {
       return splitGroup(state, group, new TreeSet<>(split.caseIds()));
     }
     if (edit instanceof GroupEdit.Annotate annotate) {
-      group.note = annotate.note();
+      annotateGroup(group, annotate);
     } else if (edit instanceof GroupEdit.Mute mute) {
       group.muted = mute.muted();
     }
     return group.id;
   }
 
+  private static void annotateGroup(GroupRecord group, GroupEdit.Annotate edit) {
+    // The note equals edit.note() if the request is a retry.
+    if (edit.expectedNote() != null
+        && !List.of("", edit.expectedNote(), edit.note())
+            .contains(group.note.replace("\r\n", "\n").strip())) {
+      throw new ApiException(
+          ErrorCode.CONFLICT,
+          "another user has changed the note of group " + group.id + " to: " + group.note);
+    }
+    group.note = edit.note();
+  }
+
   private static String splitGroup(FarmState state, GroupRecord source, Set<String> caseIds) {
-    List<FindingRecord> cases = state.listFindings(caseIds);
+    List<GroupMember> cases = caseIds.stream().map(id -> GroupMember.parseId(state, id)).toList();
     Set<String> sourceIds = listCaseIds(state, source);
     if (!cases.isEmpty() && Collections.disjoint(sourceIds, caseIds)) {
       GroupRecord current = state.groups.get(getGroupId(state, cases.get(0)));
@@ -97,7 +135,13 @@ final class GroupRules {
           "expected some but not all of the cases of group " + source.id + ": " + sourceIds);
     }
     String targetId = createGroup(state, source.campaignName);
-    cases.forEach(finding -> finding.assignedGroupId = targetId);
+    for (GroupMember member : cases) {
+      if (member.masked()) {
+        member.finding().assignedMaskedGroupId = targetId;
+      } else {
+        member.finding().assignedGroupId = targetId;
+      }
+    }
     return targetId;
   }
 
@@ -116,8 +160,9 @@ final class GroupRules {
 
   private static Set<String> listCaseIds(FarmState state, GroupRecord group) {
     return state.campaigns.stream()
-        .flatMap(campaign -> campaign.caseIds.stream())
-        .filter(id -> getGroupId(state, state.getFinding(id)).equals(group.id))
+        .flatMap(campaign -> GroupMember.listMembers(state, campaign.caseIds).stream())
+        .filter(member -> getGroupId(state, member).equals(group.id))
+        .map(GroupMember::getId)
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
@@ -129,12 +174,17 @@ final class GroupRules {
 
   /** Returns a group's record. A group of findings without a cause gets it at its first edit. */
   private static GroupRecord registerGroup(FarmState state, String id) {
-    if (!state.groups.containsKey(id)) {
-      state.findings.values().stream()
-          .filter(finding -> getGroupId(state, finding).equals(id))
-          .findFirst()
-          .map(finding -> new GroupRecord(id, state.getCampaign(finding).getCampaign().name()))
-          .ifPresent(group -> state.groups.put(id, group));
+    if (isProvisional(id)) {
+      for (FindingRecord finding : state.findings.values()) {
+        if (getGroupId(state, new GroupMember(finding, false)).equals(id)) {
+          String name = state.getCampaign(finding).getCampaign().name();
+          state
+              .groups
+              .computeIfAbsent(id, unused -> new GroupRecord(id, name))
+              .editedFindingIds
+              .add(finding.id);
+        }
+      }
     }
     return state.getGroup(resolveMerges(state, id));
   }
@@ -146,23 +196,5 @@ final class GroupRules {
 
   private static String hashText(String text) {
     return BlobHash.computeHash(text.getBytes(UTF_8)).hex().substring(0, HASH_DIGIT_COUNT);
-  }
-
-  private static Notification.Payload describeGroup(
-      CampaignRecord campaign, GroupRecord group, FindingRecord finding) {
-    String name = campaign.getCampaign().name();
-    Label label = finding.getCase().label();
-    String title = finding.findLatestCause().orElseThrow().title();
-    return new Notification.Payload(
-        "new-group",
-        "isofarm: new group %s in campaign %s (%s): %s %s"
-            .formatted(group.id, name, campaign.getId(), label, title),
-        name,
-        campaign.getId(),
-        finding.upload.origin().build(),
-        group.id,
-        finding.id,
-        finding.getCaseAnomaly(),
-        label);
   }
 }

@@ -1,7 +1,11 @@
 package isofarm.coordinator.state;
 
+import isofarm.api.campaign.CampaignState;
+import isofarm.api.report.CaseSummary;
+import isofarm.api.report.GroupStatus;
 import isofarm.api.report.GroupSummary;
 import isofarm.api.report.RetestSummary;
+import isofarm.api.work.BaselineResult;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
 import isofarm.history.finding.CaseVerdict;
@@ -10,37 +14,62 @@ import isofarm.history.finding.Label;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the verdict matrix to the groups of one campaign's report. */
 final class GroupView {
-  private static final Comparator<FindingRecord> BEST_CASE_ORDER =
-      Comparator.comparing((FindingRecord finding) -> finding.getCase().label() == Label.FLAKY)
-          .thenComparing(finding -> finding.getCase().label())
-          .thenComparing(finding -> finding.getCase().schedule().size())
-          .thenComparingDouble(finding -> finding.publishedAfterSeconds);
+  private static final Comparator<GroupMember> BEST_CASE_ORDER =
+      Comparator.comparing(GroupMember::masked)
+          .thenComparing(member -> member.getCase().label() == Label.FLAKY)
+          .thenComparing(member -> member.getCase().label())
+          .thenComparing(member -> member.getCase().schedule().size())
+          .thenComparingDouble(member -> member.finding().publishedAfterSeconds);
 
   private final FarmState state;
   private final CampaignRecord campaign;
   private final VerdictMatrix matrix;
+  private final Backdating backdating;
+
+  /** By the id of a group that has lost all its findings, the group of the first of them. */
+  private final Map<String, String> successorIds = new HashMap<>();
+
+  /** By group id, the provisional groups that were edited while they held one of its findings. */
+  private final Map<String, Set<GroupRecord>> editedPredecessors = new HashMap<>();
+
   private final Map<String, Double> sightingCounts = new HashMap<>();
 
   GroupView(FarmState state, CampaignRecord campaign) {
     this.state = state;
     this.campaign = campaign;
     matrix = new VerdictMatrix(state, campaign.getCampaign().name());
-    for (FindingRecord finding : state.listFindings(campaign.findingIds)) {
-      String key = finding.upload.fingerprint().key();
+    backdating = new Backdating(state, campaign);
+    findSuccessors();
+    findEditedPredecessors();
+    for (GroupMember member : GroupMember.listMembers(state, campaign.findingIds)) {
+      String key = member.finding().upload.fingerprint().key();
       double share =
           (double) campaign.sightings.countSightings(key)
               / state.getBacklog(campaign).countFindings(key);
-      sightingCounts.merge(matrix.getGroupId(finding), share, Double::sum);
+      sightingCounts.merge(matrix.getGroupId(member), share, Double::sum);
     }
+  }
+
+  /** Returns the campaign's cases or its masked cases, in order of publication. */
+  List<CaseSummary> listCases(boolean masked) {
+    return GroupMember.listMembers(state, campaign.caseIds).stream()
+        .filter(member -> member.masked() == masked)
+        .map(
+            member ->
+                ReportView.summarizeCase(state, member, backdating.findResult(member).orElse(null)))
+        .toList();
   }
 
   /** Returns the groups that the campaign shows or retests, by status and then oldest first. */
@@ -55,42 +84,122 @@ final class GroupView {
         .toList();
   }
 
-  private GroupSummary summarizeGroup(GroupHistory group) {
-    GroupHistory.Column column = group.getColumn(campaign);
-    List<FindingRecord> cases = sortCases(column.findings());
-    FindingRecord example = selectExample(group, cases);
-    Cause cause = example.findLatestCause().orElseGet(() -> describeUnclassifiedFinding(example));
-    List<GroupRecord> records =
+  /**
+   * A finding passes through a provisional group, and through the default group of its first cause.
+   */
+  private void findSuccessors() {
+    Set<String> anomalies = new HashSet<>();
+    for (FindingRecord finding : state.listFindings(campaign.findingIds)) {
+      String groupId = matrix.getGroupId(new GroupMember(finding, finding.retained != null));
+      if (anomalies.add(finding.upload.anomaly())) {
+        successorIds.put(
+            GroupRules.computeProvisionalId(campaign, finding.upload.anomaly()), groupId);
+      }
+      if (finding.cause != null && !finding.cause.key().isEmpty()) {
+        successorIds.putIfAbsent(
+            GroupRules.getDefaultGroupId(state, campaign, finding.cause), groupId);
+      }
+    }
+    successorIds
+        .keySet()
+        .removeIf(
+            id ->
+                matrix
+                    .findGroup(GroupRules.resolveMerges(state, id))
+                    .filter(group -> group.hasColumn(campaign))
+                    .isPresent());
+  }
+
+  private void findEditedPredecessors() {
+    for (GroupRecord edited : state.groups.values()) {
+      if (edited.campaignName.equals(campaign.getCampaign().name())) {
+        edited.editedFindingIds.stream()
+            .map(state.findings::get)
+            .filter(finding -> finding != null && finding.cause != null)
+            .forEach(
+                finding ->
+                    editedPredecessors
+                        .computeIfAbsent(
+                            matrix.getGroupId(finding), unused -> new LinkedHashSet<>())
+                        .add(edited));
+      }
+    }
+  }
+
+  /**
+   * Returns the records from which a group takes its note and muting, its own first.
+   *
+   * @param onlyReplaced whether to omit a provisional group that only added findings to an older
+   *     group
+   */
+  private Stream<GroupRecord> streamRecords(GroupHistory group, boolean onlyReplaced) {
+    List<String> firstFindingIds = group.getFirstCampaign().findingIds;
+    return Stream.concat(
         Stream.concat(Stream.of(group.id), group.formerIds.stream())
             .map(state.groups::get)
-            .filter(Objects::nonNull)
-            .toList();
+            .filter(Objects::nonNull),
+        editedPredecessors.getOrDefault(group.id, Set.of()).stream()
+            .filter(
+                edited ->
+                    !onlyReplaced
+                        || firstFindingIds.stream().anyMatch(edited.editedFindingIds::contains)));
+  }
+
+  private GroupSummary summarizeGroup(GroupHistory group) {
+    GroupHistory.Column column = group.getColumn(campaign);
+    List<GroupMember> cases = sortCases(column.members());
+    GroupMember example = selectExample(group, cases);
+    Cause cause =
+        example.findCause().orElseGet(() -> describeUnclassifiedFinding(example.finding()));
+    GroupStatus status = group.computeStatus(campaign);
+    Boolean isIntroduced =
+        status.isFailing() ? backdating.decideIntroduced(column.listFailingCases(state)) : null;
+    List<CampaignRecord> goodCampaigns =
+        status == GroupStatus.FIXED ? group.listGoodCampaigns(campaign) : List.of();
     GroupHistory.RegressionRange range = group.computeRange(campaign);
     List<RetestSummary> caseRetests = new ArrayList<>();
     Map<String, RetestSummary.Result> pendingRetests = new TreeMap<>();
     for (RetestRecord retest : column.retests()) {
-      FindingRecord finding = state.getFinding(retest.task().findingId());
+      GroupMember member = GroupMember.fromRetest(state, retest);
       RetestSummary.Result result = summarizeResult(retest);
-      if (finding.publishedCase != null) {
+      if (member.isCase()) {
+        BaselineResult baseline =
+            backdating
+                .findResult(member)
+                .filter(unused -> retest.getVerdict() == Verdict.REPRODUCED)
+                .orElse(null);
         caseRetests.add(
             new RetestSummary(
-                ReportView.summarizeCase(state, finding), retest.task().retained(), result));
+                ReportView.summarizeCase(state, member, baseline), member.masked(), result));
       } else if (result != null) {
-        pendingRetests.put(finding.id, result);
+        pendingRetests.put(member.getId(), result);
       }
     }
-    caseRetests.sort(
-        Comparator.comparingDouble(each -> each.retestedCase().publishedAfterSeconds()));
+    List<String> bestIds =
+        sortCases(
+                column.retests().stream()
+                    .map(retest -> GroupMember.fromRetest(state, retest))
+                    .toList())
+            .stream()
+            .map(GroupMember::getId)
+            .toList();
+    caseRetests.sort(Comparator.comparingInt(each -> bestIds.indexOf(each.retestedCase().id())));
     return new GroupSummary(
         group.id,
         listFormerIds(group),
-        example.publishedCase == null ? example.upload.anomaly() : example.getCaseAnomaly(),
+        GroupRules.isProvisional(group.id) && example.findCause().isEmpty(),
+        example.getAnomaly(),
         cause.title(),
         cause.description(),
-        group.computeStatus(campaign),
+        status,
         group.computeVerdict(campaign),
-        records.stream().map(each -> each.muted).filter(Objects::nonNull).findFirst().orElse(false),
-        records.stream()
+        isIntroduced,
+        streamRecords(group, /* onlyReplaced= */ true)
+            .map(each -> each.muted)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(false),
+        streamRecords(group, /* onlyReplaced= */ false)
             .map(each -> each.note)
             .filter(note -> !note.isEmpty())
             .findFirst()
@@ -98,8 +207,16 @@ final class GroupView {
         group.getFirstCampaign().getId(),
         range.lastGood(),
         range.firstBad(),
+        goodCampaigns.isEmpty() ? null : goodCampaigns.get(goodCampaigns.size() - 1).getBuild(),
+        goodCampaigns.stream()
+            .skip(1)
+            .anyMatch(
+                earlier ->
+                    earlier.state != CampaignState.CANCELLED
+                        && group.computeStatus(earlier) == GroupStatus.FIXED),
         Math.round(sightingCounts.getOrDefault(group.id, 0.0)),
-        cases.stream().map(finding -> finding.id).toList(),
+        cases.stream().filter(member -> !member.masked()).map(GroupMember::getId).toList(),
+        cases.stream().filter(GroupMember::masked).map(GroupMember::getId).toList(),
         caseRetests,
         listPendingIds(column),
         pendingRetests);
@@ -111,25 +228,32 @@ final class GroupView {
             .filter(other -> other.mergedInto != null)
             .map(other -> other.id)
             .filter(id -> GroupRules.resolveMerges(state, id).equals(group.id));
-    return Stream.concat(mergedIds, group.formerIds.stream()).sorted().toList();
+    Stream<String> emptiedIds =
+        successorIds.keySet().stream().filter(id -> group.id.equals(successorIds.get(id)));
+    return Stream.of(mergedIds, emptiedIds, group.formerIds.stream())
+        .flatMap(ids -> ids)
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /**
-   * Returns the finding that names the group: a case if there is one, of this campaign if possible.
+   * Returns the member that names the group: a case if there is one, of this campaign if possible.
    */
-  private FindingRecord selectExample(GroupHistory group, List<FindingRecord> ownCases) {
+  private GroupMember selectExample(GroupHistory group, List<GroupMember> ownCases) {
     if (!ownCases.isEmpty()) {
       return ownCases.get(0);
     }
-    List<FindingRecord> findings = new ArrayList<>(group.listFindings(campaign.header.index() + 1));
-    group
-        .getColumn(campaign)
-        .retests()
-        .forEach(retest -> findings.add(state.getFinding(retest.task().findingId())));
-    return Stream.concat(sortCases(findings).stream(), findings.stream())
+    List<GroupMember> members = group.listMembers(campaign.header.index() + 1);
+    List<GroupMember> retested =
+        group.getColumn(campaign).retests().stream()
+            .map(retest -> GroupMember.fromRetest(state, retest))
+            .toList();
+    return Stream.of(sortCases(retested), sortCases(members), members, retested)
+        .flatMap(List::stream)
         .min(
-            Comparator.comparing((FindingRecord finding) -> finding.findLatestCause().isEmpty())
-                .thenComparing(FindingRecord::hasUnclassifiedCase))
+            Comparator.comparing((GroupMember member) -> member.findCause().isEmpty())
+                .thenComparing(member -> member.finding().hasUnclassifiedCase()))
         .orElseThrow();
   }
 
@@ -141,7 +265,7 @@ final class GroupView {
                 retest ->
                     retest.getVerdict() != Verdict.ABSENT && retest.findSuccessor(state).isEmpty())
             .map(retest -> state.getFinding(retest.task().findingId()));
-    return Stream.concat(carried, column.findings().stream())
+    return Stream.concat(carried, column.members().stream().map(GroupMember::finding))
         .filter(finding -> finding.publishedCase == null)
         .map(finding -> finding.id)
         .toList();
@@ -164,10 +288,13 @@ final class GroupView {
         result.controlReplays());
   }
 
-  private static List<FindingRecord> sortCases(List<FindingRecord> findings) {
-    return findings.stream()
-        .filter(finding -> finding.publishedCase != null)
-        .sorted(BEST_CASE_ORDER)
+  /** The case that shows a group to be introduced precedes any other. */
+  private List<GroupMember> sortCases(List<GroupMember> members) {
+    return members.stream()
+        .filter(GroupMember::isCase)
+        .sorted(
+            Comparator.comparing((GroupMember member) -> !backdating.isAbsentOnBaseline(member))
+                .thenComparing(BEST_CASE_ORDER))
         .toList();
   }
 

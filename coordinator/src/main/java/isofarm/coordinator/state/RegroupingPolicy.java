@@ -12,15 +12,18 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** Derives splits and merges from the verdict matrix. An instance serves one leader's term. */
+/**
+ * Derives splits, merges, routes and announcements from the verdict matrix. An instance serves one
+ * leader's term.
+ */
 final class RegroupingPolicy {
-  /** By campaign id, the value of {@link #countResults} at the last evaluation. */
-  private final Map<String, Long> evaluatedCounts = new HashMap<>();
+  /** By campaign id, the value of {@link #summarizeEvidence} at the last evaluation. */
+  private final Map<String, List<Object>> evaluatedEvidence = new HashMap<>();
 
-  /** Returns the edits that the retests of {@code campaign} call for, if they have new results. */
+  /** Returns the edits that the results of {@code campaign} call for, if there are new ones. */
   List<Command> listEdits(FarmState state, CampaignRecord campaign) {
-    Long resultCount = countResults(state, campaign);
-    if (resultCount.equals(evaluatedCounts.put(campaign.getId(), resultCount))) {
+    List<Object> evidence = summarizeEvidence(state, campaign);
+    if (evidence.equals(evaluatedEvidence.put(campaign.getId(), evidence))) {
       return List.of();
     }
     VerdictMatrix matrix = new VerdictMatrix(state, campaign.getCampaign().name());
@@ -35,7 +38,28 @@ final class RegroupingPolicy {
     findMergeTargets(state, matrix, campaign)
         .forEach(
             (id, targetId) -> edits.add(new Command.EditGroup(id, new GroupEdit.Merge(targetId))));
+    List<Command> routes = new CauseRouting(state, matrix, campaign).listChanges();
+    // An announcement names a group, so it waits for the evaluation that new routes cause.
+    edits.addAll(
+        routes.isEmpty()
+            ? Announcements.listMissingAnnouncements(state, matrix, campaign)
+            : routes);
     return edits;
+  }
+
+  /** Returns a value that changes with every result that can call for an edit. */
+  private static List<Object> summarizeEvidence(FarmState state, CampaignRecord campaign) {
+    Set<String> causeKeys = new HashSet<>();
+    state
+        .listFindings(campaign.findingIds)
+        .forEach(
+            finding -> finding.findLatestCause().ifPresent(cause -> causeKeys.add(cause.key())));
+    return List.of(
+        countResults(state, campaign),
+        causeKeys,
+        campaign.caseIds.size(),
+        campaign.grouping.baselineResults.size(),
+        Map.copyOf(campaign.grouping.routes));
   }
 
   /** Returns the number of finished retests plus that of their classified reproductions. */
@@ -72,12 +96,12 @@ final class RegroupingPolicy {
     int index = campaign.header.index();
     fixedKeys.removeAll(failingKeys);
     column
-        .findings()
-        .forEach(finding -> fixedKeys.remove(matrix.getRow(finding, false, index).getVariantKey()));
-    return group.listFindings(index).stream()
-        .map(finding -> matrix.getRow(finding, false, index))
+        .members()
+        .forEach(member -> fixedKeys.remove(matrix.getRow(member, index).getVariantKey()));
+    return group.listMembers(index).stream()
+        .map(member -> matrix.getRow(member, index))
         .filter(row -> row.isCase() && fixedKeys.contains(row.getVariantKey()))
-        .map(row -> row.finding().id)
+        .map(row -> row.getMember().getId())
         .toList();
   }
 
@@ -93,8 +117,8 @@ final class RegroupingPolicy {
           .map(matrix::getGroup)
           .filter(
               group ->
-                  group.listFindings(campaign.header.index()).stream()
-                      .noneMatch(FindingRecord::hasUnclassifiedCase))
+                  group.listMembers(campaign.header.index()).stream()
+                      .noneMatch(member -> member.finding().hasUnclassifiedCase()))
           .ifPresent(group -> targetIds.putIfAbsent(group.id, matrix.getGroupId(retested)));
     }
     return targetIds;

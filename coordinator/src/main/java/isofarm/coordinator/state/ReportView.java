@@ -7,8 +7,10 @@ import isofarm.api.report.CaseSummary;
 import isofarm.api.report.FindingSummary;
 import isofarm.api.report.FindingTimes;
 import isofarm.api.report.GroupSummary;
+import isofarm.api.report.ProgressSample;
 import isofarm.api.report.SeedLedgerReport;
 import isofarm.api.status.WorkerSummary;
+import isofarm.api.work.BaselineResult;
 import isofarm.config.Campaign;
 import isofarm.coordinator.command.CaseRef;
 import isofarm.coordinator.command.ScheduleRef;
@@ -16,8 +18,12 @@ import isofarm.history.finding.Label;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Converts the state to the wire records of reports and status. */
 public final class ReportView {
@@ -46,21 +52,40 @@ public final class ReportView {
 
   public CampaignReport getReport(String campaignId) {
     CampaignRecord campaign = state.getCampaign(campaignId);
-    List<GroupSummary> groups = new GroupView(state, campaign).listGroups();
+    GroupView view = new GroupView(state, campaign);
+    List<GroupSummary> groups = view.listGroups();
+    List<CaseSummary> cases = view.listCases(/* masked= */ false);
+    List<CaseSummary> maskedCases = view.listCases(/* masked= */ true);
     return new CampaignReport(
         summarizeCampaign(campaign),
         groups,
-        state.listFindings(campaign.caseIds).stream()
-            .map(finding -> summarizeCase(state, finding))
-            .toList(),
+        cases,
+        maskedCases,
         groups.stream()
             .flatMap(group -> state.listFindings(group.pendingIds()).stream())
             .sorted(Comparator.comparing(finding -> finding.acknowledgedAt))
             .map(this::summarizeFinding)
             .toList(),
         TargetFailures.listSummaries(state, campaign),
-        campaign.counters.listSamples(
-            campaign.getElapsedSeconds(state.getNow()), campaign.caseIds.size()));
+        listProgress(campaign, Stream.concat(cases.stream(), maskedCases.stream()).toList()));
+  }
+
+  private List<ProgressSample> listProgress(CampaignRecord campaign, List<CaseSummary> cases) {
+    Map<String, Double> firstSecondsByGroup = new HashMap<>();
+    cases.forEach(
+        each -> firstSecondsByGroup.merge(each.group(), each.publishedAfterSeconds(), Math::min));
+    return campaign
+        .counters
+        .listSamples(campaign.getElapsedSeconds(state.getNow()), campaign.caseIds.size())
+        .stream()
+        .map(
+            sample ->
+                sample.withGroupCount(
+                    (int)
+                        firstSecondsByGroup.values().stream()
+                            .filter(seconds -> seconds <= sample.elapsedSeconds())
+                            .count()))
+        .toList();
   }
 
   public List<FindingSummary> listFindings(String campaignId) {
@@ -116,17 +141,20 @@ public final class ReportView {
         (fuzzEndMillis - campaign.startMillis) / 1000.0);
   }
 
-  static CaseSummary summarizeCase(FarmState state, FindingRecord finding) {
-    CaseRef published = finding.getCase();
-    String groupId = GroupRules.getGroupId(state, finding);
-    CaseRef confirmed = published.label() == Label.FLAKY ? finding.smallestConfirmed : null;
+  static CaseSummary summarizeCase(
+      FarmState state, GroupMember member, @Nullable BaselineResult baseline) {
+    FindingRecord finding = member.finding();
+    CaseRef published = member.getCase();
+    String groupId = GroupRules.getGroupId(state, member);
+    CaseRef confirmed =
+        published.label() == Label.FLAKY && !member.masked() ? finding.smallestConfirmed : null;
     return new CaseSummary(
-        finding.id,
+        member.getId(),
         finding.upload.campaignId(),
         groupId,
         formatVersion(published.schedule()) + "-" + groupId,
-        finding.getCaseAnomaly(),
-        finding.caseSignature,
+        member.getAnomaly(),
+        member.getSignature(),
         finding.upload.origin().seed(),
         published.label(),
         published.minimal(),
@@ -137,7 +165,11 @@ public final class ReportView {
         finding.upload.history().size(),
         finding.confirmation,
         confirmed == null ? null : confirmed.schedule().size(),
-        finding.retained == null ? null : finding.retained.schedule().size());
+        finding.retained == null ? null : finding.retained.schedule().size(),
+        member.masked()
+            ? List.of(GroupRules.getGroupId(state, new GroupMember(finding, false)))
+            : List.of(),
+        baseline);
   }
 
   private FindingSummary summarizeFinding(FindingRecord finding) {

@@ -108,7 +108,7 @@ final class ResultRules {
     } else if (task instanceof Task.Backdate backdate
         && plain instanceof TaskResult.Backdated backdated
         && Backdating.isResultOf(backdate, backdated)) {
-      state.getFinding(backdate.findingId()).backdating = backdated;
+      Backdating.recordResult(state, backdate, backdated);
     } else if (task instanceof Task.Retest retest
         && plain instanceof TaskResult.Retested retested) {
       RetestRules.recordRetest(state, retest, retested);

@@ -47,8 +47,8 @@ final class RetestPolicy {
 
   /**
    * Returns the schedules that a campaign at {@code campaignIndex} retests: one for each variant of
-   * each group, and every pending or retained one until it is absent or has a successor. Of the
-   * absent unreduced findings, it returns one per group and a limited number of the most recent.
+   * each group, and every pending one until it is absent or has a successor. Of the absent
+   * unreduced findings, it returns one per group and a limited number of the most recent.
    */
   static List<ScheduleRow> selectRows(FarmState state, String campaignName, int campaignIndex) {
     VerdictMatrix matrix = new VerdictMatrix(state, campaignName);
@@ -56,11 +56,8 @@ final class RetestPolicy {
     List<ScheduleRow> extraAbsentRows = new ArrayList<>();
     for (GroupHistory group : matrix.listGroups()) {
       List<ScheduleRow> rows = new ArrayList<>();
-      for (FindingRecord finding : group.listFindings(campaignIndex)) {
-        rows.add(matrix.getRow(finding, false, campaignIndex));
-        if (finding.retained != null) {
-          rows.add(matrix.getRow(finding, true, campaignIndex));
-        }
+      for (GroupMember member : group.listMembers(campaignIndex)) {
+        rows.add(matrix.getRow(member, campaignIndex));
       }
       rows.removeIf(row -> !row.isCase() && row.hasSuccessor(state));
       rows.sort(REPRESENTATIVE_ORDER);
@@ -102,8 +99,13 @@ final class RetestPolicy {
   private static Task.Retest createTask(FarmState state, CampaignRecord campaign, ScheduleRow row) {
     CampaignRecord control = state.getCampaign(row.getLastFailingCampaignId());
     boolean hasControl = !row.isFixed() && isAvailable(state, control, campaign);
+    // On a build without the masking bug, a masked case can become a 1-minimal one.
     boolean needsCause =
-        !row.isCase() || (row.finding().hasUnclassifiedCase() && !row.hasSuccessor(state));
+        !row.isCase()
+            || (row.retained()
+                && !Definitions.getDefinition(state, campaign.getId())
+                    .hasSameBuild(Definitions.getDefinition(state, control.getId())))
+            || (row.finding().hasUnclassifiedCase() && !row.hasSuccessor(state));
     return new Task.Retest(
         0,
         campaign.getId(),

@@ -3,17 +3,20 @@ package isofarm.coordinator.state;
 import isofarm.api.work.Verdict;
 import isofarm.history.finding.Label;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * One row of the verdict matrix: a finding's best or retained schedule, and its retests.
+ * One row of the verdict matrix: a finding's best schedule or masked case, and its retests.
  *
  * @param retests in the order of their campaigns
  */
 record ScheduleRow(FindingRecord finding, boolean retained, List<RetestRecord> retests) {
+  GroupMember getMember() {
+    return new GroupMember(finding, retained);
+  }
+
   boolean isCase() {
-    return finding.publishedCase != null && !retained;
+    return getMember().isCase();
   }
 
   boolean isReliableCase() {
@@ -22,8 +25,9 @@ record ScheduleRow(FindingRecord finding, boolean retained, List<RetestRecord> r
 
   /** Returns a key that is equal for the rows which can stand for each other within a group. */
   List<Object> getVariantKey() {
-    return (retained ? Optional.ofNullable(finding.cause) : finding.findLatestCause())
-        .map(cause -> List.<Object>of(retained, cause.key(), cause.variant()))
+    return getMember()
+        .findCause()
+        .map(cause -> List.<Object>of(retained, cause.getPlainKey(), cause.variant()))
         .orElse(List.of(finding.upload.fingerprint().key()));
   }
 

@@ -153,6 +153,16 @@ public final class StateMachine implements Application {
       FindingRules.deleteFinding(state, delete.findingId());
     } else if (command instanceof Command.AddBundle bundle) {
       state.bundles.put(bundle.hash(), state.clock.getWallTime());
+    } else if (command instanceof Command.RouteCause route) {
+      GroupRules.routeCause(state, route);
+    } else if (command instanceof Command.AnnounceGroup announce) {
+      Announcements.announceGroup(
+          state,
+          state.getCampaign(announce.campaignId()),
+          GroupMember.parseId(state, announce.caseId()));
+    } else if (command instanceof Command.EndSession end) {
+      state.endedSessions.values().removeIf(state.clock.getWallTime()::isAfter);
+      state.endedSessions.put(end.sessionId(), end.expiresAt());
     } else if (command instanceof Command.DismissNotification dismiss) {
       state.notifications.remove(dismiss.groupId());
     } else if (command instanceof Command.SetEndpoints set) {
@@ -171,6 +181,8 @@ public final class StateMachine implements Application {
     for (CampaignRecord campaign : state.listActiveCampaigns()) {
       int patternCount = tick.patternCounts().getOrDefault(campaign.getId(), 0);
       campaign.counters.patternCount = Math.max(campaign.counters.patternCount, patternCount);
+      campaign.counters.sampleProgress(
+          campaign.getElapsedSeconds(state.getNow()), campaign.caseIds.size());
     }
   }
 

@@ -153,8 +153,10 @@ public final class StateView {
     return new AdmissionState(campaign.getId(), findingCounts, load, groups);
   }
 
-  public StoredFinding getFinding(String findingId) {
-    FindingRecord finding = state.getFinding(findingId);
+  /** For the id of a masked case, the result names the group of that case. */
+  public StoredFinding getFinding(String id) {
+    GroupMember member = GroupMember.parseId(state, id);
+    FindingRecord finding = member.finding();
     return new StoredFinding(
         finding.upload,
         finding.reduced,
@@ -162,7 +164,7 @@ public final class StateView {
         finding.publishedCase,
         finding.smallestConfirmed,
         finding.retained,
-        GroupRules.getGroupId(state, finding),
+        GroupRules.getGroupId(state, member),
         finding.publishedAfterSeconds);
   }
 
@@ -193,7 +195,11 @@ public final class StateView {
   }
 
   public Map<String, Notification> listNotifications() {
-    return new TreeMap<>(state.notifications);
+    return Announcements.listDueNotifications(state);
+  }
+
+  public boolean hasSessionEnded(String sessionId) {
+    return state.endedSessions.containsKey(sessionId);
   }
 
   public Map<String, URI> listEndpoints() {

@@ -6,8 +6,10 @@ import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Timeouts;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** The decisions that the passage of time causes. An instance serves one leader's term. */
 public final class TimeoutPolicy {
@@ -40,9 +42,12 @@ public final class TimeoutPolicy {
       }
     }
     state.leases.values().forEach(lease -> findRevocation(state, lease).ifPresent(decisions::add));
+    Set<String> regroupedIds = new HashSet<>();
     for (CampaignRecord campaign : state.listActiveCampaigns()) {
       RetestPolicy.planLateRetests(state, campaign).ifPresent(decisions::add);
-      decisions.addAll(regrouping.listEdits(state, campaign));
+      if (decisions.addAll(regrouping.listEdits(state, campaign))) {
+        regroupedIds.add(campaign.getId());
+      }
       for (Backlog.Entry entry : view.getScheduling(timeouts).listJobs(campaign, List.of())) {
         if (Backlog.hasFailed(entry.job())) {
           decisions.add(new Command.AbandonJob(entry.task(), entry.job().describeFailures()));
@@ -50,6 +55,12 @@ public final class TimeoutPolicy {
       }
     }
     decisions.addAll(phases.listPhaseChanges(state));
+    // One edit of groups can call for another, which an ended campaign would not get.
+    decisions.removeIf(
+        decision ->
+            decision instanceof Command.ChangePhase change
+                && change.to().hasEnded()
+                && regroupedIds.contains(change.campaignId()));
     List<String> expiredHashes = retention.listExpiredBundles(state);
     if (!expiredHashes.isEmpty()) {
       decisions.add(new Command.RemoveBundles(expiredHashes));

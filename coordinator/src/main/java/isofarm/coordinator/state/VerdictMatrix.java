@@ -1,7 +1,6 @@
 package isofarm.coordinator.state;
 
 import isofarm.api.report.BuildSummary;
-import isofarm.api.work.Task;
 import isofarm.api.work.Verdict;
 import isofarm.history.proof.TargetFailure;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -21,21 +21,19 @@ final class VerdictMatrix {
       Set.of(TargetFailure.Crash.NAME, TargetFailure.Hang.NAME, TargetFailure.ErrorReply.NAME);
 
   private final FarmState state;
-  private final Map<RowKey, List<RetestRecord>> rows = new HashMap<>();
+  private final Map<GroupMember, List<RetestRecord>> rows = new HashMap<>();
   private final Map<String, GroupHistory> groups = new LinkedHashMap<>();
 
   /** The pending findings that have followed their successors into another group. */
-  private final Map<FindingRecord, String> movedGroupIds = new HashMap<>();
-
-  private record RowKey(String findingId, boolean retained) {}
+  private final Map<GroupMember, String> movedGroupIds = new HashMap<>();
 
   VerdictMatrix(FarmState state, String campaignName) {
     this.state = state;
     List<CampaignRecord> campaigns = state.listCampaigns(campaignName);
     moveToSuccessors(campaigns);
     for (CampaignRecord campaign : campaigns) {
-      for (FindingRecord finding : state.getMembers(campaign).listDistinctFindings()) {
-        getGroup(finding).getColumn(campaign).findings().add(finding);
+      for (GroupMember member : state.getMembers(campaign).listDistinctMembers()) {
+        getGroup(member).getColumn(campaign).members().add(member);
       }
       campaign.retests.values().forEach(retest -> addRetest(campaign, retest));
     }
@@ -50,31 +48,41 @@ final class VerdictMatrix {
   }
 
   String getGroupId(FindingRecord finding) {
+    return getGroupId(new GroupMember(finding, false));
+  }
+
+  String getGroupId(GroupMember member) {
     return movedGroupIds.getOrDefault(
-        finding, state.getMembers(state.getCampaign(finding)).getGroupId(finding));
+        member, state.getMembers(state.getCampaign(member.finding())).getGroupId(member));
   }
 
   GroupHistory getGroup(FindingRecord finding) {
-    return groups.computeIfAbsent(getGroupId(finding), id -> new GroupHistory(id, this));
+    return getGroup(new GroupMember(finding, false));
+  }
+
+  GroupHistory getGroup(GroupMember member) {
+    return groups.computeIfAbsent(getGroupId(member), id -> new GroupHistory(id, this));
+  }
+
+  Optional<GroupHistory> findGroup(String id) {
+    return Optional.ofNullable(groups.get(id));
   }
 
   /** Returns a schedule's row, limited to the campaigns below {@code endIndex}. */
-  ScheduleRow getRow(FindingRecord finding, boolean retained, int endIndex) {
+  ScheduleRow getRow(GroupMember member, int endIndex) {
     return new ScheduleRow(
-        finding,
-        retained,
-        rows.getOrDefault(new RowKey(finding.id, retained), List.of()).stream()
+        member.finding(),
+        member.masked(),
+        rows.getOrDefault(member, List.of()).stream()
             .filter(retest -> CampaignRecord.parseIndex(retest.task().campaignId()) < endIndex)
             .toList());
   }
 
   /** Returns the row that ends with {@code retest}. */
   ScheduleRow getRow(RetestRecord retest) {
-    Task.Retest task = retest.task();
     return getRow(
-        state.getFinding(task.findingId()),
-        task.retained(),
-        CampaignRecord.parseIndex(task.campaignId()) + 1);
+        GroupMember.fromRetest(state, retest),
+        CampaignRecord.parseIndex(retest.task().campaignId()) + 1);
   }
 
   /**
@@ -106,17 +114,15 @@ final class VerdictMatrix {
 
   /** A schedule other than a case says nothing about its group if it fails for another cause. */
   private void addRetest(CampaignRecord campaign, RetestRecord retest) {
-    FindingRecord finding = state.getFinding(retest.task().findingId());
-    rows.computeIfAbsent(
-            new RowKey(finding.id, retest.task().retained()), unused -> new ArrayList<>())
-        .add(retest);
+    GroupMember member = GroupMember.fromRetest(state, retest);
+    rows.computeIfAbsent(member, unused -> new ArrayList<>()).add(retest);
     boolean hasOtherCause =
         retest
             .findSuccessor(state)
-            .filter(successor -> !getGroupId(successor).equals(getGroupId(finding)))
+            .filter(successor -> !getGroupId(successor).equals(getGroupId(member)))
             .isPresent();
     if (!hasOtherCause || getRow(retest).isCase()) {
-      getGroup(finding).getColumn(campaign).retests().add(retest);
+      getGroup(member).getColumn(campaign).retests().add(retest);
     }
   }
 
@@ -124,8 +130,8 @@ final class VerdictMatrix {
   private void moveToSuccessors(List<CampaignRecord> campaigns) {
     Map<String, Integer> firstCaseIndexes = new HashMap<>();
     for (int index = 0; index < campaigns.size(); index++) {
-      for (FindingRecord finding : state.listFindings(campaigns.get(index).caseIds)) {
-        firstCaseIndexes.putIfAbsent(getGroupId(finding), index);
+      for (GroupMember member : GroupMember.listMembers(state, campaigns.get(index).caseIds)) {
+        firstCaseIndexes.putIfAbsent(getGroupId(member), index);
       }
     }
     for (int index = campaigns.size() - 1; index >= 0; index--) {
@@ -133,11 +139,12 @@ final class VerdictMatrix {
         FindingRecord finding = state.getFinding(retest.task().findingId());
         FindingRecord successor = retest.findSuccessor(state).orElse(null);
         if (successor != null
+            && !new GroupMember(successor, false).isIntroduced(state)
             && firstCaseIndexes.getOrDefault(getGroupId(finding), index) >= index) {
           if (firstCaseIndexes.getOrDefault(getGroupId(successor), index) >= index) {
             getGroup(successor).formerIds.add(getGroupId(finding));
           }
-          movedGroupIds.put(finding, getGroupId(successor));
+          movedGroupIds.put(new GroupMember(finding, false), getGroupId(successor));
         }
       }
     }

@@ -97,7 +97,17 @@ class WebhookRequestTest {
           URI.create("http://" + userInfo + "127.0.0.1:" + mock.getAddress().getPort() + path);
       var payload =
           new Notification.Payload(
-              "new-group", TEXT, "nightly", "c1", "b", "g1", "c1-ab", "crash", Label.CONFIRMED);
+              "new-group",
+              TEXT,
+              "nightly",
+              "c1",
+              "b",
+              "g1",
+              "c1-ab",
+              "crash",
+              Label.CONFIRMED,
+              false,
+              null);
       HttpClient.newHttpClient()
           .send(
               WebhookRequest.buildRequest(url, payload, URI.create(LINK)).build(),

@@ -207,6 +207,7 @@ final class FarmDriver {
         "signature",
         cause,
         null,
+        null,
         null);
   }
 

@@ -105,7 +105,9 @@ class FindingRulesTest {
         new CaseRef(farm.createSchedule(5), Label.FLAKY, new ReplayCounts(40, 9), false);
 
     farm.reportOutcome(
-        "a", farm.leaseTask("a"), new Outcome.Shrunk(reference, "signature", CAUSE, null, null));
+        "a",
+        farm.leaseTask("a"),
+        new Outcome.Shrunk(reference, "signature", CAUSE, null, null, null));
 
     assertThat(farm.getReport(campaignId).cases()).isEmpty();
     assertThat(listStates()).containsExactly(FindingState.NOT_MINIMAL);
@@ -136,7 +138,9 @@ class FindingRulesTest {
     CaseRef retained = isRetained ? farm.createCase(9, Label.CONFIRMED, CAUSE).shrunkCase() : null;
 
     farm.reportOutcome(
-        "a", farm.leaseTask("a"), new Outcome.Shrunk(shrunk, "signature", CAUSE, null, retained));
+        "a",
+        farm.leaseTask("a"),
+        new Outcome.Shrunk(shrunk, "signature", CAUSE, null, retained, null));
 
     assertThat(listStates()).containsExactly(FindingState.PUBLISHED, expected);
   }
@@ -151,7 +155,9 @@ class FindingRulesTest {
     CaseRef retained = farm.createCase(9, Label.CONFIRMED, CAUSE).shrunkCase();
 
     farm.reportOutcome(
-        "a", farm.leaseTask("a"), new Outcome.Shrunk(shrunk, "signature", CAUSE, null, retained));
+        "a",
+        farm.leaseTask("a"),
+        new Outcome.Shrunk(shrunk, "signature", CAUSE, null, retained, null));
 
     assertThat(((Task.Publish) farm.leaseTask("a")).findingId()).isEqualTo(expectedId);
   }
@@ -196,7 +202,7 @@ class FindingRulesTest {
     farm.reportOutcome(
         "a",
         farm.leaseTask("a"),
-        new Outcome.Shrunk(shrunk, "phantom:wr,predicate-rw", CAUSE, null, null));
+        new Outcome.Shrunk(shrunk, "phantom:wr,predicate-rw", CAUSE, null, null, null));
 
     assertThat(farm.getReport(campaignId).cases().get(0).anomaly()).isEqualTo("phantom");
     assertThat(farm.getReport(campaignId).groups().get(0).anomaly()).isEqualTo("phantom");

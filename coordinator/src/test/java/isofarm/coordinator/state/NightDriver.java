@@ -4,6 +4,7 @@ import isofarm.api.campaign.CampaignState;
 import isofarm.api.campaign.GroupEdit;
 import isofarm.api.campaign.Identifier;
 import isofarm.api.report.CampaignReport;
+import isofarm.api.work.BaselineResult;
 import isofarm.api.work.ResultStatus;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
@@ -29,6 +30,7 @@ final class NightDriver {
 
   final FarmDriver farm = new FarmDriver();
   String campaignId;
+  String webhook;
 
   /** Ends the current campaign and starts the next. {@code bundleHash} may be null. */
   void startNight(String bundleHash) {
@@ -37,7 +39,8 @@ final class NightDriver {
     }
     farm.advanceSeconds(1);
     campaignId =
-        farm.submitCampaign(Samples.createCampaign(Duration.ofHours(8)), bundleHash, false);
+        farm.submitCampaign(
+            Samples.createCampaign(Duration.ofHours(8)).withWebhook(webhook), bundleHash, false);
     farm.machine
         .readState(view -> view.getScheduling(Timeouts.DEFAULT).planStarts())
         .forEach(start -> farm.apply(start, Boolean.class));
@@ -119,5 +122,21 @@ final class NightDriver {
 
   CampaignReport getReport() {
     return farm.getReport(campaignId);
+  }
+
+  List<Task.Backdate> listBackdateTasks() {
+    return farm.machine.readState(
+        view -> Backdating.listTasks(view.state, view.state.getCampaign(campaignId)));
+  }
+
+  void reportBaselineVerdict(Task.Backdate task, Verdict verdict) {
+    farm.runTask(
+        task,
+        new Outcome.Plain(
+            new TaskResult.Backdated(
+                null,
+                campaignId,
+                task.baselineId() == null ? null : new BaselineResult("", verdict, "", null))));
+    farm.advanceSeconds(3);
   }
 }

@@ -9,6 +9,7 @@ import isofarm.api.report.FindingState;
 import isofarm.api.report.FindingSummary;
 import isofarm.api.report.SeedCounts;
 import isofarm.api.report.SeedLedgerReport;
+import isofarm.api.work.BaselineResult;
 import isofarm.api.work.FailureKind;
 import isofarm.api.work.ResultStatus;
 import isofarm.api.work.Task;
@@ -146,7 +147,13 @@ class StateSimulationTest {
       return FarmDriver.SEED_OUTCOME;
     } else if (task instanceof Task.Backdate backdate) {
       return new Outcome.Plain(
-          new TaskResult.Backdated(backdate.earlierCampaignIds().get(0), task.campaignId()));
+          new TaskResult.Backdated(
+              backdate.earlierCampaignIds().stream().findFirst().orElse(null),
+              task.campaignId(),
+              backdate.baselineId() == null
+                  ? null
+                  : new BaselineResult(
+                      "", Verdict.values()[random.nextInt(Verdict.values().length)], "", null)));
     } else if (task instanceof Task.Confirm) {
       return new Outcome.Plain(new TaskResult.Replayed(Label.CONFIRMED, replays));
     } else if (task instanceof Task.Retest) {

@@ -10,8 +10,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import isofarm.api.campaign.GroupEdit;
+import isofarm.api.report.CaseSummary;
 import isofarm.api.report.FindingSummary;
 import isofarm.api.report.GroupSummary;
+import isofarm.api.work.BaselineResult;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
@@ -241,27 +243,98 @@ class VerdictMatrixTest {
   }
 
   @Test
-  void retainedScheduleExposesHiddenBugWhenTheCommonOneIsFixed() {
+  void maskedCaseHasItsOwnGroupAndIsRetestedLikeACase() {
     startNight();
     publishCase("x", "common");
     Outcome.Shrunk slipped = farm.createCase(4, Label.CONFIRMED, createCause("common", "x"));
-    CaseRef retained = farm.createCase(9, Label.CONFIRMED, slipped.cause()).shrunkCase();
+    CaseRef retained = new CaseRef(farm.createSchedule(9), Label.CONFIRMED, NightDriver.HIT, false);
+    String findingId = farm.addReducedFinding("c1", "y", "rare");
     nights.publishFinding(
-        farm.addReducedFinding("c1", "y", "rare"),
-        new Outcome.Shrunk(slipped.shrunkCase(), "signature", slipped.cause(), null, retained));
+        findingId,
+        new Outcome.Shrunk(
+            slipped.shrunkCase(), "signature", slipped.cause(), null, retained, "read-skew:wr,rw"));
     farm.addReducedFinding("c1", "y", "rare");
-    assertThat(listStatuses()).containsExactly("g1 new");
+    assertThat(listStatuses()).containsExactly("g1 new", "g2 new");
+    assertThat(nights.getReport().groups().get(1).caseIds()).isEmpty();
+    assertThat(nights.getReport().groups().get(1).maskedCaseIds())
+        .containsExactly(findingId + "-masked");
+    assertThat(nights.getReport().maskedCases())
+        .singleElement()
+        .extracting(
+            CaseSummary::group, CaseSummary::maskedBy, CaseSummary::anomaly, CaseSummary::minimal)
+        .containsExactly("g2", List.of("g1"), "read-skew", false);
 
     startNight();
-    assertThat(nights.listRetests())
-        .extracting(Task.Retest::retained)
-        .containsExactly(false, true, false);
     nights.reportVerdict(nights.listRetests().get(0), ABSENT, null);
+    assertThat(nights.listRetests().get(0).retained()).isTrue();
     nights
         .listRetests()
         .forEach(task -> nights.reduceFinding(uploadReproduction(task), createCause("rare", "y")));
+    assertThat(listStatuses()).containsExactly("g2 still-failing", "g1 fixed");
 
-    assertThat(listStatuses()).containsExactly("g2 new", "g1 fixed");
+    startNight();
+    nights.listRetests().forEach(task -> nights.reportVerdict(task, ABSENT, null));
+    assertThat(listStatuses()).containsExactly("g1 fixed", "g2 fixed");
+  }
+
+  @Test
+  void groupKeepsItsDuplicatesWhenItsCaseEndsWithAnotherCause() {
+    startNight();
+    publishCase("x", "common");
+    String slippedId = farm.addReducedFinding("c1", "y", "rare");
+    String duplicateId = farm.addReducedFinding("c1", "y", "rare");
+    nights.publishFinding(
+        slippedId, farm.createCase(4, Label.CONFIRMED, createCause("common", "x")));
+
+    assertThat(listStatuses()).containsExactly("g1 new", "g2 new");
+    assertThat(nights.getReport().groups().get(1).pendingIds()).containsExactly(duplicateId);
+  }
+
+  @Test
+  void fixNamesItsBuildAndIsAnnouncedOnce() {
+    startNight();
+    publishCase("x", "key");
+    retestOnNextNight(ABSENT);
+    assertThat(getGroup().fixedEarlier()).isFalse();
+    retestOnNextNight(ABSENT);
+
+    assertThat(getGroup().fixedBuild().campaignId()).isEqualTo("c2");
+    assertThat(getGroup().fixedEarlier()).isTrue();
+  }
+
+  @Test
+  void editsOfProvisionalGroupPassOnlyToTheGroupsOfItsFindings() {
+    startNight();
+    String findingId = farm.addFinding("c1", "fingerprint");
+    String provisionalId = getGroup().id();
+    assertThat(getGroup().provisional()).isTrue();
+    nights.editGroup(provisionalId, new GroupEdit.Mute(true));
+    nights.editGroup(provisionalId, new GroupEdit.Annotate("ticket 42"));
+    nights.reduceFinding(findingId, createCause("key", "x"));
+    publishCase("y", "other");
+    retestOnNextNight(REPRODUCED, REPRODUCED);
+
+    assertThat(farm.getReport("c1").groups().get(0).formerIds()).containsExactly(provisionalId);
+    assertThat(nights.getReport().groups())
+        .extracting(GroupSummary::muted)
+        .containsExactly(true, false);
+    assertThat(nights.getReport().groups())
+        .extracting(GroupSummary::note)
+        .containsExactly("ticket 42", "");
+  }
+
+  @Test
+  void progressCountsCasesAndGroupsOverTime() {
+    startNight();
+    for (String variant : List.of("x", "y")) {
+      farm.advanceSeconds(2);
+      publishCase(variant, "key");
+    }
+
+    assertThat(
+            nights.getReport().progress().stream()
+                .map(sample -> List.of(sample.caseCount(), sample.groupCount())))
+        .containsSubsequence(List.of(0, 0), List.of(1, 1), List.of(2, 1));
   }
 
   @Test
@@ -283,20 +356,20 @@ class VerdictMatrixTest {
     startNight();
     String firstId = publishCase("x", "key");
     String secondId = publishCase("y", "key");
-    Task.Backdate task = new Task.Backdate(0, "c3", firstId, List.of("c2", "c1"));
-    assertThat(listBackdateTasks()).containsExactly(task);
+    Task.Backdate task = new Task.Backdate(0, "c3", firstId, List.of("c2", "c1"), false, "c2");
+    Task.Backdate secondTask = new Task.Backdate(0, "c3", secondId, List.of(), false, "c2");
+    assertThat(nights.listBackdateTasks()).containsExactly(task, secondTask);
+    nights.reportBaselineVerdict(secondTask, REPRODUCED);
 
-    farm.runTask(task, new Outcome.Plain(new TaskResult.Backdated("c1", "c2")));
+    farm.runTask(
+        task,
+        new Outcome.Plain(
+            new TaskResult.Backdated("c1", "c2", new BaselineResult("", REPRODUCED, "", null))));
     assertThat(getGroup().lastGoodBuild().campaignId()).isEqualTo("c1");
     assertThat(getGroup().firstBadBuild().campaignId()).isEqualTo("c2");
 
     nights.editGroup("g1", new GroupEdit.Split(List.of(secondId)));
-    assertThat(listBackdateTasks()).isEmpty();
-  }
-
-  private List<Task.Backdate> listBackdateTasks() {
-    return farm.machine.readState(
-        view -> Backdating.listTasks(view.state, view.state.getCampaign(nights.campaignId)));
+    assertThat(nights.listBackdateTasks()).isEmpty();
   }
 
   @Test
@@ -332,15 +405,16 @@ class VerdictMatrixTest {
   void retentionKeepsTheBundleOfOpenCaseAndEveryFinding() {
     startNight();
     publishCase("x", "key");
-    retestOnNextNight(UNUSABLE);
-    retestOnNextNight(UNUSABLE);
+    IntStream.range(0, 3).forEach(night -> retestOnNextNight(UNUSABLE));
+    // An active campaign needs its own bundle and that of its baseline.
     assertThat(listBundlesAfterOneMonth())
-        .containsExactly(bundleHashes.get(0), bundleHashes.get(2));
+        .containsExactly(bundleHashes.get(0), bundleHashes.get(2), bundleHashes.get(3));
 
     retestOnNextNight(ABSENT);
-    assertThat(listBundlesAfterOneMonth()).containsExactly(bundleHashes.get(3));
-    // The bundle, the history, the reduced schedule and the case.
-    assertThat(farm.machine.listReferencedBlobs()).hasSize(4);
+    assertThat(listBundlesAfterOneMonth())
+        .containsExactly(bundleHashes.get(3), bundleHashes.get(4));
+    // The bundles, the history, the reduced schedule and the case.
+    assertThat(farm.machine.listReferencedBlobs()).hasSize(5);
   }
 
   private void startNight() {
@@ -359,6 +433,7 @@ class VerdictMatrixTest {
     for (int index = 0; index < verdicts.length; index++) {
       nights.reportVerdict(tasks.get(index), verdicts[index], null);
     }
+    nights.listBackdateTasks().forEach(task -> nights.reportBaselineVerdict(task, UNUSABLE));
     assertThat(nights.getReport().summary().unfinishedTaskCount()).isZero();
     return tasks;
   }

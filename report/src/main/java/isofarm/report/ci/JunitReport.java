@@ -6,6 +6,7 @@ import static isofarm.report.table.ControlCharacters.escapeLog;
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.FindingSummary;
 import isofarm.api.report.GroupSummary;
+import isofarm.report.table.CaseFacts;
 import isofarm.report.table.Formats;
 import isofarm.report.table.GroupRow;
 import isofarm.report.text.ReportText;
@@ -82,17 +83,16 @@ public final class JunitReport {
     Result result = Result.PASSED;
     if (ReportVerdict.failsBuild(group, failOn)) {
       result = Result.FAILURE;
-    } else if (ReportVerdict.isUndecided(group)) {
+    } else if (ReportVerdict.isUndecided(group) || ReportVerdict.lacksComparison(group, failOn)) {
       result = Result.ERROR;
     } else if (group.status().isFailing()) {
       result = Result.SKIPPED;
     }
     String message =
         group.status()
+            + (row.isIntroduced() ? ", introduced" : "")
             + (group.muted() ? ", muted" : "")
-            + row.findBestCase()
-                .map(best -> ": " + best.label() + ", " + Formats.formatSize(best.size()))
-                .orElse("");
+            + row.findBestCase().map(best -> ": " + CaseFacts.summarizeCase(best)).orElse("");
     return new TestCase("group " + group.id(), result, group.title() + "; " + message, caseText);
   }
 

@@ -16,10 +16,12 @@ import isofarm.api.report.SeedCounts;
 import isofarm.api.work.FailureKind;
 import isofarm.api.work.Verdict;
 import isofarm.history.run.EvidenceRules;
+import isofarm.report.table.GroupRow;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The outcome of a campaign. journal/exit-codes.md gives the reasons for the rules.
@@ -58,11 +60,17 @@ public record ReportVerdict(Outcome outcome, String reason) {
 
   private static String describePassingGroups(CampaignReport report) {
     long fixedCount =
-        report.groups().stream().filter(group -> group.status() == GroupStatus.FIXED).count();
+        report.groups().stream()
+            .filter(
+                group ->
+                    group.status() == GroupStatus.FIXED
+                        && !group.fixedEarlier()
+                        && !group.provisional())
+            .count();
     long absentCount =
         report.groups().stream()
             .filter(group -> group.status() == GroupStatus.INCONCLUSIVE)
-            .filter(group -> !group.muted() && !isUndecided(group))
+            .filter(group -> !group.muted() && !group.provisional() && !isUndecided(group))
             .count();
     return (fixedCount == 0 ? "" : " Fixed: " + formatCount(fixedCount, "group") + ".")
         + (absentCount == 0
@@ -87,12 +95,13 @@ public record ReportVerdict(Outcome outcome, String reason) {
     }
     return findIncompleteRun(summary)
         .or(() -> findUndecidedFailure(report))
+        .or(() -> findMissingComparison(report, failOn))
         .map(cause -> new ReportVerdict(Outcome.INCONCLUSIVE, "Inconclusive: " + cause + "."))
         .orElseGet(() -> new ReportVerdict(Outcome.NO_ANOMALY, describePass(report)));
   }
 
   static boolean failsBuild(GroupSummary group, Collection<FailOn> failOn) {
-    return !group.muted() && failOn.stream().anyMatch(rule -> rule.matchesStatus(group.status()));
+    return !group.muted() && failOn.stream().anyMatch(rule -> rule.matchesGroup(group));
   }
 
   /** Returns why the campaign did not check enough for the absence of anomalies to count. */
@@ -148,6 +157,27 @@ public record ReportVerdict(Outcome outcome, String reason) {
     return Optional.empty();
   }
 
+  private static Optional<String> findMissingComparison(
+      CampaignReport report, Collection<FailOn> failOn) {
+    List<GroupSummary> groups =
+        report.groups().stream().filter(group -> lacksComparison(group, failOn)).toList();
+    return groups.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "no replay on a baseline shows whether this build introduced " + countByStatus(groups));
+  }
+
+  /**
+   * Returns whether {@code group} fails, and {@code failOn} may select it once it is known to be
+   * introduced.
+   */
+  static boolean lacksComparison(GroupSummary group, Collection<FailOn> failOn) {
+    return failOn.contains(FailOn.INTRODUCED)
+        && !group.muted()
+        && group.status().isFailing()
+        && group.introduced() == null;
+  }
+
   /** A group that is inconclusive only for lack of a control shows no anomaly on this build. */
   static boolean isUndecided(GroupSummary group) {
     return !group.muted()
@@ -183,12 +213,31 @@ public record ReportVerdict(Outcome outcome, String reason) {
     return report.groups().stream().filter(group -> group.status().isFailing()).toList();
   }
 
+  /**
+   * A provisional group can hold several bugs, or only known ones, so it does not count as a group.
+   */
   private static String countByStatus(List<GroupSummary> groups) {
-    return groups.stream()
-        .collect(groupingBy(GroupSummary::status, TreeMap::new, counting()))
+    String reduced = countByStatus(groups.stream().filter(group -> !group.provisional()), "group");
+    String unreduced = countByStatus(groups.stream().filter(GroupSummary::provisional), "type");
+    return unreduced.isEmpty()
+        ? reduced
+        : (reduced.isEmpty() ? "" : reduced + ", and ") + "unreduced findings of " + unreduced;
+  }
+
+  private static String countByStatus(Stream<GroupSummary> groups, String noun) {
+    return groups
+        .sorted(GroupRow.STATUS_ORDER)
+        .collect(
+            groupingBy(
+                group ->
+                    Boolean.TRUE.equals(group.introduced())
+                        ? GroupRow.INTRODUCED
+                        : group.status().toString(),
+                LinkedHashMap::new,
+                counting()))
         .entrySet()
         .stream()
-        .map(entry -> formatCount(entry.getValue(), entry.getKey() + " group"))
+        .map(entry -> formatCount(entry.getValue(), entry.getKey() + " " + noun))
         .collect(joining(", "));
   }
 }

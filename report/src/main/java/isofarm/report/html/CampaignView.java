@@ -39,7 +39,10 @@ public record CampaignView(
 
   public List<Fact> listHeadlineFigures() {
     CampaignTotals totals = report.summary().totals();
-    long openCount = GroupRow.listGroups(report).stream().filter(GroupRow::isOpen).count();
+    long openCount =
+        GroupRow.listGroups(report).stream()
+            .filter(row -> row.isOpen() && !row.group().provisional())
+            .count();
     return List.of(
         new Fact("Failing groups", formatCount(openCount)),
         new Fact("Pending findings", formatCount(report.pending().size())),

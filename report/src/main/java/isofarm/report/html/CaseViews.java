@@ -13,6 +13,7 @@ import isofarm.report.table.ReplayCommand;
 import isofarm.report.table.ReportPaths;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the views of one report's cases and pending findings. */
@@ -32,7 +33,12 @@ public final class CaseViews {
         summary.id(),
         row.group(),
         row.group().title(),
-        List.of(row.describeStatus(), summary.label().toString()),
+        Stream.of(
+                row.describeStatus(),
+                summary.label().toString(),
+                summary.isMasked() ? "masked" : "")
+            .filter(badge -> !badge.isEmpty())
+            .toList(),
         "Case "
             + summary.id()
             + " of group "
@@ -41,6 +47,7 @@ public final class CaseViews {
             + CaseFacts.describeFailure(shownCase.counterexample().failure())
             + ", "
             + CaseFacts.describeStrength(shownCase),
+        CaseFacts.listRemarks(shownCase, summary, row),
         ScheduleView.viewSchedule(shownCase.counterexample()),
         facts,
         replayCommand.listPageCommands(summary.id(), ReportPaths.getCaseFile(summary.id())),
@@ -64,6 +71,7 @@ public final class CaseViews {
             + finding.id()
             + ": the best schedule so far has "
             + Formats.formatSize(finding.bestSize()),
+        List.of(),
         bestSchedule == null ? null : ScheduleView.viewSchedule(bestSchedule),
         CaseFacts.listFacts(finding),
         includesHistories ? replayCommand.listPageCommands(finding.id(), bestFile) : List.of(),

@@ -23,7 +23,8 @@ public record Chart(String title, String maximum, String duration, String points
     return Stream.of(
             plotSeries("Patterns covered", samples, ProgressSample::patternCount),
             plotSeries("Transactions checked", samples, ProgressSample::transactionCount),
-            plotSeries("Cases published", samples, ProgressSample::caseCount))
+            plotSeries("Cases published", samples, ProgressSample::caseCount),
+            plotSeries("Groups with a case", samples, ProgressSample::groupCount))
         .filter(chart -> !chart.maximum().equals("0"))
         .toList();
   }

@@ -35,20 +35,28 @@ public final class CampaignTables {
 
   private CampaignTables() {}
 
-  /** Returns the tables of groups, pending findings and target failures that have rows. */
+  /**
+   * Returns the tables that have rows. They omit the groups that earlier campaigns reported as
+   * fixed.
+   */
   public static List<Table> listTables(CampaignReport report) {
-    return Stream.of(tabulateGroups(report), tabulatePending(report), tabulateFailures(report))
+    return Stream.of(
+            tabulateGroups(report, /* fixedEarlier= */ false),
+            tabulateUnreduced(report),
+            tabulatePending(report),
+            tabulateFailures(report))
         .filter(table -> !table.rows().isEmpty())
         .toList();
   }
 
-  public static Table tabulateGroups(CampaignReport report) {
+  public static Table tabulateGroups(CampaignReport report, boolean fixedEarlier) {
     List<String> headers =
         List.of(
             "Status",
             "Bug",
             "Group",
             "Best case",
+            "Proof",
             "Txns",
             "Ops",
             "Label",
@@ -59,9 +67,25 @@ public final class CampaignTables {
             "Since",
             "Note");
     return new Table(
-            "Groups",
+            fixedEarlier ? "Fixed earlier" : "Groups",
             headers,
-            GroupRow.listGroups(report).stream().map(CampaignTables::formatGroup).toList())
+            GroupRow.listGroups(report).stream()
+                .filter(
+                    row -> !row.group().provisional() && row.group().fixedEarlier() == fixedEarlier)
+                .map(CampaignTables::formatGroup)
+                .toList())
+        .removeEmptyColumns();
+  }
+
+  /** Returns the provisional groups, which collect the unreduced findings by type of failure. */
+  public static Table tabulateUnreduced(CampaignReport report) {
+    return new Table(
+            "Unreduced findings by type",
+            List.of("Status", "Anomaly", "Id", "Findings", "Sightings", "Note"),
+            GroupRow.listGroups(report).stream()
+                .filter(row -> row.group().provisional() && !row.group().fixedEarlier())
+                .map(CampaignTables::formatUnreduced)
+                .toList())
         .removeEmptyColumns();
   }
 
@@ -234,6 +258,7 @@ public final class CampaignTables {
   private static List<Cell> formatGroup(GroupRow row) {
     GroupSummary group = row.group();
     Optional<CaseSummary> best = row.findBestCase();
+    int caseCount = group.caseIds().size() + group.maskedCaseIds().size();
     Function<Function<CaseSummary, Cell>, Cell> formatBest =
         formatter -> best.map(formatter).orElse(Cell.ofText(""));
     return List.of(
@@ -241,17 +266,29 @@ public final class CampaignTables {
         Cell.ofText(group.title()),
         Cell.ofLink(group.id(), ReportPaths.getGroupPage(group.id())),
         formatBest.apply(each -> Cell.ofLink(each.id(), ReportPaths.getCasePage(each.id()))),
+        formatBest.apply(each -> Cell.ofText(each.anomaly())),
         formatBest.apply(each -> Cell.ofCount(each.size().transactionCount())),
         formatBest.apply(each -> Cell.ofCount(each.size().operationCount())),
         formatBest.apply(each -> Cell.ofBadge(each.label())),
         // A retested case's own counts are those of the old build, and would contradict "fixed".
-        group.caseIds().isEmpty()
+        caseCount == 0
             ? Cell.ofText("")
             : formatBest.apply(each -> Cell.ofNumber(formatReplays(each.replays()))),
-        Cell.ofCount(group.caseIds().size()),
+        Cell.ofCount(caseCount),
         Cell.ofCount(group.sightingCount()),
         Cell.ofDetail(row.describeRetest()),
         Cell.ofDetail(row.describeRegressionRange()),
+        Cell.ofDetail(group.note()));
+  }
+
+  private static List<Cell> formatUnreduced(GroupRow row) {
+    GroupSummary group = row.group();
+    return List.of(
+        Cell.ofBadge(row.describeStatus()),
+        Cell.ofText(group.anomaly()),
+        Cell.ofLink(group.id(), ReportPaths.getGroupPage(group.id())),
+        Cell.ofCount(group.pendingIds().size()),
+        Cell.ofCount(group.sightingCount()),
         Cell.ofDetail(group.note()));
   }
 

@@ -7,12 +7,15 @@ import static isofarm.report.table.Formats.formatSize;
 import isofarm.api.finding.ScheduleSize;
 import isofarm.api.report.CaseSummary;
 import isofarm.api.report.FindingSummary;
+import isofarm.api.work.BaselineResult;
 import isofarm.api.work.TaskResult;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Minimality;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
+import isofarm.history.step.Step;
+import isofarm.report.timeline.StepText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -36,6 +39,65 @@ public final class CaseFacts {
         + " replays; "
         + formatSize(ScheduleSize.measureSchedule(shownCase.counterexample()))
         + (shownCase.minimality() == null ? "" : ", 1-minimal");
+  }
+
+  /** Returns the label and the size. */
+  public static String summarizeCase(CaseSummary summary) {
+    return summary.label()
+        + (summary.isMasked() ? ", masked, " : ", ")
+        + formatSize(summary.size());
+  }
+
+  /** Returns what a reader needs to know before the schedule: baseline, masking and title. */
+  public static List<Fact> listRemarks(Case shownCase, CaseSummary summary, GroupRow row) {
+    List<Fact> facts = new ArrayList<>();
+    BaselineResult baseline = summary.baseline();
+    if (baseline != null) {
+      String result =
+          switch (baseline.verdict()) {
+            case ABSENT -> "Introduced: absent on the baseline";
+            case REPRODUCED -> "Also fails on the baseline";
+            case OTHER_FAILURE, UNUSABLE -> "No evidence from the baseline";
+          };
+      facts.add(
+          new Fact(
+              "Baseline",
+              (result + " " + baseline.build()).strip() + "; " + baseline.reason() + "."));
+      facts.addAll(
+          describeDifference(shownCase.counterexample().steps(), baseline.firstDifference()));
+    }
+    if (summary.isMasked()) {
+      facts.add(
+          new Fact(
+              "Masked",
+              "This case is as small as its own bug allows, but not 1-minimal: a further removal shows the bug of group "
+                  + String.join(", ", summary.maskedBy())
+                  + "."));
+    }
+    facts.add(new Fact("Title", row.explainTitle(summary)));
+    facts.removeIf(fact -> fact.value().isEmpty());
+    return facts;
+  }
+
+  private static List<Fact> describeDifference(
+      List<Step> steps, BaselineResult.@Nullable Difference difference) {
+    if (difference == null
+        || difference.stepIndex() < 0
+        || difference.stepIndex() >= steps.size()) {
+      return List.of();
+    }
+    Step own = steps.get(difference.stepIndex());
+    Step other = difference.baselineStep();
+    return List.of(
+        new Fact(
+            "First difference",
+            "step " + (difference.stepIndex() + 1) + ": " + StepText.formatAction(own.action())),
+        new Fact("On this build", StepText.formatDifferingReply(own, other == null ? own : other)),
+        new Fact(
+            "On the baseline",
+            other == null
+                ? "the step could not be sent"
+                : StepText.formatDifferingReply(other, own)));
   }
 
   public static String describeOrigin(RunOrigin origin) {

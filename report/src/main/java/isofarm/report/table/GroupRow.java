@@ -20,20 +20,34 @@ import java.util.stream.Stream;
 /**
  * A group with its cases resolved.
  *
- * @param cases this campaign's cases, best first, then the retested cases of earlier campaigns
+ * @param cases this campaign's cases and masked cases, best first, then the retested cases of
+ *     earlier campaigns
  */
 public record GroupRow(GroupSummary group, List<CaseSummary> cases) {
+  public static final String INTRODUCED = "introduced";
+
+  /** Introduced groups come first, then new ones. */
+  public static final Comparator<GroupSummary> STATUS_ORDER =
+      Comparator.comparing((GroupSummary group) -> !Boolean.TRUE.equals(group.introduced()))
+          .thenComparing(GroupSummary::status);
+
   private static final Comparator<GroupRow> ORDER =
-      Comparator.comparing((GroupRow row) -> row.group.muted())
-          .thenComparing(row -> row.group.status())
+      Comparator.comparing((GroupRow row) -> row.group.provisional())
+          .thenComparing(row -> row.group.muted())
+          .thenComparing(GroupRow::group, STATUS_ORDER)
+          .thenComparing(row -> row.cases.isEmpty())
           .thenComparing(
               row -> row.findBestCase().map(CaseSummary::size).orElse(new ScheduleSize(0, 0, 0)))
           .thenComparing(row -> row.group.id());
 
-  /** Returns the groups by status, new first, and then smallest case first. Muted ones are last. */
+  /**
+   * Returns the groups by status, and then smallest case first. Muted and provisional ones are
+   * last.
+   */
   public static List<GroupRow> listGroups(CampaignReport report) {
     Map<String, CaseSummary> casesById =
-        report.cases().stream().collect(toMap(CaseSummary::id, summary -> summary));
+        Stream.concat(report.cases().stream(), report.maskedCases().stream())
+            .collect(toMap(CaseSummary::id, summary -> summary));
     return report.groups().stream()
         .map(group -> new GroupRow(group, listCases(group, casesById)))
         .sorted(ORDER)
@@ -49,8 +63,21 @@ public record GroupRow(GroupSummary group, List<CaseSummary> cases) {
     return group.status().isFailing() && !group.muted();
   }
 
+  public boolean isIntroduced() {
+    return Boolean.TRUE.equals(group.introduced());
+  }
+
   public String describeStatus() {
-    return group.muted() ? "muted" : group.status().toString();
+    return (isIntroduced() ? INTRODUCED + ", " : "") + (group.muted() ? "muted" : group.status());
+  }
+
+  /** Says why the title does not name the anomaly of {@code summary}; empty if it does. */
+  public String explainTitle(CaseSummary summary) {
+    String symptom = group.title().split(";", 2)[0];
+    return symptom.replace('-', ' ').contains(summary.anomaly().replace('-', ' '))
+        ? ""
+        : "The group is named after the first thing that goes wrong (%s). The proof of this case shows the anomaly that follows from it (%s)."
+            .formatted(symptom, summary.anomaly());
   }
 
   public List<Fact> listFacts() {
@@ -62,8 +89,14 @@ public record GroupRow(GroupSummary group, List<CaseSummary> cases) {
         .toList();
   }
 
-  /** Names the first bad and the last good build; empty if no earlier campaign is involved. */
+  /**
+   * Names the first bad and the last good build, or the fix; empty if no earlier campaign is
+   * involved.
+   */
   public String describeRegressionRange() {
+    if (group.fixedBuild() != null) {
+      return "fixed in " + formatBuild(group.fixedBuild());
+    }
     BuildSummary lastGood = group.lastGoodBuild();
     boolean beginsHere =
         group.status() == GroupStatus.NEW
@@ -98,9 +131,12 @@ public record GroupRow(GroupSummary group, List<CaseSummary> cases) {
   private static List<CaseSummary> listCases(
       GroupSummary group, Map<String, CaseSummary> casesById) {
     return Stream.concat(
-            group.caseIds().stream().map(casesById::get).filter(Objects::nonNull),
+            Stream.concat(group.caseIds().stream(), group.maskedCaseIds().stream())
+                .map(casesById::get)
+                .filter(Objects::nonNull),
             sortRetests(group).map(RetestSummary::retestedCase))
         .distinct()
+        .sorted(Comparator.comparing(summary -> !summary.isIntroduced()))
         .toList();
   }
 

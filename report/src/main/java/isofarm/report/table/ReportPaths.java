@@ -1,5 +1,8 @@
 package isofarm.report.table;
 
+import isofarm.api.report.CaseSummary;
+import java.util.List;
+
 /** The paths of a report's files, relative to its directory and to its dashboard URL. */
 public final class ReportPaths {
   public static final String INDEX = "index.html";
@@ -10,6 +13,9 @@ public final class ReportPaths {
 
   /** The dashboard's directory of reports, which has one subdirectory for each campaign id. */
   public static final String CAMPAIGNS_DIRECTORY = "campaigns";
+
+  /** The directories of the pages that show a status. */
+  public static final List<String> PAGE_DIRECTORIES = List.of("pages", "groups", PENDING_DIRECTORY);
 
   private ReportPaths() {}
 
@@ -24,8 +30,9 @@ public final class ReportPaths {
     return String.join("/", CAMPAIGNS_DIRECTORY, campaignId, path);
   }
 
+  /** Only 1-minimal cases are in {@code cases/}. */
   public static String getCaseFile(String caseId) {
-    return "cases/" + caseId + ".json";
+    return CaseSummary.isMaskedId(caseId) ? getRetainedFile(caseId) : "cases/" + caseId + ".json";
   }
 
   public static String getCasePage(String caseId) {
@@ -41,15 +48,15 @@ public final class ReportPaths {
   }
 
   public static String getRetainedFile(String caseId) {
-    return "retained/" + caseId + ".json";
+    return "retained/" + CaseSummary.parseFindingId(caseId) + ".json";
   }
 
   public static String getExportFile(String caseId, String extension) {
     return "exports/" + caseId + "." + extension;
   }
 
-  public static String getHistoryFile(String findingId) {
-    return "findings/" + findingId + ".finding";
+  public static String getHistoryFile(String id) {
+    return "findings/" + CaseSummary.parseFindingId(id) + ".finding";
   }
 
   public static String getPendingFile(String findingId) {

@@ -5,21 +5,39 @@ import static isofarm.report.table.ControlCharacters.escapeLine;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.report.table.CaseFacts;
+import isofarm.report.table.Fact;
+import isofarm.report.table.GroupRow;
 import isofarm.report.timeline.Explanation;
 import isofarm.report.timeline.Timeline;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 
 /** The terminal form of a case: its timeline, its proof in sentences and its replay command. */
 public final class CaseText {
   private CaseText() {}
 
   public static String renderCase(Case shownCase, String replayCommand) {
-    return describeCase(shownCase) + "\n  Replay: " + escapeLine(replayCommand) + "\n";
+    return describeCase(shownCase) + formatCommand(replayCommand);
+  }
+
+  /** Renders the best case of {@code row}, with its remarks. */
+  public static String renderBestCase(Case shownCase, GroupRow row, String replayCommand) {
+    return describeCase(
+            shownCase, CaseFacts.listRemarks(shownCase, row.findBestCase().orElseThrow(), row))
+        + formatCommand(replayCommand);
+  }
+
+  private static String formatCommand(String replayCommand) {
+    return "\n  Replay: " + escapeLine(replayCommand) + "\n";
   }
 
   /** Renders a case without a replay command. */
   public static String describeCase(Case shownCase) {
+    return describeCase(shownCase, List.of());
+  }
+
+  private static String describeCase(Case shownCase, List<Fact> remarks) {
     Counterexample counterexample = shownCase.counterexample();
     return escapeLine(
             "Case " + shownCase.id() + ": " + CaseFacts.describeFailure(counterexample.failure()))
@@ -27,6 +45,9 @@ public final class CaseText {
         + CaseFacts.describeStrength(shownCase)
         + "\n  "
         + escapeLine(CaseFacts.describeOrigin(shownCase.origin()))
+        + remarks.stream()
+            .map(fact -> "\n  " + escapeLine(fact.label() + ": " + fact.value()))
+            .collect(Collectors.joining())
         + "\n\n"
         + renderCounterexample(counterexample);
   }

@@ -25,16 +25,17 @@ public final class ReportText {
   public static String renderCases(
       ReportSource source, CampaignReport report, ReplayCommand replayCommand)
       throws InterruptedException {
-    List<CaseSummary> summaries =
+    List<GroupRow> rows =
         GroupRow.listGroups(report).stream()
             .filter(GroupRow::isOpen)
-            .flatMap(row -> row.findBestCase().stream())
+            .filter(row -> !row.cases().isEmpty())
             .limit(CASE_LIMIT)
             .toList();
     StringBuilder text = new StringBuilder();
-    for (CaseSummary summary : summaries) {
+    for (GroupRow row : rows) {
+      CaseSummary summary = row.findBestCase().orElseThrow();
       String command = replayCommand.formatForCase(summary.id());
-      text.append(CaseText.renderCase(source.getCase(summary.id()), command)).append('\n');
+      text.append(CaseText.renderBestCase(source.getCase(summary.id()), row, command)).append('\n');
     }
     return text.toString();
   }

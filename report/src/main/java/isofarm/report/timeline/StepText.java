@@ -6,11 +6,14 @@ import isofarm.checker.render.ProofText;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
+import isofarm.history.step.Step;
 import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.stream.Collectors;
 
 /** Formats requests and replies to fit in a table cell. */
 public final class StepText {
@@ -62,6 +65,29 @@ public final class StepText {
 
   public static String formatReply(Reply reply) {
     return formatReply(reply, Set.of());
+  }
+
+  /**
+   * Formats the blocking and the reply of {@code step}. A scan shows the rows that {@code other}
+   * lacks.
+   */
+  public static String formatDifferingReply(Step step, Step other) {
+    Set<List<String>> rows = collectRows(step.reply());
+    rows.removeAll(collectRows(other.reply()));
+    Set<String> keys =
+        rows.stream().limit(ROW_LIMIT).map(row -> row.get(0)).collect(Collectors.toSet());
+    return (step.isBlocked() && !step.raced() ? "blocks, then " : "")
+        + formatReply(step.reply(), keys);
+  }
+
+  private static Set<List<String>> collectRows(Reply reply) {
+    List<String> keysAndValues =
+        reply instanceof Reply.Rows rows ? rows.keysAndValues() : List.of();
+    Set<List<String>> pairs = new LinkedHashSet<>();
+    for (int index = 0; index + 1 < keysAndValues.size(); index += 2) {
+      pairs.add(keysAndValues.subList(index, index + 2));
+    }
+    return pairs;
   }
 
   /** Formats {@code reply}. A scan always shows its rows of {@code citedKeys}. */

@@ -72,6 +72,15 @@ public record Timeline(
     return session == 0 ? "Environment" : "Session " + session + node;
   }
 
+  /**
+   * Returns a short form of the column's name, for a screen on which all sessions share a column.
+   */
+  public String formatSessionTag(int session) {
+    return "S"
+        + session
+        + (faults.hasSeveralNodes() && session != 0 ? ", node " + faults.getNode(session) : "");
+  }
+
   public String getTransactionName(long transaction) {
     return transactionNames.getOrDefault(transaction, "T?");
   }

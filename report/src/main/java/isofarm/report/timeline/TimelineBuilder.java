@@ -83,11 +83,25 @@ final class TimelineBuilder {
             .toList();
     for (int index = 0; index < evidenceBySentence.size(); index++) {
       for (Observation observation : evidenceBySentence.get(index)) {
-        citeObservation(observation).add(index);
+        citeStep(transactions.getStatement(observation).stepIndex()).add(index);
       }
     }
+    citeOrderEdges(proof.cycle());
     if (foldsTransactions) {
       selectBoundarySteps();
+    }
+  }
+
+  /**
+   * A real-time or session edge cites no operation: one transaction ends before the other begins.
+   */
+  private void citeOrderEdges(List<Edge> cycle) {
+    for (int index = 0; index < cycle.size(); index++) {
+      Edge edge = cycle.get(index);
+      if (edge.evidence().isEmpty()) {
+        citeStep(getLastStep(transactions.getTransaction(edge.from()))).add(index);
+        citeStep(transactions.getTransaction(edge.to()).id()).add(index);
+      }
     }
   }
 
@@ -148,8 +162,7 @@ final class TimelineBuilder {
         List.copyOf(sessions), rows, transactionNames, failure, transactions.getFaults());
   }
 
-  private SortedSet<Integer> citeObservation(Observation observation) {
-    int stepIndex = transactions.getStatement(observation).stepIndex();
+  private SortedSet<Integer> citeStep(int stepIndex) {
     return sentencesByCitedStep.computeIfAbsent(stepIndex, unused -> new TreeSet<>());
   }
 

@@ -45,7 +45,7 @@ public record TaskRunner(
       } else if (task instanceof Task.Confirm confirm) {
         return findings.confirmFinding(confirm);
       } else if (task instanceof Task.Backdate backdate) {
-        return new BackdateTask(this, backdate).backdateCase(held);
+        return new BackdateTask(this, backdate, replayer).backdateCase(held);
       }
       return new RetestTask(this, (Task.Retest) task, instances).retestCase(replayer, held);
     } finally {

@@ -1,0 +1,20 @@
+package isofarm.coordinator.state;
+
+import isofarm.api.work.BaselineResult;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** The stored facts and decisions about groups that hold for one campaign only. */
+@Stored
+final class CampaignGrouping {
+  /** By case id, the results of the cases that were replayed on the campaign's baseline. */
+  final NavigableMap<String, BaselineResult> baselineResults = new TreeMap<>();
+
+  /** By {@link GroupMember#findRouteKey}, the groups that {@link CauseRouting} has chosen. */
+  final NavigableMap<String, String> routes = new TreeMap<>();
+
+  /** The groups for which a webhook call has been queued. */
+  final NavigableSet<String> announcedGroupIds = new TreeSet<>();
+}

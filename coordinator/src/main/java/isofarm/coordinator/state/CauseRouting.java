@@ -1,0 +1,149 @@
+package isofarm.coordinator.state;
+
+import isofarm.api.report.GroupStatus;
+import isofarm.api.work.Verdict;
+import isofarm.coordinator.command.Command;
+import isofarm.history.finding.Cause;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the group for each cause of one campaign. Every cause key has a default group, but two
+ * bugs can have one key, which only builds can show. A route then sends this campaign's members
+ * with that key to another group. Members that are absent on the baseline have a route of their
+ * own.
+ *
+ * <p>For example, bug A has had key K and group g1 for weeks, and tonight's build adds bug B with
+ * the same key. B's members are absent on the baseline, so they get a new group g2. Once A is
+ * fixed, the retests of g1 are absent and those of g2 are not, so every member with key K is routed
+ * to g2.
+ */
+final class CauseRouting {
+  private final FarmState state;
+  private final VerdictMatrix matrix;
+  private final CampaignRecord campaign;
+  private final Backdating backdating;
+
+  /** By plain cause key, the campaign's retests that reproduced a failure or may still do so. */
+  private final Map<String, List<RetestRecord>> openRetestsByKey = new HashMap<>();
+
+  /** The groups of those retests. */
+  private final Set<String> openGroupIds = new HashSet<>();
+
+  CauseRouting(FarmState state, VerdictMatrix matrix, CampaignRecord campaign) {
+    this.state = state;
+    this.matrix = matrix;
+    this.campaign = campaign;
+    backdating = new Backdating(state, campaign);
+    for (RetestRecord retest : campaign.retests.values()) {
+      GroupMember member = GroupMember.fromRetest(state, retest);
+      Cause cause = member.findCause().orElse(null);
+      if (cause != null
+          && member.isCase()
+          && (retest.result() == null || retest.getVerdict() == Verdict.REPRODUCED)) {
+        openRetestsByKey
+            .computeIfAbsent(cause.getPlainKey(), unused -> new ArrayList<>())
+            .add(retest);
+        openGroupIds.add(matrix.getGroupId(member));
+      }
+    }
+  }
+
+  /** Returns the commands that change the routes to what the present evidence calls for. */
+  List<Command> listChanges() {
+    Map<String, List<GroupMember>> membersByKey = new LinkedHashMap<>();
+    for (GroupMember member : GroupMember.listMembers(state, campaign.findingIds)) {
+      member
+          .findRouteKey(state)
+          .ifPresent(
+              key -> membersByKey.computeIfAbsent(key, unused -> new ArrayList<>()).add(member));
+    }
+    List<Command> changes = new ArrayList<>();
+    membersByKey.forEach((key, members) -> findChange(key, members).ifPresent(changes::add));
+    return changes;
+  }
+
+  private Optional<Command> findChange(String key, List<GroupMember> members) {
+    Cause cause = members.get(0).findCause().orElseThrow();
+    String defaultId = GroupRules.getDefaultGroupId(state, campaign, cause);
+    String currentId = findRoute(key).orElse(defaultId);
+    String chosenId =
+        members.get(0).isIntroduced(state)
+            ? chooseIntroducedGroup(cause, defaultId)
+            : choosePlainGroup(cause, defaultId, members);
+    return currentId.equals(chosenId)
+        ? Optional.empty()
+        : Optional.of(new Command.RouteCause(campaign.getId(), key, chosenId));
+  }
+
+  /** Returns null if the members need a new group. */
+  private @Nullable String chooseIntroducedGroup(Cause cause, String defaultId) {
+    return streamOpenCases(cause)
+        .filter(backdating::isAbsentOnBaseline)
+        .map(matrix::getGroup)
+        .filter(this::acceptsIntroducedMembers)
+        .map(group -> group.id)
+        .findFirst()
+        .or(() -> findRoute(cause.asIntroduced().key()))
+        .orElse(isOlder(defaultId) || failsOnBaseline(defaultId) ? null : defaultId);
+  }
+
+  /**
+   * An earlier group whose own case is introduced is the same bug: one that has returned, or one
+   * that is newer than a baseline which stays the same for several nights. Muting before a fix does
+   * not cover a return.
+   */
+  private boolean acceptsIntroducedMembers(GroupHistory group) {
+    return !failsOnBaseline(group.id)
+        && !(Boolean.TRUE.equals(state.getGroup(group.id).muted)
+            && group.computeStatus(campaign) == GroupStatus.REGRESSED);
+  }
+
+  /** A group whose retests are absent gets members only if no failing group has their key. */
+  private String choosePlainGroup(Cause cause, String defaultId, List<GroupMember> members) {
+    if (openGroupIds.contains(defaultId)) {
+      return defaultId;
+    }
+    return streamOpenCases(cause)
+        .map(matrix::getGroupId)
+        .findFirst()
+        .or(
+            () ->
+                findRoute(cause.asIntroduced().key())
+                    .filter(unused -> members.stream().noneMatch(backdating::failsOnBaseline)))
+        .orElse(defaultId);
+  }
+
+  private Stream<GroupMember> streamOpenCases(Cause cause) {
+    return openRetestsByKey.getOrDefault(cause.getPlainKey(), List.of()).stream()
+        .sorted(Comparator.comparing(retest -> retest.result() == null))
+        .map(retest -> GroupMember.fromRetest(state, retest));
+  }
+
+  private Optional<String> findRoute(String key) {
+    return Optional.ofNullable(campaign.grouping.routes.get(key))
+        .map(id -> GroupRules.resolveMerges(state, id));
+  }
+
+  private boolean isOlder(String groupId) {
+    return matrix
+        .findGroup(groupId)
+        .filter(group -> !group.listMembers(campaign.header.index()).isEmpty())
+        .isPresent();
+  }
+
+  private boolean failsOnBaseline(String groupId) {
+    return matrix.findGroup(groupId).filter(group -> group.hasColumn(campaign)).stream()
+        .flatMap(group -> group.getColumn(campaign).listFailingCases(state).stream())
+        .anyMatch(backdating::failsOnBaseline);
+  }
+}
