@@ -1,5 +1,6 @@
 package isofarm.standin;
 
+import isofarm.standin.replicated.Election;
 import isofarm.shim.Feature;
 import isofarm.standin.engine.Bug;
 import isofarm.standin.engine.EngineKind;
@@ -118,7 +119,16 @@ final class OptionValues {
             + "'");
   }
 
-  static Set<Bug> parseBugs(String names) throws UsageException {
+  static Election parseElection(String name) throws UsageException {
+    for (Election election : Election.values()) {
+      if (election.name().equalsIgnoreCase(name)) {
+        return election;
+      }
+    }
+    throw new UsageException("--election must be fixed, single or sharded, not '" + name + "'");
+  }
+
+static Set<Bug> parseBugs(String names) throws UsageException {
     Set<Bug> bugs = EnumSet.noneOf(Bug.class);
     for (String name : names.split(",", -1)) {
       bugs.add(parseBug(name.strip()));

@@ -1,5 +1,6 @@
 package isofarm.standin;
 
+import isofarm.standin.replicated.Election;
 import static isofarm.standin.OptionValues.parseDurationNanos;
 import static isofarm.standin.OptionValues.parsePercentage;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -29,6 +30,7 @@ final class StandinOptions {
   @Nullable File dataDirectory;
   int node;
   int peerPort;
+Election election = Election.FIXED;
   List<InetSocketAddress> peers = List.of();
 
   /** Parses options in the forms {@code --name value} and {@code --name=value}. */
@@ -65,9 +67,7 @@ final class StandinOptions {
         throw new UsageException("--engine replicated needs --node, --peer-port and --peers");
       }
       features.removeAll(List.of(Feature.LOCK, Feature.WAITS, Feature.YIELD, Feature.BATCH));
-    } else if (node != 0 || peerPort != 0 || !peers.isEmpty()) {
-      throw new UsageException("--node, --peer-port and --peers need --engine replicated");
-    }
+    } else if (node != 0 || peerPort != 0 || !peers.isEmpty()) { throw new UsageException("--node, --peer-port and --peers need --engine replicated"); } else if (election != Election.FIXED) { throw new UsageException("--election needs --engine replicated"); }
   }
 
   private void applyOption(String option, String value) throws UsageException {
@@ -75,7 +75,8 @@ final class StandinOptions {
       case "--port" -> port = OptionValues.parsePort(option, value);
       case "--node" -> node = OptionValues.parseNode(value);
       case "--peer-port" -> peerPort = OptionValues.parsePort(option, value);
-      case "--peers" -> peers = OptionValues.parsePeers(value);
+      case "--election" -> election = OptionValues.parseElection(value);
+case "--peers" -> peers = OptionValues.parsePeers(value);
       case "--data-dir" -> dataDirectory = OptionValues.parseDataDirectory(value);
       case "--engine" -> engine = OptionValues.parseEngine(value);
       case "--bug" -> bugs.addAll(OptionValues.parseBugs(value));

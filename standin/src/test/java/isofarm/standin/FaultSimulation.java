@@ -1,5 +1,6 @@
 package isofarm.standin;
 
+import isofarm.standin.replicated.Election;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.history.proof.Anomaly;
@@ -33,10 +34,12 @@ final class FaultSimulation {
   private final int keyCount;
   private int lastValue;
 
-  FaultSimulation(EngineKind engine, Set<Bug> bugs, long seed) {
+  FaultSimulation(EngineKind engine, Set<Bug> bugs, long seed) { this(engine, Election.FIXED, bugs, seed); }
+
+FaultSimulation(EngineKind engine, Election election, Set<Bug> bugs, long seed) {
     this.seed = seed;
     hasBugs = !bugs.isEmpty();
-    cluster = new SimulatedCluster(engine, bugs);
+    cluster = new SimulatedCluster(engine, election, bugs);
     random = new SplittableRandom(seed);
     faultProbability = pickElement(List.of(0.002, 0.006, 0.02));
     tickProbability = pickElement(List.of(0.02, 0.05, 0.15));

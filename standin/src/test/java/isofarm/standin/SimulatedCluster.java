@@ -1,5 +1,6 @@
 package isofarm.standin;
 
+import isofarm.standin.replicated.Election;
 import isofarm.shim.Feature;
 import isofarm.standin.durable.DurableEngine;
 import isofarm.standin.engine.Bug;
@@ -22,6 +23,7 @@ final class SimulatedCluster {
 
   private final EngineKind engineKind;
   private final Set<Bug> bugs;
+  private final Election election;
   private final SplittableRandom random = new SplittableRandom(0);
 
   /** A directed first-in first-out link. */
@@ -66,8 +68,7 @@ final class SimulatedCluster {
         engine =
             engineKind == EngineKind.DURABLE
                 ? new DurableEngine(bugs, disk)
-                : new ReplicatedEngine(
-                    number,
+                : new ReplicatedEngine(number, election,
                     bugs,
                     disk,
                     (recipient, message) -> getLink(number, recipient).messages.add(message),
@@ -113,7 +114,10 @@ final class SimulatedCluster {
   }
 
   /** Starts the nodes, and lets them elect their leaders. */
-  SimulatedCluster(EngineKind engineKind, Set<Bug> bugs) {
+  SimulatedCluster(EngineKind engineKind, Set<Bug> bugs) { this(engineKind, Election.FIXED, bugs); }
+
+  SimulatedCluster(EngineKind engineKind, Election election, Set<Bug> bugs) {
+this.election = election;
     this.engineKind = engineKind;
     this.bugs = bugs;
     while (nodes.size() < (engineKind == EngineKind.DURABLE ? 1 : 3)) {

@@ -8,7 +8,13 @@ public interface RaftHost {
   /** Applies a committed entry. A leader's first entry has an empty command. */
   void applyEntry(long index, LogEntry entry);
 
-  byte[] takeSnapshot();
+  /** Returns the node to which a leader transfers its leadership, or 0 for none. */
+int getPreferredNode();
+
+/** Returns the next election timeout. */
+int drawElectionTicks();
+
+byte[] takeSnapshot();
 
   /** Replaces the state; an empty {@code snapshot} is the initial state. */
   void restoreSnapshot(byte[] snapshot, boolean isFromLeader);

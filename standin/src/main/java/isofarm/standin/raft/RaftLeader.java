@@ -80,7 +80,7 @@ public final class RaftLeader {
       sentIndexes[follower] = Math.min(sentIndexes[follower], response.index());
     } else if (response.index() >= firstIndex) {
       replica.commitEntries(response.index());
-      if (follower == replica.preferredNode && response.index() == log.getLastIndex()) {
+      if (follower == replica.host.getPreferredNode() && response.index() == log.getLastIndex()) {
         replica.transferLeadership();
       }
     }

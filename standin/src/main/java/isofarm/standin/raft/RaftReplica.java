@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class RaftReplica {
   public static final int GROUP_SIZE = 3;
 
-  /** The election timeout, by distance from the preferred node. */
-  private static final int[] ELECTION_TICKS = {6, 8, 12};
+  
 
   /** A replica that heard from its leader this recently refuses pre-votes for other nodes. */
   private static final int LEADER_ALIVE_TICKS = 5;
@@ -21,29 +20,30 @@ public final class RaftReplica {
 
   final Set<Bug> bugs;
   final RaftHost host;
-  final int preferredNode;
+  
   final int[] peerNodes;
 
   /** The last index that is known to be committed; all entries up to it are applied. */
   long commitIndex;
 
   private final int node;
-  private final int electionTicks;
+  
   private final RaftLog log;
   private @Nullable RaftLeader leader;
   private boolean isCandidate;
   private int leaderNode;
   private int idleTicks;
+private int electionTicks;
 
   /** Reads {@code file}. The caller must then call {@link #restoreState}. */
-  public RaftReplica(int node, int preferredNode, RecordFile file, RaftHost host, Set<Bug> bugs) {
+  public RaftReplica(int node, RecordFile file, RaftHost host, Set<Bug> bugs) {
     this.node = node;
-    this.preferredNode = preferredNode;
+    
     this.host = host;
     this.bugs = bugs;
     peerNodes = new int[] {node % GROUP_SIZE + 1, (node + 1) % GROUP_SIZE + 1};
-    electionTicks = ELECTION_TICKS[Math.floorMod(node - preferredNode, GROUP_SIZE)];
-    idleTicks = node == preferredNode ? electionTicks : 0;
+    electionTicks = host.drawElectionTicks();
+idleTicks = node == host.getPreferredNode() ? electionTicks : 0;
     log = new RaftLog(file);
   }
 
@@ -117,13 +117,12 @@ public final class RaftReplica {
 
   void transferLeadership() {
     stepDown();
-    sendMessage(preferredNode, Kind.TRANSFER, 0, 0);
+    sendMessage(host.getPreferredNode(), Kind.TRANSFER, 0, 0);
   }
 
   private void stepDown() {
     leader = null;
-    isCandidate = false;
-    leaderNode = 0;
+    isCandidate = false; leaderNode = 0; electionTicks = host.drawElectionTicks();
   }
 
   private void startElection() {

@@ -3,9 +3,7 @@
  * (5.1), confirmed reads (6.4) and leadership transfer (3.10). A node and any one peer are a
  * quorum.
  *
- * <p>A replica has no thread and no clock: it reacts to messages and ticks. Each group has a
- * preferred node, and election timeouts grow with the distance from it, so that the same faults
- * elect the same leaders.
+ * <p>A replica has no thread and no clock: it reacts to messages and ticks. Its host chooses the election timeouts, and may name a preferred leader.
  */
 @NullMarked
 package isofarm.standin.raft;

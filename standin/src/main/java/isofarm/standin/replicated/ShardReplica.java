@@ -19,6 +19,9 @@ final class ShardReplica implements RaftHost {
   private static final int LOCK_TIMEOUT_TICKS = 16;
   private static final int RESOLUTION_TIMEOUT_TICKS = 8;
 
+/** The election timeouts under {@link Election#FIXED}, by distance from the preferred node. */
+private static final int[] ELECTION_TICKS = {6, 8, 12};
+
   /** An operation that node {@code caller} sent. */
   record IncomingCall(int caller, long callId, Operation operation) {}
 
@@ -39,7 +42,7 @@ final class ShardReplica implements RaftHost {
     this.engine = engine;
     this.shard = shard;
     state = new ShardState(engine.bugs);
-    raft = new RaftReplica(engine.node, shard + 1, file, this, engine.bugs);
+    raft = new RaftReplica(engine.node, file, this, engine.bugs);
     raft.restoreState();
   }
 
@@ -122,7 +125,22 @@ final class ShardReplica implements RaftHost {
   }
 
   @Override
-  public byte[] takeSnapshot() {
+public int getPreferredNode() {
+ return switch (engine.election) {
+   case FIXED -> shard + 1;
+   case SINGLE -> shard == 0 ? 0 : engine.replicas.get(0).raft.getLeaderNode();
+   case SHARDED -> 0;
+ };
+}
+
+@Override
+public int drawElectionTicks() {
+  return engine.election == Election.FIXED
+     ? ELECTION_TICKS[Math.floorMod(engine.node - getPreferredNode(), RaftReplica.GROUP_SIZE)]
+     : engine.random.nextInt(ELECTION_TICKS[0], 2 * ELECTION_TICKS[0] + 1);
+}
+
+@Override public byte[] takeSnapshot() {
     return state.takeSnapshot();
   }
 
