@@ -11,6 +11,7 @@ import isofarm.target.NodeState;
 import isofarm.target.TargetFailureException;
 import isofarm.target.network.Network;
 import isofarm.target.process.Deployment;
+import isofarm.target.routing.LeaderProbe;
 import isofarm.target.routing.RoutingDriver;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ final class FaultInjector implements FaultState {
   private final RoutingDriver driver;
   private final Deployment deployment;
   private final Sessions sessions;
+  private final LeaderProbe leaderProbe;
   private final BitSet unrecoveredNodes = new BitSet();
 
   /** By node. Its connection to each peer may be stale after a fault, and fail one statement. */
@@ -48,6 +50,7 @@ final class FaultInjector implements FaultState {
     this.driver = driver;
     this.sessions = sessions;
     deployment = driver.getDeployment();
+    leaderProbe = new LeaderProbe(driver);
     staleConnectionCounts = new int[deployment.getNodeCount() + 1];
   }
 
@@ -75,9 +78,11 @@ final class FaultInjector implements FaultState {
       requireRefusedOperations(await.node());
     } else if (action instanceof Action.NodeAction nodeAction) {
       executeNodeAction(nodeAction);
-    } else {
-      executeLinkAction((Action.LinkAction) action);
+    } else if (action instanceof Action.LinkAction linkAction) {
+      executeLinkAction(linkAction);
     }
+    // The source of an AwaitLeader or Rotate step has executed it.
+
   }
 
   private void executeNodeAction(Action.NodeAction action) throws InterruptedException {
@@ -242,6 +247,17 @@ final class FaultInjector implements FaultState {
     }
     if (isDisrupted()) {
       deployment.awaitPendingExits();
+    }
+  }
+
+  @Override
+  public int findLeader(int timeoutMillis) {
+    try {
+      return leaderProbe.findLeader(Duration.ofMillis(timeoutMillis));
+    } catch (InterruptedException e) {
+      // The executor checks the flag before its next step.
+      Thread.currentThread().interrupt();
+      return LeaderProbe.NO_LEADER;
     }
   }
 

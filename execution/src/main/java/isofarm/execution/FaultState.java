@@ -9,4 +9,10 @@ public interface FaultState {
    * holds.
    */
   long getMessageCount(int from, int to);
+
+  /**
+   * Returns the leader, or 0 if the link traffic shows none within {@code timeoutMillis}. Commits
+   * transactions outside the history.
+   */
+  int findLeader(int timeoutMillis);
 }

@@ -128,6 +128,11 @@ class FaultRoundTest {
     }
 
     @Override
+    public int findLeader(int timeoutMillis) {
+      return 0;
+    }
+
+    @Override
     public int getNodeCount() {
       return nodeCount;
     }

@@ -1,9 +1,9 @@
 package isofarm.standin;
 
-import isofarm.standin.replicated.Election;
 import isofarm.shim.Feature;
 import isofarm.standin.engine.Bug;
 import isofarm.standin.engine.EngineKind;
+import isofarm.standin.replicated.Election;
 import java.io.File;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -128,7 +128,7 @@ final class OptionValues {
     throw new UsageException("--election must be fixed, single or sharded, not '" + name + "'");
   }
 
-static Set<Bug> parseBugs(String names) throws UsageException {
+  static Set<Bug> parseBugs(String names) throws UsageException {
     Set<Bug> bugs = EnumSet.noneOf(Bug.class);
     for (String name : names.split(",", -1)) {
       bugs.add(parseBug(name.strip()));

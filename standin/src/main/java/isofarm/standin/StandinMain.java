@@ -103,7 +103,8 @@ public final class StandinMain {
   private static PeerNetwork joinPeers(StandinOptions options, Selector selector)
       throws IOException {
     return new PeerNetwork(
-        new PeerNetwork.Membership(options.node, options.peerPort, options.peers), options.election,
+        new PeerNetwork.Membership(options.node, options.peerPort, options.peers),
+        options.election,
         options.bugs,
         openDisk(options),
         selector);

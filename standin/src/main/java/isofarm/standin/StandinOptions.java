@@ -1,6 +1,5 @@
 package isofarm.standin;
 
-import isofarm.standin.replicated.Election;
 import static isofarm.standin.OptionValues.parseDurationNanos;
 import static isofarm.standin.OptionValues.parsePercentage;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -8,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import isofarm.shim.Feature;
 import isofarm.standin.engine.Bug;
 import isofarm.standin.engine.EngineKind;
+import isofarm.standin.replicated.Election;
 import isofarm.standin.server.Noise;
 import java.io.File;
 import java.net.InetSocketAddress;
@@ -30,7 +30,7 @@ final class StandinOptions {
   @Nullable File dataDirectory;
   int node;
   int peerPort;
-Election election = Election.FIXED;
+  Election election = Election.FIXED;
   List<InetSocketAddress> peers = List.of();
 
   /** Parses options in the forms {@code --name value} and {@code --name=value}. */
@@ -67,7 +67,11 @@ Election election = Election.FIXED;
         throw new UsageException("--engine replicated needs --node, --peer-port and --peers");
       }
       features.removeAll(List.of(Feature.LOCK, Feature.WAITS, Feature.YIELD, Feature.BATCH));
-    } else if (node != 0 || peerPort != 0 || !peers.isEmpty()) { throw new UsageException("--node, --peer-port and --peers need --engine replicated"); } else if (election != Election.FIXED) { throw new UsageException("--election needs --engine replicated"); }
+    } else if (node != 0 || peerPort != 0 || !peers.isEmpty()) {
+      throw new UsageException("--node, --peer-port and --peers need --engine replicated");
+    } else if (election != Election.FIXED) {
+      throw new UsageException("--election needs --engine replicated");
+    }
   }
 
   private void applyOption(String option, String value) throws UsageException {
@@ -76,7 +80,7 @@ Election election = Election.FIXED;
       case "--node" -> node = OptionValues.parseNode(value);
       case "--peer-port" -> peerPort = OptionValues.parsePort(option, value);
       case "--election" -> election = OptionValues.parseElection(value);
-case "--peers" -> peers = OptionValues.parsePeers(value);
+      case "--peers" -> peers = OptionValues.parsePeers(value);
       case "--data-dir" -> dataDirectory = OptionValues.parseDataDirectory(value);
       case "--engine" -> engine = OptionValues.parseEngine(value);
       case "--bug" -> bugs.addAll(OptionValues.parseBugs(value));

@@ -1,6 +1,5 @@
 package isofarm.standin;
 
-import isofarm.standin.replicated.Election;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.history.proof.Anomaly;
@@ -9,6 +8,7 @@ import isofarm.standin.SimulatedCluster.Link;
 import isofarm.standin.SimulatedCluster.Node;
 import isofarm.standin.engine.Bug;
 import isofarm.standin.engine.EngineKind;
+import isofarm.standin.replicated.Election;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -34,9 +34,11 @@ final class FaultSimulation {
   private final int keyCount;
   private int lastValue;
 
-  FaultSimulation(EngineKind engine, Set<Bug> bugs, long seed) { this(engine, Election.FIXED, bugs, seed); }
+  FaultSimulation(EngineKind engine, Set<Bug> bugs, long seed) {
+    this(engine, Election.FIXED, bugs, seed);
+  }
 
-FaultSimulation(EngineKind engine, Election election, Set<Bug> bugs, long seed) {
+  FaultSimulation(EngineKind engine, Election election, Set<Bug> bugs, long seed) {
     this.seed = seed;
     hasBugs = !bugs.isEmpty();
     cluster = new SimulatedCluster(engine, election, bugs);

@@ -1,10 +1,10 @@
 package isofarm.standin;
 
-import isofarm.standin.replicated.Election;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.standin.engine.Bug;
 import isofarm.standin.engine.EngineKind;
+import isofarm.standin.replicated.Election;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -24,7 +24,9 @@ class FaultSimulationTest {
     long commitCount = 0;
     long faultCount = 0;
     for (long seed = 0; seed < SEED_COUNT; seed++) {
-      FaultSimulation simulation = new FaultSimulation(engine, Election.values()[(int) seed % Election.values().length], Set.of(), seed);
+      FaultSimulation simulation =
+          new FaultSimulation(
+              engine, Election.values()[(int) seed % Election.values().length], Set.of(), seed);
       assertThat(simulation.findAnomalies(EVENT_COUNT)).as("seed %d", seed).isEmpty();
       commitCount += simulation.countCommits();
       faultCount += simulation.faultCount;

@@ -1,11 +1,11 @@
 package isofarm.standin;
 
-import isofarm.standin.replicated.Election;
 import isofarm.shim.Feature;
 import isofarm.standin.durable.DurableEngine;
 import isofarm.standin.engine.Bug;
 import isofarm.standin.engine.Engine;
 import isofarm.standin.engine.EngineKind;
+import isofarm.standin.replicated.Election;
 import isofarm.standin.replicated.ReplicatedEngine;
 import isofarm.standin.server.Database;
 import java.util.ArrayDeque;
@@ -68,7 +68,9 @@ final class SimulatedCluster {
         engine =
             engineKind == EngineKind.DURABLE
                 ? new DurableEngine(bugs, disk)
-                : new ReplicatedEngine(number, election,
+                : new ReplicatedEngine(
+                    number,
+                    election,
                     bugs,
                     disk,
                     (recipient, message) -> getLink(number, recipient).messages.add(message),
@@ -114,10 +116,12 @@ final class SimulatedCluster {
   }
 
   /** Starts the nodes, and lets them elect their leaders. */
-  SimulatedCluster(EngineKind engineKind, Set<Bug> bugs) { this(engineKind, Election.FIXED, bugs); }
+  SimulatedCluster(EngineKind engineKind, Set<Bug> bugs) {
+    this(engineKind, Election.FIXED, bugs);
+  }
 
   SimulatedCluster(EngineKind engineKind, Election election, Set<Bug> bugs) {
-this.election = election;
+    this.election = election;
     this.engineKind = engineKind;
     this.bugs = bugs;
     while (nodes.size() < (engineKind == EngineKind.DURABLE ? 1 : 3)) {

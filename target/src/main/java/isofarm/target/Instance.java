@@ -5,6 +5,7 @@ import isofarm.target.process.ServerConnector;
 import isofarm.target.routing.RoutingDriver;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One running database: its sessions and its nodes. One thread uses an instance at a time. */
@@ -51,7 +52,12 @@ public final class Instance implements AutoCloseable {
 
   /** Returns the end of the database's standard output and standard error. */
   public String readLog() {
-    return deployment == null ? "" : deployment.readLog();
+    return readLog(IntUnaryOperator.identity());
+  }
+
+  /** Returns the log for steps whose node i is node {@code nodeMapping(i)} of this instance. */
+  public String readLog(IntUnaryOperator nodeMapping) {
+    return deployment == null ? "" : deployment.readLog(nodeMapping);
   }
 
   /** Returns the directory with the files of node 1, or null for an attached server. */

@@ -2,6 +2,7 @@ package isofarm.execution.replay;
 
 import isofarm.execution.AdaptiveTimeout;
 import isofarm.history.run.ReplayMode;
+import isofarm.history.step.RaceBlock;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
@@ -111,7 +112,7 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
       if (replay == null) {
         return null;
       }
-      isReusable = replay.repetitions() == null && replay.isComplete();
+      isReusable = !RaceBlock.isRepeated(schedule) && replay.isComplete();
       if (instance.getDriver().formatSql(new Step(1, Request.COMMIT, Reply.OK, 0)) == null
           || schedule.size() > MAX_STEPS_WITH_SQL) {
         return replay;

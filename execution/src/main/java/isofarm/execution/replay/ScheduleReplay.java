@@ -4,8 +4,10 @@ import isofarm.execution.AdaptiveTimeout;
 import isofarm.execution.Executor;
 import isofarm.execution.UnplannedReleaseException;
 import isofarm.history.step.Action;
+import isofarm.history.step.NodePermutation;
 import isofarm.history.step.RaceBlock;
 import isofarm.history.step.Reply;
+import isofarm.history.step.Rotation;
 import isofarm.history.step.Step;
 import isofarm.target.Instance;
 import java.util.Arrays;
@@ -35,6 +37,16 @@ public final class ScheduleReplay {
     if (block.isPresent()) {
       return BlockRunner.replayBlock(instance, block.get(), observer);
     }
+    Optional<Action.Rotate> rotate = RotationRunner.findRotateAction(schedule);
+    return rotate.isPresent()
+        ? RotationRunner.replayRotation(
+            instance, new Rotation(schedule, rotate.get()), observer, timeout)
+        : replayOnce(instance, schedule, observer, timeout);
+  }
+
+  static Replay replayOnce(
+      Instance instance, List<Step> schedule, ReplayObserver observer, AdaptiveTimeout timeout)
+      throws InterruptedException {
     ScheduleSource source = new ScheduleSource(schedule, observer, false);
     return runReplay(instance, schedule, source, new Executor(instance, source, timeout));
   }
@@ -45,7 +57,7 @@ public final class ScheduleReplay {
    */
   public static @Nullable Replay replayInBatches(
       Instance instance, List<Step> schedule, AdaptiveTimeout timeout) throws InterruptedException {
-    if (RaceBlock.isRepeated(schedule)) {
+    if (RaceBlock.isRepeated(schedule) || RotationRunner.findRotateAction(schedule).isPresent()) {
       return replaySchedule(instance, schedule, ReplayObserver.NONE);
     }
     ScheduleSource source = new ScheduleSource(schedule, ReplayObserver.NONE, true);
@@ -65,9 +77,14 @@ public final class ScheduleReplay {
   private static Replay runReplay(
       Instance instance, List<Step> schedule, ScheduleSource source, Executor executor)
       throws InterruptedException {
-    executor.openSessions(listInitialSessions(schedule));
+    boolean hasRoles =
+        schedule.stream().anyMatch(step -> step.action() instanceof Action.AwaitLeader);
+    executor.openSessions(hasRoles ? Set.of() : listInitialSessions(schedule));
     executor.executeAllSteps();
-    List<Step> steps = executor.getSteps();
+    List<Step> steps =
+        hasRoles
+            ? NodePermutation.renumberNodes(executor.getSteps(), source.getNodeMapping())
+            : executor.getSteps();
     int[] releasedIndexes = source.buildSourceIndexes();
     int[] sourceIndexes = Arrays.copyOf(releasedIndexes, steps.size());
     // The steps of an unanswered batch are recorded without a release.
@@ -81,7 +98,7 @@ public final class ScheduleReplay {
         findFirstDivergentStep(schedule, steps, sourceIndexes),
         executor.listFailures(),
         !executor.hasTerminalFailure(),
-        instance.readLog());
+        instance.readLog(source.getNodeMapping()));
   }
 
   /**

@@ -2,6 +2,7 @@ package isofarm.execution.replay;
 
 import static java.util.Objects.requireNonNull;
 
+import isofarm.execution.FaultState;
 import isofarm.execution.Release;
 import isofarm.execution.StatementSource;
 import isofarm.history.step.Action;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,7 @@ final class ScheduleSource implements StatementSource {
   private final List<Step> schedule;
   private final ReplayObserver observer;
   private final boolean sendsBatches;
+  private final RoleMapping roles;
 
   /** By current session number, so that iteration is in session order. */
   private final Map<Integer, SessionScript> scripts = new TreeMap<>();
@@ -55,6 +58,7 @@ final class ScheduleSource implements StatementSource {
     this.sendsBatches = sendsBatches;
     this.schedule = schedule;
     this.observer = observer;
+    roles = new RoleMapping(schedule);
     for (int index = 0; index < schedule.size(); index++) {
       int session = schedule.get(index).session();
       scripts.computeIfAbsent(session, key -> new SessionScript(schedule, key)).addStep(index);
@@ -75,8 +79,22 @@ final class ScheduleSource implements StatementSource {
     return sourceIndexes.build().toArray();
   }
 
+  /** Returns the permutation between the nodes of the schedule and those of the instance. */
+  IntUnaryOperator getNodeMapping() {
+    return roles.getInitialMapping();
+  }
+
+  @Override
+  public void acceptFaultState(FaultState state) {
+    roles.acceptLeaderFinder(state::findLeader);
+  }
+
   @Override
   public @Nullable Release chooseRelease() {
+    if (roles.measureInitialLeader()) {
+      scripts.values().forEach(script -> script.setDefaultNode(getNodeMapping().applyAsInt(1)));
+    }
+
     // An inner statement of a timed race has replied, so its session can continue the race.
     while (isRacing
         && !changedScripts.isEmpty()
@@ -129,7 +147,7 @@ final class ScheduleSource implements StatementSource {
     int index = script.getNextIndex();
     highestReleasedIndex = Math.max(highestReleasedIndex, index);
     if (script.advanceStep()) {
-      return createRelease(script, schedule.get(index).action(), index);
+      return createRelease(script, roles.mapAction(schedule.get(index).action(), index), index);
     }
     changedScripts.add(script);
     return null;

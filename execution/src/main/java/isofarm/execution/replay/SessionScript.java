@@ -178,6 +178,11 @@ final class SessionScript {
         && !schedule.get(getNextIndex()).reply().equals(Reply.CLOSED);
   }
 
+  /** Sets the node to which the session connects if it has no connect step. */
+  void setDefaultNode(int defaultNode) {
+    node = defaultNode;
+  }
+
   void acceptConnect(int newNode) {
     node = isConnected ? node : newNode;
     isConnected = true;

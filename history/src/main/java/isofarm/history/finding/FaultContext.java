@@ -48,6 +48,7 @@ public final class FaultContext {
    * @param endIndex the step that ends the fault, or the number of steps
    * @param pausePoint the point at which a statement is paused, or empty
    * @param overlapsRead whether the last cited read is sent during the fault
+   * @param role see {@link isofarm.history.step.FaultLog#describeRole}
    */
   public record Fault(
       Action action,
@@ -55,7 +56,8 @@ public final class FaultContext {
       int endIndex,
       Position position,
       String pausePoint,
-      boolean overlapsRead) {
+      boolean overlapsRead,
+      String role) {
     /** Returns the position as text that follows the fault's name. */
     public String describePosition() {
       return switch (position) {
@@ -204,7 +206,8 @@ public final class FaultContext {
         endIndex,
         position,
         pausePoint,
-        index < lastReadIndex && lastReadIndex < endIndex);
+        index < lastReadIndex && lastReadIndex < endIndex,
+        transactions.getFaults().describeRole(steps.get(index).action().listNodes(), index));
   }
 
   private String findPausePoint(int faultIndex) {

@@ -31,6 +31,7 @@ import isofarm.history.proof.TargetFailure.ErrorReply;
 import isofarm.history.proof.TargetFailure.Hang;
 import isofarm.history.step.Action;
 import isofarm.history.step.RaceBlock;
+import isofarm.history.step.Rotation;
 import isofarm.history.step.Step;
 import isofarm.history.step.StepJson;
 import isofarm.history.step.StepParser;
@@ -88,11 +89,19 @@ public final class CaseFormat {
     root.setAll((ObjectNode) Json.MAPPER.valueToTree(source.origin()));
     Optional<RaceBlock> block = RaceBlock.fromSchedule(counterexample.steps());
     block.ifPresent(each -> root.putPOJO("repeat", each.repeat()));
+    Optional<Rotation> rotation = Rotation.fromSchedule(counterexample.steps());
+    rotation.ifPresent(
+        each ->
+            root.putPOJO("rotate", each.rotate()).put("rotated_step_count", each.steps().size()));
     ArrayNode steps = root.putArray("steps");
     root.putPOJO("proof", counterexample.failure().proof()).put("target_log", source.targetLog());
     try {
       for (String line :
-          StepJson.formatSteps(block.map(RaceBlock::expandSteps).orElse(counterexample.steps()))) {
+          StepJson.formatSteps(
+              block
+                  .map(RaceBlock::expandSteps)
+                  .or(() -> rotation.map(Rotation::expandSteps))
+                  .orElse(counterexample.steps()))) {
         steps.addRawValue(new RawValue(line));
       }
       DefaultIndenter indenter = new DefaultIndenter("  ", "\n");
@@ -153,7 +162,8 @@ public final class CaseFormat {
         parseField(root, "id", String.class),
         parseField(root, "group", String.class),
         origin,
-        new Counterexample(foldRepetitions(root, steps), failure),
+        new Counterexample(
+            root.has("rotate") ? foldRotation(root, steps) : foldRepetitions(root, steps), failure),
         parseField(root, "label", Label.class),
         parseField(root, "replays", ReplayCounts.class),
         root.hasNonNull("minimality") ? parseField(root, "minimality", Minimality.class) : null,
@@ -170,6 +180,20 @@ public final class CaseFormat {
     }
     RaceBlock block = new RaceBlock(steps.subList(0, steps.size() / repeat.count()), repeat);
     return block.expandSteps().equals(steps) ? block.toSchedule() : steps;
+  }
+
+  /** Returns the schedule of a rotation, or {@code steps} if they are no longer one. */
+  private static List<Step> foldRotation(JsonNode root, List<Step> steps) {
+    Action.Rotate rotate = parseField(root, "rotate", Action.Rotate.class);
+    int stepCount = parseField(root, "rotated_step_count", Integer.class);
+    if (stepCount < 1
+        || rotate.count() < 1
+        || rotate.nodeCount() < 1
+        || (long) rotate.count() * Math.max(stepCount, rotate.nodeCount()) > steps.size()) {
+      return steps;
+    }
+    Rotation rotation = new Rotation(steps.subList(0, stepCount), rotate);
+    return rotation.expandSteps().equals(steps) ? rotation.toSchedule() : steps;
   }
 
   private static Failure parseFailure(JsonNode root) {

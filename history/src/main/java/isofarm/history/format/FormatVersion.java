@@ -3,6 +3,7 @@ package isofarm.history.format;
 import isofarm.base.InvalidInputException;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.proof.Anomaly;
+import isofarm.history.step.Action;
 import isofarm.history.step.Step;
 import isofarm.history.step.TransactionMode;
 import java.util.List;
@@ -10,12 +11,18 @@ import java.util.List;
 /**
  * The version that every stored form of this package carries. A file states the lowest version that
  * can express it: format 2 adds steps that are not requests, transaction modes, failures that are
- * not anomalies, and derivations.
+ * not anomalies, and derivations; format 3 adds roles and rotations.
  */
 final class FormatVersion {
   private FormatVersion() {}
 
   static int chooseVersion(List<Step> steps) {
+    if (steps.stream()
+        .map(Step::action)
+        .anyMatch(
+            action -> action instanceof Action.AwaitLeader || action instanceof Action.Rotate)) {
+      return 3;
+    }
     return steps.stream().allMatch(step -> step.isRequest() && !TransactionMode.hasOptions(step))
         ? 1
         : 2;
@@ -25,13 +32,13 @@ final class FormatVersion {
     return counterexample.failure() instanceof Anomaly anomaly
             && anomaly.proof().derivations().isEmpty()
         ? chooseVersion(counterexample.steps())
-        : 2;
+        : Math.max(2, chooseVersion(counterexample.steps()));
   }
 
   static void checkVersion(String version) {
-    if (!version.equals("1") && !version.equals("2")) {
+    if (!List.of("1", "2", "3").contains(version)) {
       throw new InvalidInputException(
-          "unsupported format " + version + "; this version of isofarm reads formats 1 and 2");
+          "unsupported format " + version + "; this version of isofarm reads formats 1 to 3");
     }
   }
 }

@@ -3,6 +3,7 @@ package isofarm.history.step;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.IntUnaryOperator;
 
 /** What one step of a schedule does. Nodes are numbered from 1. */
 public sealed interface Action
@@ -14,6 +15,9 @@ public sealed interface Action
         Action.Batch,
         Action.Repeat,
         Action.AwaitRecovery,
+        Action.AwaitLeader,
+        Action.Rotate,
+        Action.FaultStart,
         Action.NodeAction,
         Action.LinkAction {
   /** Returns the value of {@code action} in a case file, such as {@code await-recovery}. */
@@ -29,7 +33,7 @@ public sealed interface Action
 
   /** Returns whether this is a kill, a pause or a stall. */
   default boolean startsFault() {
-    return this instanceof Kill || this instanceof Pause || this instanceof Stall;
+    return this instanceof FaultStart;
   }
 
   /** Returns the node of a fault, of its end or of a wait for recovery, or a link's two nodes. */
@@ -42,11 +46,21 @@ public sealed interface Action
     return this instanceof LinkAction link ? List.of(link.from(), link.to()) : List.of();
   }
 
+  /** Returns this action with {@code mapping} applied to each node that it names. */
+  default Action mapNodes(IntUnaryOperator mapping) {
+    return this;
+  }
+
   /**
    * Opens the connection of the step's session to {@code node}. Without this step a session
    * connects to node 1 on first use.
    */
-  record Connect(int node) implements Action {}
+  record Connect(int node) implements Action {
+    @Override
+    public Connect mapNodes(IntUnaryOperator mapping) {
+      return new Connect(mapping.applyAsInt(node));
+    }
+  }
 
   /** Closes the connection of the step's session, whose number is not used again. */
   record Disconnect() implements Action {}
@@ -76,38 +90,119 @@ public sealed interface Action
    * Waits until {@code node} serves transactions; during a fault, for at most {@code
    * timeoutMillis}.
    */
-  record AwaitRecovery(int node, int timeoutMillis) implements Action {}
+  record AwaitRecovery(int node, int timeoutMillis) implements Action {
+    @Override
+    public AwaitRecovery mapNodes(IntUnaryOperator mapping) {
+      return new AwaitRecovery(mapping.applyAsInt(node), timeoutMillis);
+    }
+  }
+
+  /**
+   * Records that {@code node} is the leader. A replay waits up to {@code timeoutMillis} for a
+   * leader, and gives it the number {@code node}.
+   */
+  record AwaitLeader(int node, int timeoutMillis) implements Action {
+    @Override
+    public AwaitLeader mapNodes(IntUnaryOperator mapping) {
+      return new AwaitLeader(mapping.applyAsInt(node), timeoutMillis);
+    }
+  }
+
+  /** Lets a replay run its schedule up to {@code count} times; see {@link Rotation}. */
+  record Rotate(int count, int nodeCount) implements Action {}
+
+  /** The start of a fault. */
+  sealed interface FaultStart extends Action {
+    /** Returns the action that ends this fault. */
+    Action createEnd();
+  }
 
   /** A fault of one node's process, or its end. */
   sealed interface NodeAction extends Action {
     int node();
+
+    @Override
+    NodeAction mapNodes(IntUnaryOperator mapping);
   }
 
   /** Sends SIGKILL. */
-  record Kill(int node) implements NodeAction {}
+  record Kill(int node) implements NodeAction, FaultStart {
+    @Override
+    public Action createEnd() {
+      return new Start(node);
+    }
+
+    @Override
+    public Kill mapNodes(IntUnaryOperator mapping) {
+      return new Kill(mapping.applyAsInt(node));
+    }
+  }
 
   /** Starts a killed node on its directory and ports. */
-  record Start(int node) implements NodeAction {}
+  record Start(int node) implements NodeAction {
+    @Override
+    public Start mapNodes(IntUnaryOperator mapping) {
+      return new Start(mapping.applyAsInt(node));
+    }
+  }
 
   /** Sends SIGSTOP. */
-  record Pause(int node) implements NodeAction {}
+  record Pause(int node) implements NodeAction, FaultStart {
+    @Override
+    public Action createEnd() {
+      return new Resume(node);
+    }
+
+    @Override
+    public Pause mapNodes(IntUnaryOperator mapping) {
+      return new Pause(mapping.applyAsInt(node));
+    }
+  }
 
   /** Sends SIGCONT. */
-  record Resume(int node) implements NodeAction {}
+  record Resume(int node) implements NodeAction {
+    @Override
+    public Resume mapNodes(IntUnaryOperator mapping) {
+      return new Resume(mapping.applyAsInt(node));
+    }
+  }
 
   /** A fault of the directed link between two nodes, or its end. */
   sealed interface LinkAction extends Action {
     int from();
 
     int to();
+
+    @Override
+    LinkAction mapNodes(IntUnaryOperator mapping);
   }
 
   /** Buffers the link's traffic once {@code afterMessageCount} further messages have passed. */
-  record Stall(int from, int to, int afterMessageCount) implements LinkAction {}
+  record Stall(int from, int to, int afterMessageCount) implements LinkAction, FaultStart {
+    @Override
+    public Action createEnd() {
+      return new Heal(from, to);
+    }
+
+    @Override
+    public Stall mapNodes(IntUnaryOperator mapping) {
+      return new Stall(mapping.applyAsInt(from), mapping.applyAsInt(to), afterMessageCount);
+    }
+  }
 
   /** Ends a stall and delivers the buffered traffic. */
-  record Heal(int from, int to) implements LinkAction {}
+  record Heal(int from, int to) implements LinkAction {
+    @Override
+    public Heal mapNodes(IntUnaryOperator mapping) {
+      return new Heal(mapping.applyAsInt(from), mapping.applyAsInt(to));
+    }
+  }
 
   /** Ends a stall, discards the buffered traffic and closes the link's connections. */
-  record Reset(int from, int to) implements LinkAction {}
+  record Reset(int from, int to) implements LinkAction {
+    @Override
+    public Reset mapNodes(IntUnaryOperator mapping) {
+      return new Reset(mapping.applyAsInt(from), mapping.applyAsInt(to));
+    }
+  }
 }

@@ -22,7 +22,13 @@ final class ActionJson {
 
   static void writeFields(JsonGenerator generator, Step step) throws IOException {
     Action action = step.action();
-    generator.writeStringField("action", action.getName());
+    if (action instanceof Action.AwaitLeader) {
+      // A client that ignores roles can execute this step as a wait for the node.
+      generator.writeStringField("action", "await-recovery");
+      generator.writeBooleanField("leader", true);
+    } else {
+      generator.writeStringField("action", action.getName());
+    }
     if (action.hasSession()) {
       generator.writeNumberField("session", step.session());
     }
@@ -58,7 +64,10 @@ final class ActionJson {
       case "repeat" ->
           new Action.Repeat(takeField("count"), takeField("cores"), takeField("suspended_percent"));
       case "await-recovery" ->
-          new Action.AwaitRecovery(takeField("node"), takeField("timeout_millis"));
+          Objects.equals(fields.remove("leader"), 1)
+              ? new Action.AwaitLeader(takeField("node"), takeField("timeout_millis"))
+              : new Action.AwaitRecovery(takeField("node"), takeField("timeout_millis"));
+      case "rotate" -> new Action.Rotate(takeField("count"), takeField("node_count"));
       case "kill" -> new Action.Kill(takeField("node"));
       case "start" -> new Action.Start(takeField("node"));
       case "pause" -> new Action.Pause(takeField("node"));

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -13,6 +14,7 @@ import java.util.TreeSet;
 public final class FaultLog {
   private final NavigableSet<Integer> killIndexes = new TreeSet<>();
   private final Int2IntOpenHashMap nodesBySession = new Int2IntOpenHashMap();
+  private final NavigableMap<Integer, Integer> leadersByIndex = new TreeMap<>();
   private int highestNode = 1;
   private final NavigableMap<Integer, Integer> endIndexesByFault = new TreeMap<>();
   private final Map<List<Integer>, Integer> activeFaultsByNodes = new HashMap<>();
@@ -29,6 +31,8 @@ public final class FaultLog {
     if (action instanceof Action.Connect connect) {
       nodesBySession.put(step.session(), connect.node());
       highestNode = Math.max(highestNode, connect.node());
+    } else if (action instanceof Action.AwaitLeader leader) {
+      leadersByIndex.put(index, leader.node());
     }
     highestNode = action.listNodes().stream().reduce(highestNode, Math::max);
     if (action instanceof Action.Kill) {
@@ -38,6 +42,29 @@ public final class FaultLog {
 
   public int getNode(int session) {
     return nodesBySession.getOrDefault(session, 1);
+  }
+
+  /**
+   * Returns the leader at step {@code index}, or 0 if no step records one. The first recorded
+   * leader also counts for the steps before it.
+   */
+  public int findLeader(int index) {
+    return leadersByIndex.isEmpty()
+        ? 0
+        : Objects.requireNonNullElse(leadersByIndex.floorEntry(index), leadersByIndex.firstEntry())
+            .getValue();
+  }
+
+  /**
+   * Returns "the leader" if one of {@code nodes} leads at step {@code index}, else "a follower", or
+   * "" if roles are unknown.
+   */
+  public String describeRole(List<Integer> nodes, int index) {
+    int leader = findLeader(index);
+    if (leader == 0) {
+      return "";
+    }
+    return nodes.contains(leader) ? "the leader" : "a follower";
   }
 
   public int getHighestNode() {

@@ -35,6 +35,29 @@ public record KeyPrefix(String text) {
         step.session(), addToAction(step.action()), reply, step.delay(), step.raced(), null);
   }
 
+  /** Reverses {@link #addToStep}. */
+  Step removeFromStep(Step step) {
+    if (!step.isOperation()) {
+      return new Step(
+          step.session(),
+          step.action(),
+          removeFromReply(step.reply()),
+          step.delay(),
+          step.raced(),
+          null);
+    }
+    Request request = step.request();
+    String second = request.second().substring(request.verb() == Verb.SCAN ? text.length() : 0);
+    return new Step(
+        step.session(),
+        new Request(
+            request.verb(), request.first().substring(text.length()), second, request.form()),
+        removeFromReply(step.reply()),
+        step.delay(),
+        step.raced(),
+        null);
+  }
+
   public Action addToAction(Action action) {
     return action instanceof Request request ? addToRequest(request) : action;
   }

@@ -2,6 +2,7 @@ package isofarm.history.step;
 
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,5 +44,10 @@ public record Step(
   /** Returns whether the step had no reply when the next was released. */
   public boolean isBlocked() {
     return delay > 0;
+  }
+
+  /** Returns this step with {@code mapping} applied to each node that {@code action} names. */
+  public Step mapNodes(IntUnaryOperator mapping) {
+    return isRequest() ? this : new Step(session, action.mapNodes(mapping), reply, delay);
   }
 }

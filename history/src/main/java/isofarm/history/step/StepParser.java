@@ -30,7 +30,9 @@ public final class StepParser {
           "after_message_count",
           "count",
           "cores",
-          "suspended_percent");
+          "suspended_percent",
+          "leader",
+          "node_count");
   private static final int ABSENT = -1;
 
   /** Marks a step that is {@code blocked} and gives no {@code delay}. */
@@ -92,6 +94,7 @@ public final class StepParser {
         case "blocked" -> isBlocked = parseFlag(name);
         case "delay" -> delay = parseCount(name);
         case "raced" -> isRaced = parseFlag(name);
+        case "leader" -> actionFields.put(name, parseFlag(name) ? 1 : 0);
         case "sql" -> sql = parseOptionalString(name);
         case "action" -> actionName = parseOptionalString(name);
         default -> {

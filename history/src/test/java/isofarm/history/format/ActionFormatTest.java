@@ -65,6 +65,36 @@ class ActionFormatTest {
   }
 
   @Test
+  void caseWithRolesAndRotationListsOnlyStepsOfFormat2() throws IOException {
+    ObjectNode root =
+        (ObjectNode)
+            Json.MAPPER.readTree(Path.of("src/test/resources/format-1/case.json").toFile());
+    root.withArray("steps")
+        .addObject()
+        .put("action", "await-recovery")
+        .put("leader", true)
+        .put("node", 2)
+        .put("timeout_millis", 9);
+    root.withArray("steps").addObject().put("action", "kill").put("node", 2);
+    root.withArray("steps")
+        .addObject()
+        .put("action", "rotate")
+        .put("count", 2)
+        .put("node_count", 3);
+    Case rotated = CaseFormat.decodeCase(Json.MAPPER.writeValueAsBytes(root));
+    byte[] encoded = CaseFormat.encodeCase(rotated);
+
+    assertThat(rotated.counterexample().steps())
+        .extracting(Step::action)
+        .contains(new Action.AwaitLeader(2, 9));
+    assertThat(Json.MAPPER.readTree(encoded).findValuesAsText("action"))
+        .containsOnly("await-recovery", "kill", "start", "disconnect");
+    assertThat(new String(encoded, UTF_8))
+        .contains("\"format\" : 3", "{\"action\":\"start\",\"node\":3}");
+    assertThat(CaseFormat.decodeCase(encoded).counterexample()).isEqualTo(rotated.counterexample());
+  }
+
+  @Test
   void disconnectEndsABlockedStatementThatStatesNoDelay() throws IOException {
     assertThat(parseSteps(STEPS.replace("\"delay\":2,", ""))).isEqualTo(parseSteps(STEPS));
   }

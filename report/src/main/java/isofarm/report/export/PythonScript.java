@@ -93,9 +93,15 @@ public final class PythonScript {
       finalReplies[transactions.getStatementStart(index)] = steps.get(index).reply();
     }
     boolean emptiesStore = steps.stream().anyMatch(step -> step.action() instanceof Action.Clear);
-    // The script sends no batches, and its wait for recovery does not probe refused keys.
+    // The script sends no batches, renumbers no nodes, and its wait for recovery does not probe
+    // refused keys.
     boolean hasUnsupportedStep =
-        steps.stream().anyMatch(step -> step.action() instanceof Action.Batch)
+        steps.stream()
+                .anyMatch(
+                    step ->
+                        step.action() instanceof Action.Batch
+                            || step.action() instanceof Action.AwaitLeader
+                            || step.action() instanceof Action.Rotate)
             || (steps.size() > 1
                 && steps.get(steps.size() - 1).action() instanceof Action.AwaitRecovery
                 && steps.get(steps.size() - 2).reply() instanceof Reply.Failure);

@@ -38,6 +38,10 @@ public final class StepText {
       return "connect to node " + connect.node();
     } else if (action instanceof Action.AwaitRecovery await) {
       return "await node " + await.node();
+    } else if (action instanceof Action.AwaitLeader leader) {
+      return "node " + leader.node() + " is the leader";
+    } else if (action instanceof Action.Rotate rotate) {
+      return "up to " + rotate.count() + " attempts on other nodes and keys";
     } else if (action instanceof Action.NodeAction fault) {
       return name + " node " + fault.node();
     } else if (action instanceof Action.LinkAction link) {

@@ -248,11 +248,20 @@ final class TimelineBuilder {
             stepIndex + 1,
             step.session(),
             findTransaction(stepIndex),
-            isWakeUp ? step.request().verb().name() : StepText.formatAction(step.action()),
+            isWakeUp ? step.request().verb().name() : formatAction(stepIndex),
             result,
             kind != Kind.BLOCKED && step.reply() instanceof Reply.Failure,
             isWakeUp || step.sql() == null ? null : StepText.formatSql(step.sql()),
             sentenceIndexes == null || isWakeUp ? List.of() : List.copyOf(sentenceIndexes)));
+  }
+
+  private String formatAction(int stepIndex) {
+    Action action = steps.get(stepIndex).action();
+    String role =
+        action.startsFault() && action instanceof Action.NodeAction
+            ? transactions.getFaults().describeRole(action.listNodes(), stepIndex)
+            : "";
+    return StepText.formatAction(action) + (role.isEmpty() ? "" : " (" + role + ")");
   }
 
   private void closeFold() {

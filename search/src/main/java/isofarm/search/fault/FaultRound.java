@@ -66,6 +66,14 @@ final class FaultRound {
 
   /** Adds the round. Its last reads cover {@code earlierKeys} too. */
   void addInstructions(List<String> earlierKeys) {
+    script.addInstruction(
+        () -> {
+          int timeoutMillis = (int) target.campaign().target().statementTimeout().toMillis();
+          int leader = target.state().findLeader(timeoutMillis);
+          if (leader != 0) {
+            script.addAction(new Action.AwaitLeader(leader, timeoutMillis));
+          }
+        });
     if (target.listNodes().size() > 1 && (!target.allowsAnyFault() || random.drawChance(50))) {
       addCrossNodeConflicts();
     }

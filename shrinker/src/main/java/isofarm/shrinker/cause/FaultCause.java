@@ -30,7 +30,16 @@ final class FaultCause {
     Failure failure = reduced.failure();
     String symptom = FaultContext.nameSymptom(failure);
     List<String> needs = listNeeds(reduced);
-    String text = String.join(", ", needs);
+    String text =
+        String.join(", ", needs)
+            + FaultContext.listFaults(
+                    reduced.steps(), Transactions.splitSteps(reduced.steps()), failure)
+                .stream()
+                .map(Fault::role)
+                .filter(role -> !role.isEmpty())
+                .findFirst()
+                .map(role -> " (fault at " + role + ")")
+                .orElse("");
     // A failure that cites no write has no position relative to the faults, so its name identifies
     // it.
     String key =

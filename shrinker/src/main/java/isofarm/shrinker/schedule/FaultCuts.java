@@ -2,6 +2,7 @@ package isofarm.shrinker.schedule;
 
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
+import isofarm.history.step.FaultLog;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transactions;
@@ -100,16 +101,8 @@ public final class FaultCuts {
               .orElse(windowStart);
       Supplier<Schedule> nearCut = () -> cutSparsely(isNear, earlierCount, root -> false);
       cuts.add(nearCut);
-      // The omitted statements may have been slow, and earlier outages may have moved a role, such
-      // as the leader's, to another node.
-      int nodeCount = Transactions.splitSteps(history.getSteps()).getFaults().getHighestNode();
-      IntStream.range(0, outages.size() > 1 ? nodeCount : 1)
-          .forEach(
-              offset ->
-                  cuts.add(
-                      () ->
-                          FaultEdits.rotateNodes(
-                              FaultEdits.scaleWaits(nearCut.get(), 2), offset, nodeCount)));
+      // The omitted statements may have been slow.
+      cuts.add(() -> FaultEdits.scaleWaits(nearCut.get(), 2));
       // A failure can also need the fault to end before a timeout.
       cuts.add(() -> FaultEdits.scaleWaits(nearCut.get(), 0.5));
       // A read can change state too, by filling a cache or resolving a lock.
@@ -119,6 +112,10 @@ public final class FaultCuts {
                   isNear.or(outage -> outage.getLastIndex() > firstWriteIndex),
                   earlierCount,
                   this::accessesCitedKey));
+      FaultLog faults = Transactions.splitSteps(history.getSteps()).getFaults();
+      if (faults.hasSeveralNodes() && faults.findLeader(0) == 0) {
+        cuts.add(() -> FaultEdits.addRotation(nearCut.get()));
+      }
     }
     for (int count = 0; count <= earlierOutageLimit; count = 3 * count + 1) {
       int firstOutage = Math.max(0, earlierCount - count);

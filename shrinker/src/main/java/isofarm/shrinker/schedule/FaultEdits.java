@@ -4,12 +4,12 @@ import isofarm.history.finding.FaultContext;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
+import isofarm.history.step.Rotation;
 import isofarm.history.step.Step;
 import isofarm.history.step.StepJson;
 import isofarm.history.step.Verb;
 import java.util.List;
 import java.util.PrimitiveIterator;
-import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -39,30 +39,14 @@ public final class FaultEdits {
         .toList();
   }
 
-  /** Moves every session and fault from node i to node i + {@code offset}, cyclically. */
-  static Schedule rotateNodes(Schedule schedule, int offset, int nodeCount) {
-    IntUnaryOperator rotation = node -> 1 + (node - 1 + offset) % nodeCount;
-    return mapActions(schedule, action -> mapNodes(action, rotation));
-  }
-
-  private static Action mapNodes(Action action, IntUnaryOperator mapping) {
-    int[] nodes = action.listNodes().stream().mapToInt(mapping::applyAsInt).toArray();
-    if (action instanceof Action.Connect connect) {
-      return new Action.Connect(mapping.applyAsInt(connect.node()));
-    } else if (action instanceof Action.AwaitRecovery await) {
-      return new Action.AwaitRecovery(nodes[0], await.timeoutMillis());
-    } else if (action instanceof Action.Stall stall) {
-      return new Action.Stall(nodes[0], nodes[1], stall.afterMessageCount());
-    }
-    return switch (nodes.length == 0 ? "" : action.getName()) {
-      case "kill" -> new Action.Kill(nodes[0]);
-      case "start" -> new Action.Start(nodes[0]);
-      case "pause" -> new Action.Pause(nodes[0]);
-      case "resume" -> new Action.Resume(nodes[0]);
-      case "heal" -> new Action.Heal(nodes[0], nodes[1]);
-      case "reset" -> new Action.Reset(nodes[0], nodes[1]);
-      default -> action;
-    };
+  /** Returns {@code schedule} as a {@link Rotation}. */
+  public static Schedule addRotation(Schedule schedule) {
+    Schedule.Builder builder = schedule.createBuilder();
+    IntStream.range(0, schedule.countSteps())
+        .filter(index -> !(schedule.getStep(index).action() instanceof Action.Rotate))
+        .forEach(builder::copyStep);
+    builder.addStep(Rotation.createStep(schedule.getSteps()));
+    return builder.build();
   }
 
   /** Returns the nodes that receive a request, ascending. */

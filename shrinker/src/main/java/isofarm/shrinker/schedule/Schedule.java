@@ -164,15 +164,26 @@ public final class Schedule {
                 .mapToInt(Step::session));
     boolean hasKill =
         indexes.stream().anyMatch(index -> steps.get(index).action() instanceof Action.Kill);
+    int lastIndex = indexes.stream().filter(index -> !isSetUp(steps.get(index))).max().orElse(-1);
     IntList kept = new IntArrayList();
     IntSet awaitedNodes = null;
+    int leaderIndex = -1;
     for (int index = 0; index < steps.size(); index++) {
       Step step = steps.get(index);
       boolean isKept =
           isSetUp(step)
               ? sessions.contains(step.session()) || (hasKill && isNodeMarker(step))
               : indexes.get(index);
-      if (step.action() instanceof Action.AwaitRecovery await) {
+      if (step.action() instanceof Action.Rotate) {
+        isKept = true;
+      } else if (step.action() instanceof Action.AwaitLeader) {
+        // Of the leaders between two kept faults, a replay uses only the last.
+        isKept = index < lastIndex;
+        if (isKept) {
+          kept.rem(leaderIndex);
+          leaderIndex = index;
+        }
+      } else if (step.action() instanceof Action.AwaitRecovery await) {
         // After a failed request, the step probes that transaction's keys.
         boolean followsFailure =
             index > 0
@@ -181,6 +192,7 @@ public final class Schedule {
         isKept = awaitedNodes != null && (awaitedNodes.add(await.node()) || followsFailure);
       } else if (isKept && !step.action().listNodes().isEmpty()) {
         awaitedNodes = new IntOpenHashSet();
+        leaderIndex = -1;
       }
       if (isKept) {
         kept.add(index);
@@ -199,10 +211,15 @@ public final class Schedule {
         && steps.stream().skip(1).noneMatch(other -> other.session() == step.session());
   }
 
-  /** Returns whether {@code step} only configures its session, or awaits the effect of a fault. */
+  /**
+   * Returns whether {@code step} only configures its session or the replay, or awaits the effect of
+   * a fault.
+   */
   static boolean isSetUp(Step step) {
     return step.hasVerb(Verb.YIELDS)
         || step.action() instanceof Action.AwaitRecovery
+        || step.action() instanceof Action.AwaitLeader
+        || step.action() instanceof Action.Rotate
         || step.action() instanceof Action.Connect;
   }
 

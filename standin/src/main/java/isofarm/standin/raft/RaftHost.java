@@ -9,12 +9,12 @@ public interface RaftHost {
   void applyEntry(long index, LogEntry entry);
 
   /** Returns the node to which a leader transfers its leadership, or 0 for none. */
-int getPreferredNode();
+  int getPreferredNode();
 
-/** Returns the next election timeout. */
-int drawElectionTicks();
+  /** Returns the next election timeout. */
+  int drawElectionTicks();
 
-byte[] takeSnapshot();
+  byte[] takeSnapshot();
 
   /** Replaces the state; an empty {@code snapshot} is the initial state. */
   void restoreSnapshot(byte[] snapshot, boolean isFromLeader);

@@ -11,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 public final class RaftReplica {
   public static final int GROUP_SIZE = 3;
 
-  
-
   /** A replica that heard from its leader this recently refuses pre-votes for other nodes. */
   private static final int LEADER_ALIVE_TICKS = 5;
 
@@ -20,30 +18,30 @@ public final class RaftReplica {
 
   final Set<Bug> bugs;
   final RaftHost host;
-  
+
   final int[] peerNodes;
 
   /** The last index that is known to be committed; all entries up to it are applied. */
   long commitIndex;
 
   private final int node;
-  
+
   private final RaftLog log;
   private @Nullable RaftLeader leader;
   private boolean isCandidate;
   private int leaderNode;
   private int idleTicks;
-private int electionTicks;
+  private int electionTicks;
 
   /** Reads {@code file}. The caller must then call {@link #restoreState}. */
   public RaftReplica(int node, RecordFile file, RaftHost host, Set<Bug> bugs) {
     this.node = node;
-    
+
     this.host = host;
     this.bugs = bugs;
     peerNodes = new int[] {node % GROUP_SIZE + 1, (node + 1) % GROUP_SIZE + 1};
     electionTicks = host.drawElectionTicks();
-idleTicks = node == host.getPreferredNode() ? electionTicks : 0;
+    idleTicks = node == host.getPreferredNode() ? electionTicks : 0;
     log = new RaftLog(file);
   }
 
@@ -122,7 +120,9 @@ idleTicks = node == host.getPreferredNode() ? electionTicks : 0;
 
   private void stepDown() {
     leader = null;
-    isCandidate = false; leaderNode = 0; electionTicks = host.drawElectionTicks();
+    isCandidate = false;
+    leaderNode = 0;
+    electionTicks = host.drawElectionTicks();
   }
 
   private void startElection() {

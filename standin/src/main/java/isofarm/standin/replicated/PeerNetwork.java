@@ -34,11 +34,13 @@ public final class PeerNetwork implements Transport, Runnable {
   /** The nodes dialed during this tick. Each is dialed at most once in a tick. */
   private final Set<Integer> dialedNodes = new HashSet<>();
 
-  public PeerNetwork(Membership membership, Election election, Set<Bug> bugs, Disk disk, Selector selector)
+  public PeerNetwork(
+      Membership membership, Election election, Set<Bug> bugs, Disk disk, Selector selector)
       throws IOException {
     this.addresses = membership.addresses();
     this.selector = selector;
-    engine = new ReplicatedEngine(membership.node(), election, bugs, disk, this, new SplittableRandom());
+    engine =
+        new ReplicatedEngine(membership.node(), election, bugs, disk, this, new SplittableRandom());
     listener = ServerSocketChannel.open();
     listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), membership.peerPort()));
     listener.configureBlocking(false).register(selector, SelectionKey.OP_ACCEPT, this);

@@ -32,7 +32,9 @@ public final class ReplicatedEngine implements Engine {
   private static final int RESULT_MESSAGE = 2;
 
   final int node;
-  final Election election; final SplittableRandom random; final Set<Bug> bugs;
+  final Election election;
+  final SplittableRandom random;
+  final Set<Bug> bugs;
   final List<ShardReplica> replicas = new ArrayList<>();
   final CallTable calls;
   final TransactionIds transactionIds;
@@ -53,9 +55,16 @@ public final class ReplicatedEngine implements Engine {
 
   /** Recovers node {@code node}, from 1 to 3, from {@code disk}, which may be empty. */
   public ReplicatedEngine(
-      int node, Election election, Set<Bug> bugs, Disk disk, Transport transport, SplittableRandom random) {
+      int node,
+      Election election,
+      Set<Bug> bugs,
+      Disk disk,
+      Transport transport,
+      SplittableRandom random) {
     this.node = node;
-    this.election = election; this.random = random; this.bugs = bugs;
+    this.election = election;
+    this.random = random;
+    this.bugs = bugs;
     this.transport = transport;
     lockTable = new LockTable(bugs);
     calls = new CallTable(this, random.nextLong());

@@ -19,8 +19,8 @@ final class ShardReplica implements RaftHost {
   private static final int LOCK_TIMEOUT_TICKS = 16;
   private static final int RESOLUTION_TIMEOUT_TICKS = 8;
 
-/** The election timeouts under {@link Election#FIXED}, by distance from the preferred node. */
-private static final int[] ELECTION_TICKS = {6, 8, 12};
+  /** The election timeouts under {@link Election#FIXED}, by distance from the preferred node. */
+  private static final int[] ELECTION_TICKS = {6, 8, 12};
 
   /** An operation that node {@code caller} sent. */
   record IncomingCall(int caller, long callId, Operation operation) {}
@@ -125,22 +125,23 @@ private static final int[] ELECTION_TICKS = {6, 8, 12};
   }
 
   @Override
-public int getPreferredNode() {
- return switch (engine.election) {
-   case FIXED -> shard + 1;
-   case SINGLE -> shard == 0 ? 0 : engine.replicas.get(0).raft.getLeaderNode();
-   case SHARDED -> 0;
- };
-}
+  public int getPreferredNode() {
+    return switch (engine.election) {
+      case FIXED -> shard + 1;
+      case SINGLE -> shard == 0 ? 0 : engine.replicas.get(0).raft.getLeaderNode();
+      case SHARDED -> 0;
+    };
+  }
 
-@Override
-public int drawElectionTicks() {
-  return engine.election == Election.FIXED
-     ? ELECTION_TICKS[Math.floorMod(engine.node - getPreferredNode(), RaftReplica.GROUP_SIZE)]
-     : engine.random.nextInt(ELECTION_TICKS[0], 2 * ELECTION_TICKS[0] + 1);
-}
+  @Override
+  public int drawElectionTicks() {
+    return engine.election == Election.FIXED
+        ? ELECTION_TICKS[Math.floorMod(engine.node - getPreferredNode(), RaftReplica.GROUP_SIZE)]
+        : engine.random.nextInt(ELECTION_TICKS[0], 2 * ELECTION_TICKS[0] + 1);
+  }
 
-@Override public byte[] takeSnapshot() {
+  @Override
+  public byte[] takeSnapshot() {
     return state.takeSnapshot();
   }
 

@@ -1,6 +1,7 @@
 /**
  * The replicated engine: three processes, three hash shards, and one Raft group for each shard,
- * whose leader an {@link isofarm.standin.replicated.Election} mode chooses. It is strictly serializable.
+ * whose leader an {@link isofarm.standin.replicated.Election} mode chooses. It is strictly
+ * serializable.
  *
  * <p>A session's node is the gateway of its transactions. It reads from the shard leaders, records
  * the version of each read, and buffers writes. At commit the shards validate those versions:

@@ -7,13 +7,19 @@ final class Link {
   private static final long NO_STALL = Long.MAX_VALUE;
 
   private final AtomicLong messageCount = new AtomicLong();
+  private final AtomicLong byteCount = new AtomicLong();
 
   /** The number of the first message that a stall holds. Messages are numbered from 0. */
   private volatile long firstHeldMessage = NO_STALL;
 
   /** Counts a message and returns its number. */
-  long recordMessage() {
+  long recordMessage(int messageByteCount) {
+    byteCount.addAndGet(messageByteCount);
     return messageCount.getAndIncrement();
+  }
+
+  long getByteCount() {
+    return byteCount.get();
   }
 
   long getMessageCount() {

@@ -119,6 +119,13 @@ public final class Network implements AutoCloseable {
     return Arrays.stream(links).flatMap(Arrays::stream).mapToLong(Link::getMessageCount).sum();
   }
 
+  /**
+   * Returns how many bytes {@code from} has sent to {@code to}, including those that a stall holds.
+   */
+  public long getByteCount(int from, int to) {
+    return links[from][to].getByteCount();
+  }
+
   public long getMessageCount(int from, int to) {
     return links[from][to].getMessageCount();
   }

@@ -39,7 +39,7 @@ final class Pipe {
       if (byteCount > 0) {
         queue.add(
             new Message(
-                link.recordMessage(),
+                link.recordMessage(byteCount),
                 ByteBuffer.allocate(byteCount).put(readBuffer.flip()).flip()));
         queuedByteCount += byteCount;
         hasCarriedMessage = true;

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -286,21 +287,30 @@ public final class Deployment implements AutoCloseable {
         .sum();
   }
 
-  /** Returns the end of each node's standard output and standard error. */
-  public String readLog() {
+  /**
+   * Returns the end of each node's standard output and standard error, under its number in steps
+   * that {@code nodeMapping} maps to this deployment.
+   */
+  public String readLog(IntUnaryOperator nodeMapping) {
     if (getNodeCount() == 1) {
       return getProcess(1).readLog();
     }
     StringBuilder text = new StringBuilder();
     for (int node = 1; node <= getNodeCount(); node++) {
-      String log = getProcess(node).readLog();
+      int actualNode = nodeMapping.applyAsInt(node);
+      String log = getProcess(actualNode).readLog();
       text.append("[node ")
           .append(node)
+          .append(actualNode == node ? "" : ", started with {node} = " + actualNode)
           .append("]\n")
           .append(log, Math.max(0, log.length() - LogTail.CAPACITY / getNodeCount()), log.length())
           .append('\n');
     }
     return text.toString();
+  }
+
+  public String readLog() {
+    return readLog(IntUnaryOperator.identity());
   }
 
   /** See {@link Network#checkProxies}. */

@@ -107,6 +107,15 @@ final class NodeClient {
     markSessionLost(session);
   }
 
+  /** Closes every session, after which its number stands for a new connection. */
+  void closeSessions() throws InterruptedException {
+    for (int session : List.copyOf(localNumbers.keySet())) {
+      closeSession(session);
+    }
+    localNumbers.clear();
+    lostSessions.clear();
+  }
+
   private void submitCall(int session, DriverCall call) throws InterruptedException {
     if (driver == null || lostSessions.contains(session)) {
       lostSessions.add(session);

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * since a node without a quorum may still serve reads.
  */
 final class RecoveryProbe {
-  private static final String KEY_PREFIX = "~probe:";
+  static final String KEY_PREFIX = "~probe:";
 
   /** Eight hashed keys reach a given one of three shards with probability 0.96. */
   private static final int WRITTEN_KEY_COUNT = 8;

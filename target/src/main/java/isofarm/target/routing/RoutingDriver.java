@@ -333,6 +333,28 @@ public final class RoutingDriver implements Driver {
     return true;
   }
 
+  /**
+   * Makes every session number unused and ends every fault, but keeps the keys.
+   *
+   * @return false if a node did not recover; the instance must then be closed
+   */
+  public boolean closeSessionsAndEndFaults() throws InterruptedException {
+    try {
+      if (hasHadFault && !recoverNodes()) {
+        return false;
+      }
+    } catch (TargetFailureException e) {
+      // No step of a schedule caused this failure, so no case could reproduce it.
+      return false;
+    }
+    for (NodeClient client : clients) {
+      client.closeSessions();
+    }
+    routes.clear();
+    undeliveredReplies.clear();
+    return true;
+  }
+
   /** No node may get RESET while another has an open transaction. */
   private boolean rollBackTransactions() throws InterruptedException {
     if (clients.stream().anyMatch(NodeClient::hasOutstandingRequest)) {
@@ -355,7 +377,6 @@ public final class RoutingDriver implements Driver {
    * stalled link is reset, so that no message that it holds arrives after RESET.
    */
   private boolean recoverNodes() throws InterruptedException {
-    hasHadFault = false;
     clients.forEach(NodeClient::closeDriver);
     clients.replaceAll(client -> new NodeClient(client.getNode()));
     busyClients.clear();
@@ -366,6 +387,7 @@ public final class RoutingDriver implements Driver {
         return false;
       }
     }
+    hasHadFault = false;
     return true;
   }
 

@@ -1,0 +1,158 @@
+package isofarm.target.routing;
+
+import isofarm.history.step.Request;
+import isofarm.history.step.Verb;
+import isofarm.target.NodeState;
+import isofarm.target.network.Network;
+import isofarm.target.process.Deployment;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/**
+ * Recognizes the leader from link traffic (journal/node-roles.md). It commits a large transaction
+ * through each node in turn. A follower forwards the data to the leader and receives it back by
+ * replication, so the leader is the only node that sends the data in every commit, and does not
+ * receive it in its own.
+ *
+ * <p>The data is spread over many keys, so that no node qualifies if each shard has its own leader.
+ */
+public final class LeaderProbe {
+  public static final int NO_LEADER = 0;
+
+  /** Eleven of these keys hash to the same one of three shards with a probability of 1%. */
+  private static final int KEY_COUNT = 16;
+
+  private static final int VALUE_SIZE = 1024;
+
+  /** Compression leaves at least three quarters of random Base64 text. */
+  private static final int TRANSFER_BYTE_COUNT = 11 * VALUE_SIZE;
+
+  /** How long asynchronous replication may lag behind the acknowledgement. */
+  private static final int REPLICATION_TIMEOUT_MILLIS = 200;
+
+  /** An election or the catch-up of a replica can disturb one measurement. */
+  private static final int ATTEMPT_COUNT = 3;
+
+  private final RoutingDriver driver;
+  private final Deployment deployment;
+  private final SplittableRandom random = new SplittableRandom();
+
+  public LeaderProbe(RoutingDriver driver) {
+    this.driver = driver;
+    deployment = driver.getDeployment();
+  }
+
+  /**
+   * Returns {@link #NO_LEADER} if the traffic shows none, or if a node that can reach a majority
+   * commits nothing within {@code timeout}.
+   */
+  public int findLeader(Duration timeout) throws InterruptedException {
+    Network network = deployment.getNetwork();
+    if (network == null) {
+      return NO_LEADER;
+    }
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    List<Integer> nodes = listMajorityNodes(network);
+    for (int attempt = 0; attempt < ATTEMPT_COUNT && nodes.size() > 1; attempt++) {
+      Set<Integer> candidates = new HashSet<>(nodes);
+      for (int node : nodes) {
+        Traffic traffic = new Traffic(network, nodes);
+        if (!driver.awaitReadiness(node, Duration.ofNanos(deadlineNanos - System.nanoTime()))
+            || !driver.awaitService(
+                node, createWrites(node), Duration.ofNanos(deadlineNanos - System.nanoTime()))) {
+          return NO_LEADER;
+        }
+        for (int millis = 0;
+            millis < REPLICATION_TIMEOUT_MILLIS
+                && !nodes.stream().allMatch(peer -> peer == node || traffic.hasReceivedData(peer));
+            millis++) {
+          Thread.sleep(1);
+        }
+        candidates.removeIf(
+            candidate ->
+                !traffic.hasSentData(candidate)
+                    || (candidate == node && traffic.hasReceivedData(node)));
+        if (candidates.isEmpty()) {
+          break;
+        }
+      }
+      if (candidates.size() == 1) {
+        return candidates.iterator().next();
+      }
+    }
+    return NO_LEADER;
+  }
+
+  /** Returns the running nodes that have working links to a majority, in both directions. */
+  private List<Integer> listMajorityNodes(Network network) {
+    List<Integer> running =
+        IntStream.rangeClosed(1, deployment.getNodeCount())
+            .filter(node -> deployment.getNodeState(node) == NodeState.RUNNING)
+            .boxed()
+            .toList();
+    return running.stream()
+        .filter(
+            node ->
+                2
+                        * running.stream()
+                            .filter(
+                                peer ->
+                                    !network.hasStall(node, peer) && !network.hasStall(peer, node))
+                            .count()
+                    > deployment.getNodeCount())
+        .toList();
+  }
+
+  private List<Request> createWrites(int node) {
+    List<Request> writes = new ArrayList<>();
+    for (int index = 0; index < KEY_COUNT; index++) {
+      byte[] bytes = new byte[VALUE_SIZE / 4 * 3];
+      random.nextBytes(bytes);
+      writes.add(
+          new Request(
+              Verb.PUT,
+              RecoveryProbe.KEY_PREFIX + "leader:" + node + ":" + index,
+              Base64.getUrlEncoder().encodeToString(bytes)));
+    }
+    return writes;
+  }
+
+  /** The bytes on the links among {@code nodes} since this object was created. */
+  private static final class Traffic {
+    private final Network network;
+    private final List<Integer> nodes;
+    private final Map<List<Integer>, Long> initialByteCounts = new HashMap<>();
+
+    Traffic(Network network, List<Integer> nodes) {
+      this.network = network;
+      this.nodes = nodes;
+      for (int from : nodes) {
+        for (int to : nodes) {
+          initialByteCounts.put(List.of(from, to), network.getByteCount(from, to));
+        }
+      }
+    }
+
+    boolean hasSentData(int from) {
+      return nodes.stream().anyMatch(to -> countBytes(from, to) >= TRANSFER_BYTE_COUNT);
+    }
+
+    boolean hasReceivedData(int to) {
+      return nodes.stream().mapToLong(from -> countBytes(from, to)).sum() >= TRANSFER_BYTE_COUNT;
+    }
+
+    private long countBytes(int from, int to) {
+      return from == to
+          ? 0
+          : network.getByteCount(from, to) - initialByteCounts.getOrDefault(List.of(from, to), 0L);
+    }
+  }
+}
