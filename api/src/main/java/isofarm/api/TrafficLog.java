@@ -13,7 +13,6 @@ import isofarm.api.finding.ScheduleSize;
 import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
 import isofarm.history.finding.Counterexample;
-import isofarm.history.run.KnownGroup;
 import isofarm.history.run.RunFeedback;
 import isofarm.history.run.RunParameters;
 import java.io.Closeable;
@@ -78,7 +77,6 @@ public final class TrafficLog implements Closeable {
             .addMixIn(RunFeedback.class, Omitted.class)
             .registerModule(
                 new SimpleModule()
-                    .addSerializer(KnownGroup.class, createSerializer(KnownGroup::causeKey))
                     .addSerializer(byte[].class, createSerializer(Digests::digestBytes))
                     .addSerializer(
                         Counterexample.class, createSerializer(Digests::digestSchedule)));

@@ -32,7 +32,6 @@ import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Fingerprint;
 import isofarm.history.format.StepCodec;
 import isofarm.history.proof.TargetFailure;
-import isofarm.history.run.KnownGroup;
 import isofarm.history.step.Step;
 import isofarm.replication.BlobHash;
 import java.io.IOException;
@@ -96,7 +95,7 @@ class CoordinatorApiTest {
   @Test
   void findingIsOfferedUploadedShrunkAndPublished() throws Exception {
     FindingUpload upload = Samples.createUpload("shape", 7, Samples.createLostUpdate(20));
-    Offer offer = new Offer(List.of(upload.fingerprint()), 0);
+    Offer offer = new Offer(List.of(upload.fingerprint()), null);
     assertThat(cluster.worker.offerFingerprints(campaignId, offer).decisions())
         .containsExactly(Decision.UPLOAD);
     String id = cluster.worker.uploadFinding(campaignId, upload);
@@ -106,9 +105,7 @@ class CoordinatorApiTest {
 
     Task task = cluster.reduceFinding();
     assertThat(cluster.worker.getReducedSchedule(id)).isEqualTo(Samples.createLostUpdate(2));
-    assertThat(cluster.worker.offerFingerprints(campaignId, offer).knownGroups())
-        .extracting(KnownGroup::causeKey)
-        .containsExactly(Samples.CAUSE.key());
+
     cluster.worker.saveCheckpoint(
         id, new Checkpoint(task.taskId(), Samples.createLostUpdate(5), null));
     assertThat(cluster.worker.getBestSchedule(id)).isEqualTo(Samples.createLostUpdate(5));

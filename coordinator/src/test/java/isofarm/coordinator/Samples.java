@@ -73,7 +73,7 @@ public final class Samples {
   }
 
   public static TaskResult.Fuzzed createSeedResult() {
-    return new TaskResult.Fuzzed("build-1", STATISTICS, RunFeedback.EMPTY, Map.of(), false);
+    return new TaskResult.Fuzzed("build-1", STATISTICS, RunFeedback.EMPTY, Map.of(), false, 0);
   }
 
   /** Returns a lost update of 4 operations after {@code paddingCount} unrelated writes. */

@@ -102,7 +102,7 @@ public final class Worker implements AutoCloseable {
 
   private void flushOutbox() throws InterruptedException {
     while (!state.isStopping()) {
-      context.flushOutbox();
+      context.outbox().flushOutbox();
       context
           .outbox()
           .awaitUrgentItem(Collections.max(List.of(RETRY_DELAY, state.getHeartbeatInterval())));

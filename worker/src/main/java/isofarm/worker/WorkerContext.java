@@ -44,8 +44,4 @@ record WorkerContext(
     reply.ifPresent(state::applyReply);
     return reply.isPresent();
   }
-
-  void flushOutbox() throws InterruptedException {
-    outbox.flushOutbox(state::isFuzzing);
-  }
 }

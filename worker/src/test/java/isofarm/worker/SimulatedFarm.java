@@ -136,7 +136,7 @@ final class SimulatedFarm implements TimeSource, AutoCloseable {
     try {
       switch (random.nextInt(4)) {
         case 0 -> worker.slots().get(random.nextInt(SLOT_COUNT)).runNextTask();
-        case 1 -> worker.context().flushOutbox();
+        case 1 -> worker.context().outbox().flushOutbox();
         default -> worker.context().sendHeartbeat();
       }
     } catch (WorkerDeath e) {

@@ -71,7 +71,7 @@ class WorkerSimulationTest {
       farm.beginOutage(Duration.ofSeconds(30));
       for (int runCount = 0; runCount < 100; runCount++) {
         worker.slots().get(0).runNextTask();
-        worker.context().flushOutbox();
+        worker.context().outbox().flushOutbox();
       }
       // The set-up check and the leased seed took two instances.
       assertThat(farm.startCount).hasValue(102);
@@ -80,7 +80,7 @@ class WorkerSimulationTest {
       farm.restartWorker(0, true);
       farm.beginOutage(Duration.ZERO);
       WorkerContext restarted = farm.workers.get(0).context();
-      restarted.flushOutbox();
+      restarted.outbox().flushOutbox();
 
       assertThat(farm.listFindings()).isNotEmpty();
       assertThat(restarted.outbox().countUnsentSightings()).isZero();
@@ -113,7 +113,7 @@ class WorkerSimulationTest {
           assertThat(farm.startCount).hasValue(startCount);
           reductionCount++;
         }
-        worker.context().flushOutbox();
+        worker.context().outbox().flushOutbox();
         worker.context().sendHeartbeat();
         farm.coordinator.advanceTime(Duration.ofSeconds(1));
       }

@@ -34,13 +34,16 @@ public sealed interface TaskResult {
    * @param build the target's reply to BUILD
    * @param sightingCounts every sighting of the run, offered or not, by fingerprint key
    * @param endedByFailure whether a crash or a hang of the target ended the run
+   * @param replayedSightingCount the sightings, of this or an earlier run, that the task has
+   *     replayed
    */
   record Fuzzed(
       String build,
       RunStatistics statistics,
       RunFeedback feedback,
       Map<String, Integer> sightingCounts,
-      boolean endedByFailure)
+      boolean endedByFailure,
+      int replayedSightingCount)
       implements TaskResult {}
 
   /** The result of a reduce task. {@code reduced} need not have run on a fresh instance. */

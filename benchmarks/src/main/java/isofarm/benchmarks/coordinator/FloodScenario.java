@@ -3,7 +3,6 @@ package isofarm.benchmarks.coordinator;
 import isofarm.api.CoordinatorClient;
 import isofarm.api.finding.FindingUpload;
 import isofarm.api.finding.Offer;
-import isofarm.api.finding.OfferReply;
 import isofarm.api.finding.OfferReply.Decision;
 import isofarm.api.work.Task;
 import isofarm.base.InconclusiveException;
@@ -21,7 +20,7 @@ import java.util.concurrent.atomic.LongAdder;
 final class FloodScenario {
   private static final int FINGERPRINTS_PER_OFFER = 2;
 
-  /** The novelty threshold suppresses most offers of a real worker. */
+  /** An upper bound: a real worker does not repeat the offer of a key that was sampled out. */
   private static final double OFFER_PROBABILITY = 0.25;
 
   private static final int FINGERPRINT_COUNT = 10_000;
@@ -35,7 +34,6 @@ final class FloodScenario {
   private final LongAdder sightingCount = new LongAdder();
   private final LongAdder uploadCount = new LongAdder();
   private final LongAdder uploadedBytes = new LongAdder();
-  private volatile long knownGroupsVersion;
 
   /** The keys of the common bug follow a skewed distribution. */
   FloodScenario(int keyCount) {
@@ -110,9 +108,6 @@ final class FloodScenario {
   private List<Decision> sendOffer(
       CoordinatorClient client, String campaignId, List<Fingerprint> fingerprints)
       throws InterruptedException {
-    OfferReply reply =
-        client.offerFingerprints(campaignId, new Offer(fingerprints, knownGroupsVersion));
-    knownGroupsVersion = reply.knownGroupsVersion();
-    return reply.decisions();
+    return client.offerFingerprints(campaignId, new Offer(fingerprints, null)).decisions();
   }
 }

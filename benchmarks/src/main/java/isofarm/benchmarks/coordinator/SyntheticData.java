@@ -65,7 +65,8 @@ final class SyntheticData {
               RunEvidence.NONE),
           createFeedback(),
           Map.of(),
-          false);
+          false,
+          0);
 
   private static final int CAUSE_COUNT = 10;
   private static final int FEATURE_COUNT = 80;

@@ -1,5 +1,6 @@
 package isofarm.coordinator.command;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import isofarm.api.campaign.CampaignState;
@@ -120,12 +121,14 @@ public sealed interface Command {
   /**
    * Adds a verified finding whose history is the attached blob.
    *
-   * @param novelty the fingerprint's score when it was uploaded
+   * @param sampleKey null stands for the fingerprint key
+   * @param reduction the result of the worker's triage, whose schedule is attached too
    */
+  @JsonIgnoreProperties("novelty") // Stored by format 2.
   record AddFinding(
       String campaignId,
       Fingerprint fingerprint,
-      double novelty,
+      @Nullable String sampleKey,
       ScheduleRef history,
       long byteCount,
       RunOrigin origin,
@@ -134,7 +137,8 @@ public sealed interface Command {
       boolean confirmable,
       String host,
       String targetLog,
-      @Nullable Instant sightedAt)
+      @Nullable Instant sightedAt,
+      Outcome.@Nullable Reduced reduction)
       implements Command {}
 
   /** Offers a verified schedule to a finding's registers. The result is the best size. */

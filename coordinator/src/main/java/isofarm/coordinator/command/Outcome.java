@@ -23,8 +23,17 @@ public sealed interface Outcome {
       String build,
       RunStatistics statistics,
       Map<String, Integer> sightingCounts,
-      boolean endedByFailure)
-      implements Outcome {}
+      boolean endedByFailure,
+      int replayedSightingCount)
+      implements Outcome {
+    public Seed(
+        String build,
+        RunStatistics statistics,
+        Map<String, Integer> sightingCounts,
+        boolean endedByFailure) {
+      this(build, statistics, sightingCounts, endedByFailure, 0);
+    }
+  }
 
   /** The result of a reduce task. */
   record Reduced(ScheduleRef schedule, Cause cause) implements Outcome {}

@@ -7,11 +7,12 @@ import isofarm.api.campaign.Identifier;
 import isofarm.api.finding.Checkpoint;
 import isofarm.api.finding.FindingUpload;
 import isofarm.api.finding.ScheduleSize;
+import isofarm.api.work.TaskResult;
 import isofarm.checker.verifier.ProofVerifier;
 import isofarm.config.ConsistencyModel;
 import isofarm.coordinator.command.Command;
+import isofarm.coordinator.command.Outcome;
 import isofarm.coordinator.command.ScheduleRef;
-import isofarm.coordinator.state.StateView;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.Label;
@@ -20,8 +21,10 @@ import isofarm.history.finding.RunOrigin;
 import isofarm.history.proof.Anomaly;
 import isofarm.replication.BlobHash;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,18 +51,26 @@ public final class FindingIntake {
   /** Returns once the finding is durable on a majority. */
   public Identifier saveFinding(String campaignId, FindingUpload upload) throws IOException {
     Inputs.validateFingerprint(upload.fingerprint());
+    Inputs.requireName("sample_key", upload.getSampleKey(), Inputs.MAX_TEXT_LENGTH);
     CampaignDefinition campaign = state.readLocal(view -> view.getDefinition(campaignId));
     try {
+      Outcome.Reduced reduction =
+          upload.reduction() == null
+              ? null
+              : stageReduction(upload.reduction(), campaign.campaign().model());
       Command.AddFinding command =
           decodeBudget.readFinding(
-              upload.finding(), finding -> verifyUpload(campaign, upload, finding));
-      String hash = schedules.stageBytes(upload.finding());
-      Identifier id = state.submitCommand(command, List.of(hash), Identifier.class).join();
+              upload.finding(), finding -> verifyUpload(campaign, upload, finding, reduction));
+      List<String> blobs = new ArrayList<>(List.of(schedules.stageBytes(upload.finding())));
+      if (reduction != null) {
+        blobs.add(reduction.schedule().hash());
+      }
+      Identifier id = state.submitCommand(command, blobs, Identifier.class).join();
       LOG.debug(
           "saved finding {}: {}, seed {}", id.id(), command.anomaly(), command.origin().seed());
       return id;
     } finally {
-      offers.releaseReservation(campaign.id(), upload.fingerprint().key());
+      offers.releaseReservation(campaign.id(), upload.getSampleKey());
     }
   }
 
@@ -88,7 +99,10 @@ public final class FindingIntake {
   }
 
   private Command.AddFinding verifyUpload(
-      CampaignDefinition campaign, FindingUpload upload, Finding finding) {
+      CampaignDefinition campaign,
+      FindingUpload upload,
+      Finding finding,
+      Outcome.@Nullable Reduced reduction) {
     RunOrigin origin = finding.origin();
     Inputs.require(
         origin.model() == campaign.campaign().model()
@@ -96,15 +110,14 @@ public final class FindingIntake {
         "the finding's model or isolation differs from that of campaign " + campaign.id());
     Counterexample counterexample = finding.counterexample();
     verifyProof(counterexample, origin.model());
-    StateView.AdmissionState admission =
-        state.readLocal(
-            view -> view.getAdmissionState(campaign.id(), List.of(upload.fingerprint())));
+
     // Reports show the log of a key's first finding only.
-    boolean keepsLog = admission.findingCounts().containsValue(0);
+    boolean keepsLog =
+        !state.readLocal(view -> view.hasFinding(campaign.id(), upload.fingerprint().key()));
     return new Command.AddFinding(
         campaign.id(),
         upload.fingerprint(),
-        offers.scoreFingerprint(admission, upload.fingerprint()),
+        upload.sampleKey(),
         new ScheduleRef(
             BlobHash.computeHash(upload.finding()).hex(),
             ScheduleSize.measureSchedule(counterexample)),
@@ -115,7 +128,16 @@ public final class FindingIntake {
         counterexample.failure().isConfirmable(),
         Inputs.keepHead(upload.host(), Inputs.MAX_NAME_LENGTH),
         Inputs.keepTail(upload.targetLog(), keepsLog ? Inputs.MAX_LOG_LENGTH : 0),
-        upload.sightedAt());
+        upload.sightedAt(),
+        reduction);
+  }
+
+  /** Verifies a reduced schedule, and stages its blob. */
+  Outcome.Reduced stageReduction(TaskResult.Reduced result, ConsistencyModel model)
+      throws IOException {
+    Inputs.validateCause(result.cause());
+    verifyProof(result.reduced(), model);
+    return new Outcome.Reduced(schedules.stageSchedule(result.reduced(), null, ""), result.cause());
   }
 
   /** A failure of the target has no proof: the worker observed it directly. */

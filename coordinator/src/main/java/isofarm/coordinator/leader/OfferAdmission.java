@@ -2,11 +2,8 @@ package isofarm.coordinator.leader;
 
 import isofarm.api.finding.Offer;
 import isofarm.api.finding.OfferReply;
-import isofarm.coordinator.queue.SampleAdmission;
 import isofarm.coordinator.state.StateView;
 import isofarm.history.finding.Fingerprint;
-import isofarm.history.run.KnownGroup;
-import isofarm.search.Novelty;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,7 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Decides which offered sightings are uploaded.
+ * Decides which offered sightings are uploaded: the first few of each sample key.
  *
  * <p>Only a durable finding of its key makes an offer a duplicate. An upload in progress holds a
  * reservation, which expires, so a dead uploader only delays the others.
@@ -31,16 +28,17 @@ public final class OfferAdmission {
   private final SearchSteering steering;
   private final Map<String, CampaignOffers> campaigns = new HashMap<>();
 
-  private record Reservation(String key, long nanos) {}
+  private record Reservation(String sampleKey, long nanos) {}
+
+  /** The keys of an offered sighting, and what the campaign has stored of each. */
+  private record Offered(
+      String fingerprintKey, boolean hasFinding, String sampleKey, int sampleCount) {}
 
   private static final class CampaignOffers {
     final List<Reservation> reservations = new ArrayList<>();
 
     /** The offered keys without a finding that no tick has carried yet. */
     final Set<String> unloggedKeys = new LinkedHashSet<>();
-
-    List<KnownGroup> knownGroups = List.of();
-    Novelty novelty = new Novelty(knownGroups);
   }
 
   OfferAdmission(ReplicatedState state, SearchSteering steering) {
@@ -51,35 +49,33 @@ public final class OfferAdmission {
   /** Needs no read barrier: stale state can only lack findings, which causes an extra upload. */
   public OfferReply answerOffer(String campaignId, Offer offer) {
     offer.fingerprints().forEach(Inputs::validateFingerprint);
-    StateView.AdmissionState admission =
-        state.readLocal(view -> view.getAdmissionState(campaignId, offer.fingerprints()));
+    List<String> sampleKeys = offer.listSampleKeys();
+    Inputs.require(
+        sampleKeys.size() == offer.fingerprints().size(),
+        "sample_keys must have one element for each fingerprint");
+    sampleKeys.forEach(key -> Inputs.requireName("a sample key", key, Inputs.MAX_TEXT_LENGTH));
     List<OfferReply.Decision> decisions = new ArrayList<>();
-    for (Fingerprint fingerprint : offer.fingerprints()) {
-      steering.acceptSighting(admission.campaignId(), fingerprint);
-      decisions.add(decideOffer(admission, fingerprint));
+    for (int index = 0; index < sampleKeys.size(); index++) {
+      Fingerprint fingerprint = offer.fingerprints().get(index);
+      String sampleKey = sampleKeys.get(index);
+      Offered offered =
+          state.readLocal(
+              view ->
+                  new Offered(
+                      fingerprint.key(),
+                      view.hasFinding(campaignId, fingerprint.key()),
+                      sampleKey,
+                      view.countSamples(campaignId, sampleKey)));
+      steering.acceptSighting(campaignId, fingerprint);
+      decisions.add(decideOffer(campaignId, offered));
     }
-    long version = computeVersion(admission.knownGroups());
-    return new OfferReply(
-        decisions,
-        admission.load().computeStorageThreshold(countReservations(admission.campaignId())),
-        version,
-        version == offer.knownGroupsVersion() ? null : admission.knownGroups());
+    return new OfferReply(decisions);
   }
 
-  synchronized double scoreFingerprint(
-      StateView.AdmissionState admission, Fingerprint fingerprint) {
-    CampaignOffers offers = getOffers(admission.campaignId());
-    if (!offers.knownGroups.equals(admission.knownGroups())) {
-      offers.knownGroups = admission.knownGroups();
-      offers.novelty = new Novelty(offers.knownGroups);
-    }
-    return offers.novelty.scoreFingerprint(fingerprint);
-  }
-
-  synchronized void releaseReservation(String campaignId, String key) {
+  synchronized void releaseReservation(String campaignId, String sampleKey) {
     List<Reservation> reservations = getOffers(campaignId).reservations;
     reservations.stream()
-        .filter(each -> each.key().equals(key))
+        .filter(each -> each.sampleKey().equals(sampleKey))
         .findFirst()
         .ifPresent(reservations::remove);
   }
@@ -106,30 +102,22 @@ public final class OfferAdmission {
     return offeredKeys;
   }
 
-  private synchronized OfferReply.Decision decideOffer(
-      StateView.AdmissionState admission, Fingerprint fingerprint) {
-    String key = fingerprint.key();
-    CampaignOffers offers = getOffers(admission.campaignId());
-    int storedCount = admission.findingCounts().getOrDefault(key, 0);
-    long reservedCount =
-        offers.reservations.stream().filter(each -> each.key().equals(key)).count();
-    if (storedCount == 0) {
-      offers.unloggedKeys.add(key);
+  private synchronized OfferReply.Decision decideOffer(String campaignId, Offered offered) {
+    CampaignOffers offers = getOffers(campaignId);
+    if (!offered.hasFinding()) {
+      offers.unloggedKeys.add(offered.fingerprintKey());
     }
-    if (storedCount + reservedCount < SampleAdmission.GUARANTEED_COUNT
-        || (storedCount > 0
-            && admission
-                .load()
-                .admitsSighting(
-                    key, scoreFingerprint(admission, fingerprint), offers.reservations.size()))) {
-      offers.reservations.add(new Reservation(key, state.getClock().getNanos()));
+    long reservedCount =
+        offers.reservations.stream()
+            .filter(each -> each.sampleKey().equals(offered.sampleKey()))
+            .count();
+    if (offered.sampleCount() + reservedCount < Offer.FINDINGS_PER_SAMPLE_KEY) {
+      offers.reservations.add(new Reservation(offered.sampleKey(), state.getClock().getNanos()));
       return OfferReply.Decision.UPLOAD;
     }
-    return storedCount == 0 ? OfferReply.Decision.ASK_AGAIN : OfferReply.Decision.DUPLICATE;
-  }
-
-  private synchronized int countReservations(String campaignId) {
-    return getOffers(campaignId).reservations.size();
+    return offered.hasFinding() && offered.sampleCount() > 0
+        ? OfferReply.Decision.DUPLICATE
+        : OfferReply.Decision.ASK_AGAIN;
   }
 
   private CampaignOffers getOffers(String campaignId) {
@@ -137,19 +125,5 @@ public final class OfferAdmission {
     long nowNanos = state.getClock().getNanos();
     offers.reservations.removeIf(each -> nowNanos - each.nanos() >= RESERVATION_TIMEOUT.toNanos());
     return offers;
-  }
-
-  /**
-   * Changes when a group's samples grow by a quarter, so that workers download the groups rarely.
-   */
-  private static long computeVersion(List<KnownGroup> groups) {
-    long version = 0;
-    for (KnownGroup group : groups) {
-      version =
-          31 * version
-              + group.causeKey().hashCode()
-              + (long) (Math.log1p(group.sampleCount()) / Math.log(1.25));
-    }
-    return version;
   }
 }

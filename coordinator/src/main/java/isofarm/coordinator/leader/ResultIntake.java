@@ -14,6 +14,7 @@ import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
 import isofarm.coordinator.command.ScheduleRef;
 import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.RunOrigin;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -92,7 +93,8 @@ public final class ResultIntake {
         Inputs.keepHead(result.build(), Inputs.MAX_TEXT_LENGTH),
         result.statistics(),
         result.sightingCounts(),
-        result.endedByFailure());
+        result.endedByFailure(),
+        result.replayedSightingCount());
   }
 
   /** Appends the blobs that it stages to {@code blobs}. */
@@ -127,11 +129,10 @@ public final class ResultIntake {
 
   private Outcome convertReduced(String findingId, TaskResult.Reduced result, List<String> blobs)
       throws IOException {
-    Inputs.validateCause(result.cause());
-    findings.verifySchedule(findingId, result.reduced());
-    ScheduleRef schedule = schedules.stageSchedule(result.reduced(), null, "");
-    blobs.add(schedule.hash());
-    return new Outcome.Reduced(schedule, result.cause());
+    RunOrigin origin = state.readLocal(view -> view.getFinding(findingId)).upload().origin();
+    Outcome.Reduced reduction = findings.stageReduction(result, origin.model());
+    blobs.add(reduction.schedule().hash());
+    return reduction;
   }
 
   private Outcome convertShrunk(String findingId, TaskResult.Shrunk result, List<String> blobs)

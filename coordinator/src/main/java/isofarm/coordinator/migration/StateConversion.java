@@ -157,11 +157,8 @@ record StateConversion(LegacyState state) {
             "published_at",
             "case_signature");
     ObjectNode upload =
-        node.withObjectProperty("upload")
-            .put("novelty", 1)
-            .put("host", "")
-            .put("target_log", "")
-            .without("shape");
+        node.withObjectProperty("upload").put("host", "").put("target_log", "").without("shape");
+
     upload.putObject("fingerprint").put("key", finding.getShapeKey()).putArray("features");
     findServingCase(finding)
         .ifPresent(

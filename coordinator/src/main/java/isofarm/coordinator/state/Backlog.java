@@ -2,7 +2,6 @@ package isofarm.coordinator.state;
 
 import isofarm.api.report.FindingState;
 import isofarm.api.work.Task;
-import isofarm.api.work.Verdict;
 import isofarm.coordinator.command.ScheduleRef;
 import isofarm.coordinator.queue.Priority;
 import isofarm.history.finding.Cause;
@@ -50,9 +49,8 @@ final class Backlog {
   private final CampaignRecord campaign;
   private final List<Entry> entries = new ArrayList<>();
   private final Map<Long, Priority> leasePriorities = new HashMap<>();
-  private final Set<String> suspectedCauseKeys = new HashSet<>();
+
   private final Set<String> duplicateIds = new HashSet<>();
-  private final Map<String, Integer> findingCounts = new HashMap<>();
 
   /** One job, leased or not. */
   record Entry(Task task, Priority priority, JobRecord job) {
@@ -142,11 +140,10 @@ final class Backlog {
   Backlog(FarmState state, CampaignRecord campaign) {
     this.campaign = campaign;
     List<FindingRecord> findings = state.listFindings(campaign.findingIds);
-    findings.forEach(
-        finding -> findingCounts.merge(finding.upload.fingerprint().key(), 1, Integer::sum));
+
     groupByCause(findings).forEach(this::addPublications);
     addReductions(findings);
-    campaign.retests.values().forEach(retest -> addSuspectedCause(state, retest));
+
     for (Task.Retest retest : RetestRules.listOpenRetests(campaign)) {
       entries.add(new Entry(retest, Priority.RETEST, campaign.getJob(retest.getJobId())));
     }
@@ -188,15 +185,6 @@ final class Backlog {
     return leasePriorities.getOrDefault(taskId, Priority.VARIANT);
   }
 
-  /** Returns whether this campaign has seen a cause, or has a retest that may still show it. */
-  boolean isSuspected(String causeKey) {
-    return suspectedCauseKeys.contains(causeKey);
-  }
-
-  int countFindings(String fingerprintKey) {
-    return findingCounts.getOrDefault(fingerprintKey, 0);
-  }
-
   FindingState getState(FindingRecord finding) {
     JobRecord job = getJob(finding);
     if (finding.publishedCase != null) {
@@ -224,14 +212,6 @@ final class Backlog {
 
   private static boolean isClassified(FindingRecord finding) {
     return finding.cause != null || finding.publishedCase != null;
-  }
-
-  private void addSuspectedCause(FarmState state, RetestRecord retest) {
-    Cause cause = state.getFinding(retest.task().findingId()).cause;
-    if (cause != null
-        && (retest.result() == null || retest.result().verdict() == Verdict.REPRODUCED)) {
-      suspectedCauseKeys.add(cause.key());
-    }
   }
 
   private JobRecord getJob(FindingRecord finding) {
@@ -263,7 +243,7 @@ final class Backlog {
         getGroup.apply(cause).missCount += job.missCount + (hasFailed(job) ? 1 : 0);
       }
     }
-    suspectedCauseKeys.addAll(groups.keySet());
+
     return groups.values();
   }
 
@@ -331,7 +311,7 @@ final class Backlog {
     unreduced.sort(
         Comparator.comparing((FindingRecord finding) -> getJob(finding).taskIds.isEmpty())
             .thenComparingInt(finding -> getJob(finding).missCount)
-            .thenComparingDouble(finding -> -finding.upload.novelty()));
+            .thenComparingInt(finding -> finding.upload.fingerprint().stepCount()));
     Priority firstPriority = servedKeys.isEmpty() ? Priority.FIRST_CASE : Priority.NEW_FINGERPRINT;
     Set<String> retriedKeys = new HashSet<>(servedKeys);
     unreduced.stream()

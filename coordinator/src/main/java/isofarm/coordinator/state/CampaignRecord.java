@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import isofarm.api.campaign.CampaignState;
@@ -16,7 +17,6 @@ import isofarm.base.Json;
 import isofarm.config.Campaign;
 import isofarm.coordinator.queue.CoreUsage;
 import isofarm.coordinator.queue.Priority;
-import isofarm.history.run.KnownGroup;
 import isofarm.replication.BlobHash;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One campaign. Times that end in {@code Millis} are {@link ClusterClock} milliseconds. */
 @Stored
+@JsonIgnoreProperties("missed_samples") // Stored by format 2.
 final class CampaignRecord {
   private static final Pattern ID_FORMAT = Pattern.compile("c[1-9]\\d{0,8}");
   private static final int BUILD_ID_DIGIT_COUNT = 12;
@@ -69,9 +70,6 @@ final class CampaignRecord {
       new TreeMap<>();
 
   final SightingLedger sightings = new SightingLedger();
-
-  /** The fingerprints of the reductions that missed. They would otherwise stay novel for ever. */
-  KnownGroup missedSamples = new KnownGroup("not-reproduced");
 
   final CampaignGrouping grouping = new CampaignGrouping();
   final SeedLedger seeds = new SeedLedger();

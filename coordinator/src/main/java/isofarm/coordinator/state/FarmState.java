@@ -2,9 +2,9 @@ package isofarm.coordinator.state;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import isofarm.api.ApiException;
 import isofarm.api.ErrorCode;
-import isofarm.history.run.KnownGroup;
 import java.net.URI;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -18,6 +18,7 @@ import java.util.TreeSet;
 
 /** The root of the replicated state. */
 @Stored
+@JsonIgnoreProperties("known_groups") // Stored by format 2.
 final class FarmState {
   final ClusterClock clock = new ClusterClock();
 
@@ -38,9 +39,6 @@ final class FarmState {
 
   /** By campaign name and cause key, the id of the cause's group. */
   final NavigableMap<String, NavigableMap<String, String>> groupIdsByKey = new TreeMap<>();
-
-  /** By campaign name and cause key, the fingerprints of the classified findings. */
-  final NavigableMap<String, NavigableMap<String, KnownGroup>> knownGroups = new TreeMap<>();
 
   /** By hash, when a bundle was last uploaded or submitted. */
   final NavigableMap<String, Instant> bundles = new TreeMap<>();

@@ -6,10 +6,8 @@ import isofarm.coordinator.command.CaseRef;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
 import isofarm.history.finding.Label;
-import isofarm.history.run.KnownGroup;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Objects;
 
 /** The grow-only set of findings (P1) and their best-so-far registers (P5). */
 final class FindingRules {
@@ -26,10 +24,14 @@ final class FindingRules {
     finding.acknowledgedAt = state.clock.getWallTime();
     state.findings.put(id, finding);
     campaign.findingIds.add(id);
-    campaign.sightings.addFinding(upload.fingerprint().key());
+    String key = upload.fingerprint().key();
+    campaign.sightings.addFinding(key, Objects.requireNonNullElse(upload.sampleKey(), key));
     campaign.counters.uploadedBytes += upload.byteCount();
     if (campaign.counters.build.isEmpty()) {
       campaign.counters.build = upload.origin().build();
+    }
+    if (upload.reduction() != null) {
+      saveReduction(state, finding, upload.reduction());
     }
     campaign.backlog = null;
     return id;
@@ -58,16 +60,15 @@ final class FindingRules {
 
   static void recordReduction(FarmState state, Task.Reduce task, Outcome.Reduced result) {
     FindingRecord finding = state.getFinding(task.findingId());
-    CampaignRecord campaign = state.getCampaign(task.campaignId());
+    finding.reduceMissCount = task.missCount();
+    saveReduction(state, finding, result);
+  }
+
+  private static void saveReduction(
+      FarmState state, FindingRecord finding, Outcome.Reduced result) {
     finding.reduced = result.schedule();
     finding.cause = result.cause();
-    finding.reduceMissCount = task.missCount();
-    String key = result.cause().key();
-    Map<String, KnownGroup> groups =
-        state.knownGroups.computeIfAbsent(campaign.getCampaign().name(), unused -> new TreeMap<>());
-    groups.put(
-        key, groups.getOrDefault(key, new KnownGroup(key)).addSample(finding.upload.fingerprint()));
-    GroupRules.recordCause(state, campaign, finding);
+    GroupRules.recordCause(state, state.getCampaign(finding), finding);
   }
 
   /** Records the result of a publish task, and ends its lease. */

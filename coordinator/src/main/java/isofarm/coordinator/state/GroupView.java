@@ -57,7 +57,7 @@ final class GroupView {
       String key = member.finding().upload.fingerprint().key();
       double share =
           (double) campaign.sightings.countSightings(key)
-              / state.getBacklog(campaign).countFindings(key);
+              / campaign.sightings.storedCounts.getOrDefault(key, 1);
       sightingCounts.merge(matrix.getGroupId(member), share, Double::sum);
     }
   }

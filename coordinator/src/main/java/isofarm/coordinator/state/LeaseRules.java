@@ -135,11 +135,7 @@ final class LeaseRules {
   /** Ends a lease whose attempt ran to its end without finishing the job. */
   static void recordMiss(FarmState state, Lease lease, boolean wasReproduced) {
     CampaignRecord campaign = state.getCampaign(lease.getTask().campaignId());
-    if (lease.getTask() instanceof Task.Reduce reduce) {
-      campaign.missedSamples =
-          campaign.missedSamples.addSample(
-              state.getFinding(reduce.findingId()).upload.fingerprint());
-    }
+
     JobRecord job = campaign.getJob(lease.getTask().getJobId());
     job.missCount++;
     job.lastMissMillis = state.getNow();

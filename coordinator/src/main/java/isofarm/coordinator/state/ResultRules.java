@@ -122,6 +122,7 @@ final class ResultRules {
       CampaignRecord campaign, @Nullable WorkerRecord worker, Outcome.Seed outcome) {
     campaign.counters.addSeed(outcome);
     outcome.sightingCounts().forEach(campaign.sightings::addSightings);
+    campaign.sightings.replayedCount += outcome.replayedSightingCount();
     if (worker != null) {
       worker.seedCount++;
       worker.transactionCount += outcome.statistics().transactionCount();

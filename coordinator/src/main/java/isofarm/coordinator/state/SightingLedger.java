@@ -15,6 +15,12 @@ final class SightingLedger {
   /** The acknowledged findings, including those that an administrator has deleted since. */
   final NavigableMap<String, Integer> storedCounts = new TreeMap<>();
 
+  /** The acknowledged findings by sample key. */
+  final NavigableMap<String, Integer> sampleCounts = new TreeMap<>();
+
+  /** The sightings that workers have examined by replay. */
+  long replayedCount;
+
   /** The core time of the reduce tasks that ran to their end. */
   final NavigableMap<String, Long> reduceMillis = new TreeMap<>();
 
@@ -22,7 +28,8 @@ final class SightingLedger {
     counts.merge(key, count, Long::sum);
   }
 
-  void addFinding(String key) {
+  void addFinding(String key, String sampleKey) {
+    sampleCounts.merge(sampleKey, 1, Integer::sum);
     addSightings(key, 0);
     storedCounts.merge(key, 1, Integer::sum);
   }

@@ -7,18 +7,12 @@ import isofarm.coordinator.command.CaseRef;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.ScheduleRef;
 import isofarm.coordinator.command.Timeouts;
-import isofarm.coordinator.queue.SampleAdmission;
-import isofarm.history.finding.Fingerprint;
-import isofarm.history.run.KnownGroup;
 import java.net.URI;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Queries of the state. Every result is immutable; an unknown id throws {@link ApiException}. */
@@ -28,17 +22,6 @@ public final class StateView {
   StateView(FarmState state) {
     this.state = state;
   }
-
-  /**
-   * What the admission of a campaign's offers depends on.
-   *
-   * @param findingCounts the stored findings of each offered fingerprint key
-   */
-  public record AdmissionState(
-      String campaignId,
-      Map<String, Integer> findingCounts,
-      SampleAdmission.Load load,
-      List<KnownGroup> knownGroups) {}
 
   /** A finding with the references to its schedules. */
   public record StoredFinding(
@@ -75,22 +58,6 @@ public final class StateView {
   public long getNextSeed(String campaignId) {
     CampaignRecord campaign = state.getCampaign(campaignId);
     return campaign.header.submission().baseSeed() + campaign.seeds.issuedCount;
-  }
-
-  /**
-   * Returns what this campaign and earlier ones of its name have learned about the groups that its
-   * build may have. The search must not avoid the trigger of a bug that is fixed.
-   */
-  public List<KnownGroup> listKnownGroups(String campaignId) {
-    CampaignRecord campaign = state.getCampaign(campaignId);
-    Backlog backlog = state.getBacklog(campaign);
-    return state
-        .knownGroups
-        .getOrDefault(campaign.getCampaign().name(), Collections.emptyNavigableMap())
-        .values()
-        .stream()
-        .filter(group -> backlog.isSuspected(group.causeKey()))
-        .toList();
   }
 
   public Set<String> listActiveCampaignIds() {
@@ -133,24 +100,12 @@ public final class StateView {
         .map(Lease::getTask);
   }
 
-  public AdmissionState getAdmissionState(String campaignId, List<Fingerprint> fingerprints) {
-    CampaignRecord campaign = state.getCampaign(campaignId);
-    Backlog backlog = state.getBacklog(campaign);
-    Map<String, Integer> findingCounts = new TreeMap<>();
-    fingerprints.forEach(each -> findingCounts.put(each.key(), backlog.countFindings(each.key())));
-    SampleAdmission.Load load =
-        new SampleAdmission.Load(
-            campaign.findingIds.size(),
-            campaign.counters.uploadedBytes,
-            backlog.countRequiredReductions(),
-            SchedulingPolicy.countUsableSlots(state, campaign),
-            campaign.getElapsedSeconds(state.getNow()),
-            Map.copyOf(campaign.sightings.reduceMillis));
-    List<KnownGroup> groups =
-        Stream.concat(listKnownGroups(campaignId).stream(), Stream.of(campaign.missedSamples))
-            .filter(group -> group.sampleCount() > 0)
-            .toList();
-    return new AdmissionState(campaign.getId(), findingCounts, load, groups);
+  public boolean hasFinding(String campaignId, String fingerprintKey) {
+    return state.getCampaign(campaignId).sightings.storedCounts.containsKey(fingerprintKey);
+  }
+
+  public int countSamples(String campaignId, String sampleKey) {
+    return state.getCampaign(campaignId).sightings.sampleCounts.getOrDefault(sampleKey, 0);
   }
 
   /** For the id of a masked case, the result names the group of that case. */

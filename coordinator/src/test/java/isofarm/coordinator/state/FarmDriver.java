@@ -46,7 +46,7 @@ final class FarmDriver {
   static final long BASE_SEED = 1000;
   static final Instant START = InMemoryCoordinator.START;
   static final Outcome.Seed SEED_OUTCOME =
-      new Outcome.Seed("build-1", Samples.STATISTICS, Map.of(), false);
+      new Outcome.Seed("build-1", Samples.STATISTICS, Map.of(), false, 0);
   static final TaskResult NOT_REPRODUCED = new TaskResult.NotReproduced(new ReplayCounts(3, 0));
 
   final InMemoryCoordinator coordinator = new InMemoryCoordinator(null);
@@ -163,15 +163,16 @@ final class FarmDriver {
   String anomaly = "lost-update";
 
   String addFinding(String campaignId, String fingerprintKey) {
-    return addFinding(campaignId, new Fingerprint(fingerprintKey, List.of()), 1);
+    return addFinding(campaignId, new Fingerprint(fingerprintKey, List.of()), null, null);
   }
 
-  String addFinding(String campaignId, Fingerprint fingerprint, double novelty) {
+  String addFinding(
+      String campaignId, Fingerprint fingerprint, String sampleKey, Outcome.Reduced reduction) {
     return apply(
             new Command.AddFinding(
                 campaignId,
                 fingerprint,
-                novelty,
+                sampleKey,
                 createSchedule(1000),
                 1,
                 Samples.createOrigin(1),
@@ -180,7 +181,8 @@ final class FarmDriver {
                 !anomaly.equals("aborted-read"),
                 "host",
                 "",
-                coordinator.getWallTime()),
+                coordinator.getWallTime(),
+                reduction),
             Identifier.class)
         .id();
   }

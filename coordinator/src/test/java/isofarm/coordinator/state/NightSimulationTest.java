@@ -108,7 +108,7 @@ class NightSimulationTest {
         new Command.AddFinding(
             nights.campaignId,
             new Fingerprint(key, List.of()),
-            1,
+            null,
             farm.createSchedule(1000),
             1,
             Samples.createOrigin(1),
@@ -117,6 +117,7 @@ class NightSimulationTest {
             true,
             "host",
             "",
+            null,
             null);
     String id = farm.apply(upload, Identifier.class).id();
     triggers.put(id, trigger);

@@ -14,7 +14,6 @@ import isofarm.history.finding.Cause;
 import isofarm.history.finding.Fingerprint;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
-import isofarm.search.Novelty;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -126,19 +125,23 @@ class QueueSimulationTest {
     private void offerSightings() {
       for (int bug = 0; bug < SIGHTING_RATES.length; bug++) {
         if (random.nextDouble() < SIGHTING_RATES[bug]) {
-          Fingerprint fingerprint =
-              new Fingerprint("key", List.of("noise" + random.nextInt(8), "trigger" + bug));
-          OfferReply reply =
-              farm.coordinator.offerFingerprints(campaignId, new Offer(List.of(fingerprint), -1));
-          if (reply.decisions().get(0) == OfferReply.Decision.UPLOAD) {
-            bugsByFinding.put(
-                farm.addFinding(
-                    campaignId,
-                    fingerprint,
-                    new Novelty(reply.knownGroups()).scoreFingerprint(fingerprint)),
-                bug);
+          offerSighting(bug, "key", null);
+          // Triage reduces a sighting of a rare bug, and few of the common one.
+          if (bug > 0 || random.nextInt(20) == 0) {
+            Cause cause = FarmDriver.createCause("bug" + bug, "variant" + random.nextInt(50));
+            offerSighting(bug, cause.key() + cause.variant(), farm.createReduction(cause));
           }
         }
+      }
+    }
+
+    private void offerSighting(int bug, String sampleKey, Outcome.Reduced reduction) {
+      Fingerprint fingerprint = new Fingerprint("key", List.of());
+      OfferReply reply =
+          farm.coordinator.offerFingerprints(
+              campaignId, new Offer(List.of(fingerprint), List.of(sampleKey)));
+      if (reply.decisions().get(0) == OfferReply.Decision.UPLOAD) {
+        bugsByFinding.put(farm.addFinding(campaignId, fingerprint, sampleKey, reduction), bug);
       }
     }
 

@@ -95,9 +95,12 @@ class SchedulingTest {
             .mapToObj(
                 index ->
                     farm.addFinding(
-                        campaignId, new Fingerprint("common", List.of()), index == 30 ? 0.5 : 0.1))
+                        campaignId,
+                        new Fingerprint("common", List.of(), index == 30 ? 10 : 50),
+                        null,
+                        null))
             .toList();
-    String rare = farm.addFinding(campaignId, new Fingerprint("rare", List.of()), 0.01);
+    String rare = farm.addFinding(campaignId, new Fingerprint("rare", List.of(), 500), null, null);
 
     List<Task> tasks = farm.leaseTasks("a", 8);
 

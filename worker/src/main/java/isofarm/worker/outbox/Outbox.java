@@ -4,18 +4,15 @@ import isofarm.api.ApiException;
 import isofarm.api.work.OfflineResult;
 import isofarm.api.work.TaskReport;
 import isofarm.api.work.TaskResult;
-import isofarm.search.Sighting;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,14 +52,9 @@ public final class Outbox {
     spool.listEntries().forEach(entry -> getSender(entry.campaignId()));
   }
 
-  /** Adds sightings to the campaign's sample, without I/O. */
-  public void addSightings(String campaignId, RunPrefix run, List<Sighting> sightings) {
-    SightingSample sample = getSender(campaignId).sample();
-    boolean hasNewKey = false;
-    for (Sighting sighting : sightings) {
-      hasNewKey |= sample.addSighting(run, sighting);
-    }
-    if (hasNewKey) {
+  /** Adds {@code candidate} to the campaign's sample, without I/O. */
+  public void addCandidate(String campaignId, Candidate candidate) {
+    if (getSender(campaignId).sample().addCandidate(candidate)) {
       urgentItems.release();
     }
   }
@@ -100,18 +92,20 @@ public final class Outbox {
 
   public int countUnsentSightings() {
     return spool.listEntries().size()
-        + senders.values().stream().mapToInt(sender -> sender.sample().countCandidates()).sum();
+        + senders.values().stream()
+            .mapToInt(sender -> sender.sample().listCandidates().size())
+            .sum();
   }
 
-  /** Waits up to {@code timeout} for a result, or for the first sighting of a fingerprint key. */
+  /** Waits up to {@code timeout} for a result, or for the first candidate of a sample key. */
   public void awaitUrgentItem(Duration timeout) throws InterruptedException {
     if (urgentItems.tryAcquire(timeout.toMillis(), TimeUnit.MILLISECONDS)) {
       urgentItems.drainPermits();
     }
   }
 
-  /** Sends as much as the coordinator takes now. {@code isFuzzing} tests a campaign id. */
-  public void flushOutbox(Predicate<String> isFuzzing) throws InterruptedException {
+  /** Sends as much as the coordinator takes now. */
+  public void flushOutbox() throws InterruptedException {
     // A run that finishes later can have sightings that this flush does not offer.
     int finishedCount = finishedRuns.size();
     for (SightingSender sender : senders.values()) {
@@ -121,9 +115,6 @@ public final class Outbox {
         LOGGER.warn("cannot remove a spool file: {}", e.toString());
       }
       sender.sendSample();
-      if (!isFuzzing.test(sender.campaignId())) {
-        sender.sample().releaseMemory();
-      }
     }
     for (int index = 0; index < finishedCount; index++) {
       FinishedRun run = finishedRuns.remove();

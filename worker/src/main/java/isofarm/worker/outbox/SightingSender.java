@@ -6,11 +6,9 @@ import isofarm.api.finding.Offer;
 import isofarm.api.finding.OfferReply;
 import isofarm.api.finding.OfferReply.Decision;
 import isofarm.history.finding.Fingerprint;
-import isofarm.worker.outbox.SightingSample.Candidate;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -26,7 +24,10 @@ record SightingSender(String campaignId, SightingSample sample, CoordinatorLink 
 
   /** Returns whether a sighting of {@code key} is unsent, and none is known to be stored. */
   boolean isPending(String key) {
-    return !sample.isStored(key) && (sample.hasCandidate(key) || !listSpooled(key).isEmpty());
+    return !sample.isStored(key)
+        && (sample.listCandidates().stream().anyMatch(each -> each.getFingerprintKey().equals(key))
+            || spool.listEntries(campaignId).stream()
+                .anyMatch(entry -> entry.fingerprint().key().equals(key)));
   }
 
   void sendSample() throws InterruptedException {
@@ -34,10 +35,13 @@ record SightingSender(String campaignId, SightingSample sample, CoordinatorLink 
     for (Candidate candidate : candidates) {
       RunPrefix run = candidate.run();
       link.getTrafficLog()
-          .recordSighting(campaignId, run.origin().seed(), candidate.getKey(), run.checkedAt());
+          .recordSighting(
+              campaignId, run.origin().seed(), candidate.getFingerprintKey(), run.checkedAt());
     }
     List<Decision> decisions =
-        offerFingerprints(candidates.stream().map(each -> each.sighting().fingerprint()).toList());
+        offerFingerprints(
+            candidates.stream().map(each -> each.sighting().fingerprint()).toList(),
+            candidates.stream().map(Candidate::sampleKey).toList());
     int sentCount = 0;
     while (sentCount < decisions.size()
         && applyDecision(candidates.get(sentCount), decisions.get(sentCount))) {
@@ -49,7 +53,9 @@ record SightingSender(String campaignId, SightingSample sample, CoordinatorLink 
   void sendSpool() throws IOException, InterruptedException {
     List<Spool.Entry> entries = spool.listEntries(campaignId);
     List<Decision> decisions =
-        offerFingerprints(entries.stream().map(Spool.Entry::fingerprint).toList());
+        offerFingerprints(
+            entries.stream().map(Spool.Entry::fingerprint).toList(),
+            entries.stream().map(Spool.Entry::sampleKey).toList());
     for (int index = 0; index < decisions.size(); index++) {
       Spool.Entry entry = entries.get(index);
       Optional<FindingUpload> upload =
@@ -69,24 +75,23 @@ record SightingSender(String campaignId, SightingSample sample, CoordinatorLink 
     if (decision == Decision.UPLOAD) {
       return uploadFinding(candidate.encodeUpload());
     } else if (decision == Decision.DUPLICATE) {
-      sample.recordSampledOut(candidate);
+      sample.recordFullKey(candidate.sampleKey());
     } else {
-      sample.addSighting(candidate.run(), candidate.sighting());
+      sample.addCandidate(candidate);
     }
     return true;
   }
 
   /** Returns the decisions in order. They end where the coordinator became unavailable. */
-  private List<Decision> offerFingerprints(List<Fingerprint> fingerprints)
+  private List<Decision> offerFingerprints(List<Fingerprint> fingerprints, List<String> sampleKeys)
       throws InterruptedException {
     List<Decision> decisions = new ArrayList<>();
     for (int start = 0;
         start < fingerprints.size() && start == decisions.size();
         start += FINGERPRINTS_PER_OFFER) {
+      int end = Math.min(fingerprints.size(), start + FINGERPRINTS_PER_OFFER);
       decisions.addAll(
-          sendOffer(
-              fingerprints.subList(
-                  start, Math.min(fingerprints.size(), start + FINGERPRINTS_PER_OFFER))));
+          sendOffer(new Offer(fingerprints.subList(start, end), sampleKeys.subList(start, end))));
     }
     for (int index = 0; index < decisions.size(); index++) {
       if (decisions.get(index) == Decision.DUPLICATE) {
@@ -96,22 +101,15 @@ record SightingSender(String campaignId, SightingSample sample, CoordinatorLink 
     return decisions;
   }
 
-  private List<Decision> sendOffer(List<Fingerprint> fingerprints) throws InterruptedException {
-    Offer offer = new Offer(fingerprints, sample.getKnownGroupsVersion());
+  private List<Decision> sendOffer(Offer offer) throws InterruptedException {
     try {
-      OfferReply reply = link.tryCall(api -> api.offerFingerprints(campaignId, offer)).orElse(null);
-      if (reply == null) {
-        return List.of();
-      }
-      sample.setNoveltyThreshold(reply.noveltyThreshold());
-      if (reply.knownGroups() != null) {
-        sample.setKnownGroups(reply.knownGroups(), reply.knownGroupsVersion());
-      }
-      return reply.decisions();
+      return link.tryCall(api -> api.offerFingerprints(campaignId, offer))
+          .map(OfferReply::decisions)
+          .orElse(List.of());
     } catch (ApiException e) {
       CoordinatorLink.rethrowIfAccessDenied(e);
       // Uploads are refused one by one, so that one invalid sighting does not discard the others.
-      return Collections.nCopies(fingerprints.size(), Decision.UPLOAD);
+      return Collections.nCopies(offer.fingerprints().size(), Decision.UPLOAD);
     }
   }
 
@@ -135,30 +133,20 @@ record SightingSender(String campaignId, SightingSample sample, CoordinatorLink 
     }
   }
 
-  /** Keeps the most novel findings of each key on disk, or in memory if the disk is full. */
+  /** Keeps the first few findings of each sample key on disk, or in memory if the disk is full. */
   private void spoolCandidate(Candidate candidate) {
-    List<Spool.Entry> sameKey = listSpooled(candidate.getKey());
-    Optional<Spool.Entry> evicted =
-        sameKey.size() < SightingSample.CANDIDATES_PER_KEY
-            ? Optional.empty()
-            : sameKey.stream().min(Comparator.comparingDouble(Spool.Entry::novelty));
-    if (evicted.isPresent() && evicted.get().novelty() >= candidate.novelty()) {
+    long spooledCount =
+        spool.listEntries(campaignId).stream()
+            .filter(entry -> entry.sampleKey().equals(candidate.sampleKey()))
+            .count();
+    if (spooledCount >= Offer.FINDINGS_PER_SAMPLE_KEY) {
       return;
     }
     try {
-      spool.addFinding(campaignId, candidate.encodeUpload(), candidate.novelty());
-      if (evicted.isPresent()) {
-        spool.removeEntry(evicted.get());
-      }
+      spool.addFinding(campaignId, candidate.encodeUpload());
     } catch (IOException e) {
       LOGGER.warn("cannot write to the spool: {}", e.toString());
-      sample.addSighting(candidate.run(), candidate.sighting());
+      sample.addCandidate(candidate);
     }
-  }
-
-  private List<Spool.Entry> listSpooled(String key) {
-    return spool.listEntries(campaignId).stream()
-        .filter(entry -> entry.fingerprint().key().equals(key))
-        .toList();
   }
 }

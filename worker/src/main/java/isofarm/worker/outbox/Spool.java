@@ -1,5 +1,6 @@
 package isofarm.worker.outbox;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import isofarm.api.finding.FindingUpload;
@@ -11,7 +12,6 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
@@ -28,14 +28,15 @@ import org.slf4j.LoggerFactory;
  */
 final class Spool {
   private static final Logger LOGGER = LoggerFactory.getLogger(Spool.class);
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
   private static final String SUFFIX = ".finding";
 
   /** One spooled finding. */
-  record Entry(Path file, String campaignId, Fingerprint fingerprint, double novelty, long size) {}
+  record Entry(
+      Path file, String campaignId, Fingerprint fingerprint, String sampleKey, long size) {}
 
-  private record Content(
-      int format, String campaignId, FindingUpload upload, double novelty, long checksum) {}
+  @JsonIgnoreProperties("novelty") // Stored by format 2.
+  private record Content(int format, String campaignId, FindingUpload upload, long checksum) {}
 
   private final Path directory;
   private final List<Entry> entries = new CopyOnWriteArrayList<>();
@@ -52,12 +53,12 @@ final class Spool {
   }
 
   /** Returns once the finding is on disk. A finding that is spooled already changes nothing. */
-  void addFinding(String campaignId, FindingUpload upload, double novelty) throws IOException {
+  void addFinding(String campaignId, FindingUpload upload) throws IOException {
     Path file =
         directory.resolve(
             DigestUtils.sha256Hex(campaignId + DigestUtils.sha256Hex(upload.finding())) + SUFFIX);
     if (entries.stream().noneMatch(entry -> entry.file().equals(file))) {
-      Content content = new Content(FORMAT, campaignId, upload, novelty, computeChecksum(upload));
+      Content content = new Content(FORMAT, campaignId, upload, computeChecksum(upload));
       DurableFiles.writeAtomically(file, Json.MAPPER.writeValueAsBytes(content));
       registerEntry(file, content);
     }
@@ -77,12 +78,8 @@ final class Spool {
     return List.copyOf(entries);
   }
 
-  /** Returns the entries of one campaign, most novel first. */
   List<Entry> listEntries(String campaignId) {
-    return entries.stream()
-        .filter(entry -> entry.campaignId().equals(campaignId))
-        .sorted(Comparator.comparingDouble(Entry::novelty).reversed())
-        .toList();
+    return entries.stream().filter(entry -> entry.campaignId().equals(campaignId)).toList();
   }
 
   long measureSize() {
@@ -95,7 +92,7 @@ final class Spool {
             file,
             content.campaignId(),
             content.upload().fingerprint(),
-            content.novelty(),
+            content.upload().getSampleKey(),
             file.toFile().length()));
   }
 
@@ -109,7 +106,6 @@ final class Spool {
       }
       if (format == 1 && tree.path("upload") instanceof ObjectNode upload) {
         migrateUpload(upload);
-        ((ObjectNode) tree).put("novelty", 1);
       }
       Content content = Json.MAPPER.treeToValue(tree, Content.class);
       if (content == null

@@ -12,6 +12,7 @@ import isofarm.search.RunListener;
 import isofarm.search.RunResult;
 import isofarm.search.Sighting;
 import isofarm.target.Instance;
+import isofarm.worker.outbox.Candidate;
 import isofarm.worker.outbox.RunPrefix;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +55,9 @@ final class FuzzRun implements RunListener {
             runner.worker().host(),
             needsLog ? instance.readLog() : "",
             runner.clock().getWallTime());
-    runner.outbox().addSightings(task.campaignId(), prefix, sightings);
+    for (Sighting sighting : sightings) {
+      runner.outbox().addCandidate(task.campaignId(), Candidate.forUnexamined(prefix, sighting));
+    }
   }
 
   @Override
@@ -70,6 +73,7 @@ final class FuzzRun implements RunListener {
         run.statistics(),
         run.feedback(),
         sightingCounts,
-        run.failure() != null && TargetFailure.FATAL_NAMES.contains(run.failure().anomaly()));
+        run.failure() != null && TargetFailure.FATAL_NAMES.contains(run.failure().anomaly()),
+        0);
   }
 }

@@ -3,8 +3,8 @@ package isofarm.worker.outbox;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.history.finding.Fingerprint;
+import isofarm.history.proof.Failure;
 import isofarm.history.proof.TargetFailure;
-import isofarm.history.run.KnownGroup;
 import isofarm.search.Sighting;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -12,11 +12,12 @@ import org.junit.jupiter.api.Test;
 class SightingSampleTest {
   private final SightingSample sample = new SightingSample();
 
-  private boolean addSighting(String key, String feature, int stepCount) {
-    return sample.addSighting(
-        null,
-        new Sighting(
-            new TargetFailure.Crash(key), new Fingerprint(key, List.of(feature)), stepCount));
+  private static final Failure ERROR_REPLY = new TargetFailure.ErrorReply("ERR");
+
+  private boolean addSighting(Failure failure, String key, int stepCount) {
+    return sample.addCandidate(
+        Candidate.forUnexamined(
+            null, new Sighting(failure, new Fingerprint(key, List.of()), stepCount)));
   }
 
   private List<Integer> takeStepCounts() {
@@ -24,45 +25,23 @@ class SightingSampleTest {
   }
 
   @Test
-  void keepsNovelSightingAndEachKeyInFlood() {
-    sample.setKnownGroups(
-        List.of(new KnownGroup("g").addSample(new Fingerprint("a", List.of("common")))), 1);
-    for (int stepCount = 1; stepCount <= 1000; stepCount++) {
-      boolean isFirst =
-          addSighting(
-              stepCount == 700 ? "b" : "a", stepCount == 500 ? "rare" : "common", stepCount);
-      assertThat(isFirst).isEqualTo(stepCount == 1 || stepCount == 700);
+  void keepsSmallestSightingsOfEachKeyInFlood() {
+    for (int stepCount = 1000; stepCount > 0; stepCount--) {
+      boolean isFirst = addSighting(ERROR_REPLY, stepCount == 700 ? "b" : "a", stepCount);
+      assertThat(isFirst).isEqualTo(stepCount == 1000 || stepCount == 700);
     }
 
-    assertThat(takeStepCounts()).containsExactly(500, 1, 2, 700);
+    assertThat(takeStepCounts()).containsExactly(1, 2, 3, 700);
   }
 
   @Test
-  void thresholdSuppressesOffersOfSampledOutKeysUntilItHasDecayed() {
-    sample.setKnownGroups(
-        List.of(new KnownGroup("g").addSample(new Fingerprint("a", List.of("common")))), 1);
-    addSighting("a", "common", 1);
-    List<SightingSample.Candidate> offered = sample.takeCandidates();
-    sample.setNoveltyThreshold(0.6);
-    sample.recordStoredKey("a");
-    offered.forEach(sample::recordSampledOut);
+  void fullKeyIsOfferedAgainOnlyForACrash() {
+    sample.recordFullKey("a");
 
-    assertThat(addSighting("a", "common", 2)).isFalse();
-    assertThat(addSighting("a", "rare", 3)).isTrue();
-    assertThat(addSighting("b", "common", 4)).isTrue();
-    assertThat(takeStepCounts()).containsExactly(3, 4);
+    addSighting(ERROR_REPLY, "a", 1);
+    addSighting(new TargetFailure.Crash("exit 1"), "a", 2);
+    addSighting(ERROR_REPLY, "b", 3);
 
-    addSighting("a", "common", 5);
-    assertThat(takeStepCounts()).containsExactly(5);
-  }
-
-  @Test
-  void offersRetainedCandidateOnlyWithNewOnes() {
-    addSighting("a", "rare", 1);
-    sample.takeCandidates().forEach(sample::recordSampledOut);
-    assertThat(takeStepCounts()).isEmpty();
-
-    addSighting("a", "common", 2);
-    assertThat(takeStepCounts()).containsExactly(1, 2);
+    assertThat(takeStepCounts()).containsExactly(2, 3);
   }
 }

@@ -27,7 +27,7 @@ class SpoolTest {
 
   @Test
   void keepsFindingAcrossRestart() throws IOException {
-    new Spool(directory).addFinding("c1", UPLOAD, 1);
+    new Spool(directory).addFinding("c1", UPLOAD);
     Spool reopened = new Spool(directory);
     Spool.Entry entry = reopened.listEntries().get(0);
     assertThat(entry.campaignId()).isEqualTo("c1");
@@ -57,7 +57,7 @@ class SpoolTest {
   @Test
   void detectsCorruptFinding() throws IOException {
     Spool spool = new Spool(directory);
-    spool.addFinding("c1", UPLOAD, 1);
+    spool.addFinding("c1", UPLOAD);
     Spool.Entry entry = spool.listEntries().get(0);
     Files.writeString(entry.file(), Files.readString(entry.file()).replace("AQID", "AQIE"));
     assertThat(spool.readUpload(entry)).isEmpty();
@@ -66,9 +66,9 @@ class SpoolTest {
   @Test
   void refusesUnknownFormat() throws IOException {
     Spool spool = new Spool(directory);
-    spool.addFinding("c1", UPLOAD, 1);
+    spool.addFinding("c1", UPLOAD);
     Path file = spool.listEntries().get(0).file();
-    Files.writeString(file, Files.readString(file).replace("\"format\":2", "\"format\":3"));
-    assertThatThrownBy(() -> new Spool(directory)).hasMessageContaining("has format 3");
+    Files.writeString(file, Files.readString(file).replace("\"format\":3", "\"format\":4"));
+    assertThatThrownBy(() -> new Spool(directory)).hasMessageContaining("has format 4");
   }
 }

@@ -1,0 +1,57 @@
+package isofarm.worker.outbox;
+
+import isofarm.api.finding.FindingUpload;
+import isofarm.api.work.TaskResult;
+import isofarm.history.finding.Finding;
+import isofarm.history.format.FindingFormat;
+import isofarm.search.Sighting;
+import isofarm.shrinker.ReducedFinding;
+import java.util.List;
+import org.apache.commons.codec.digest.DigestUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sighting that the worker offers to the coordinator, which stores the first few of each {@code
+ * sampleKey}.
+ */
+public record Candidate(
+    RunPrefix run, Sighting sighting, String sampleKey, @Nullable ReducedFinding reduced) {
+
+  /** Returns the candidate that every sighting is before its triage. */
+  public static Candidate forUnexamined(RunPrefix run, Sighting sighting) {
+    return new Candidate(run, sighting, sighting.fingerprint().key(), null);
+  }
+
+  /** Returns the candidate for a sighting that triage has not reduced within its budget. */
+  public static Candidate forUndecided(RunPrefix run, Sighting sighting, boolean isIntroduced) {
+    String prefix = isIntroduced ? "undecided/introduced/" : "undecided/";
+    return new Candidate(run, sighting, prefix + sighting.failure().anomaly(), null);
+  }
+
+  /**
+   * Returns the candidate for a classified sighting. The sample key includes the logarithm of its
+   * size, so that a much shorter schedule of a known cause is stored too.
+   */
+  public static Candidate forReduced(RunPrefix run, Sighting sighting, ReducedFinding reduced) {
+    int sizeClass = Integer.highestOneBit(reduced.counterexample().countOperations());
+    String identity =
+        List.of(reduced.cause().key(), reduced.cause().variant(), sizeClass).toString();
+    return new Candidate(run, sighting, "cause/" + DigestUtils.sha256Hex(identity), reduced);
+  }
+
+  String getFingerprintKey() {
+    return sighting.fingerprint().key();
+  }
+
+  FindingUpload encodeUpload() {
+    Finding finding = new Finding(run.origin(), sighting.cutCounterexample(run.steps()));
+    return new FindingUpload(
+        sighting.fingerprint(),
+        FindingFormat.encodeFinding(finding),
+        run.host(),
+        run.targetLog(),
+        run.checkedAt(),
+        sampleKey,
+        reduced == null ? null : new TaskResult.Reduced(reduced.counterexample(), reduced.cause()));
+  }
+}
