@@ -5,6 +5,7 @@ import isofarm.checker.exact.ExactCheck;
 import isofarm.checker.graph.CycleSearch;
 import isofarm.checker.graph.ModelRules;
 import isofarm.checker.inference.Inference;
+import isofarm.checker.recovery.LostWrites;
 import isofarm.checker.recovery.RecoveryAnomalies;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Anomaly;
@@ -61,7 +62,9 @@ public final class Checker {
 
   /** Collects the anomalies that the dependency graph cannot show, and returns a sample of all. */
   private List<Anomaly> completeCheck(boolean keepsEveryClass) {
-    for (Anomaly anomaly : RecoveryAnomalies.findAnomalies(history, model)) {
+    List<Anomaly> missingWrites = new ArrayList<>(RecoveryAnomalies.findAnomalies(history, model));
+    missingWrites.addAll(LostWrites.findAnomalies(history, inference.getKeyAccesses()));
+    for (Anomaly anomaly : missingWrites) {
       collector.acceptAnomaly(anomaly);
       anomaly
           .proof()
@@ -113,8 +116,12 @@ public final class Checker {
    * simpler one in the same transactions explains, since each result is shrunk and reported.
    */
   public static CheckResult checkSteps(List<Step> steps, ConsistencyModel model) {
-    Checker checker =
-        new Checker(StepTabulator.tabulateSteps(steps), model, key -> true, RUN_SIGNATURE_LIMIT, 0);
+    return checkRun(StepTabulator.tabulateSteps(steps), model);
+  }
+
+  /** Equals {@link #checkSteps} of the steps that {@code history} tabulates. */
+  public static CheckResult checkRun(History history, ConsistencyModel model) {
+    Checker checker = new Checker(history, model, key -> true, RUN_SIGNATURE_LIMIT, 0);
     checker.collectDerivedAnomaliesIfAny();
     List<Anomaly> anomalies = RecoveryAnomalies.removeExplainedCycles(checker.completeCheck(false));
     return checker.buildResult(

@@ -1,6 +1,7 @@
 package isofarm.checker;
 
 import isofarm.config.ConsistencyModel;
+import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
@@ -9,15 +10,29 @@ import isofarm.history.step.Verb;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 
 /**
  * Parses histories such as {@code 1:r:x 2:w:x:5 2:c 1:r:x:5 1:c}. A token is the session, a verb
  * and its arguments: r (key, result), l (locking read), w, a (key, element), d, s (start, end,
  * rows), c (commit), u (unknown commit), x (rollback). w0 and d0 affect no row. BEGIN is implicit,
- * except that b (level) begins at a weaker level.
+ * except that b (level) begins at a weaker level. The other actions are n (connect to a node) and,
+ * in session 0, q (quiet milliseconds), kill (node) and start (node).
  */
 final class Notation {
+  private static final Map<String, IntFunction<Action>> ACTIONS =
+      Map.of(
+          "n",
+          Action.Connect::new,
+          "q",
+          Action.Quiesce::new,
+          "kill",
+          Action.Kill::new,
+          "start",
+          Action.Start::new);
+
   private Notation() {}
 
   static List<Step> parseSteps(String text) {
@@ -26,7 +41,11 @@ final class Notation {
     for (String token : text.strip().split("\\s+", -1)) {
       List<String> parts = List.of(token.split(":", -1));
       int session = Integer.parseInt(parts.get(0));
-      if (parts.get(1).equals("b")) {
+      IntFunction<Action> action = ACTIONS.get(parts.get(1));
+      if (action != null) {
+        steps.add(new Step(session, action.apply(Integer.parseInt(parts.get(2))), Reply.OK, 0));
+        continue;
+      } else if (parts.get(1).equals("b")) {
         openSessions.add(session);
         TransactionMode mode =
             new TransactionMode(parts.get(2), false, ConsistencyModel.parseName(parts.get(2)));

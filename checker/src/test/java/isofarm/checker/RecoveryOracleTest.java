@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -67,7 +66,16 @@ class RecoveryOracleTest {
               .limit(defect == Defect.APPLIES_FIRST_WRITE ? 1 : 0)
               .forEach(request -> applyRequest(request, rows));
         }
-        readAllKeys();
+        // The second pass can miss a part of a commit that the first has seen.
+        String markerKey = "marker" + count;
+        rows = addTransaction(List.of(new Request(Verb.PUT, markerKey, "1")), Reply.OK);
+        steps.add(new Step(0, new Action.Quiesce(1), Reply.OK, 0));
+        addTransaction(
+            Stream.of(List.of(markerKey), KEYS, KEYS)
+                .flatMap(List::stream)
+                .map(key -> new Request(Verb.GET, key, ""))
+                .toList(),
+            Reply.OK);
       }
     }
 
@@ -182,84 +190,5 @@ class RecoveryOracleTest {
       assertThat(ProofVerifier.verifyProof(steps, model, anomaly)).as("%s", anomaly).isEmpty();
     }
     return anomalies.stream().map(Anomaly::anomaly).toList();
-  }
-
-  private static List<Step> joinByKill(String before, int node, String after) {
-    List<Step> steps = new ArrayList<>(Notation.parseSteps(before));
-    steps.add(new Step(0, new Action.Kill(node), Reply.OK, 0));
-    steps.addAll(Notation.parseSteps(after));
-    return steps;
-  }
-
-  @Test
-  void shardMayLagBehindAnotherAcrossAKill() {
-    for (String reads : List.of("3:r:x", "3:r:x 3:r:y:2", "3:r:y:2 3:r:x")) {
-      List<Step> steps = joinByKill("1:w:x:1 1:c", 2, "2:w:y:2 2:c " + reads + " 3:c");
-      assertThat(listVerifiedNames(steps, ConsistencyModel.READ_COMMITTED)).isEmpty();
-      assertThat(listVerifiedNames(steps, ConsistencyModel.SERIALIZABLE)).isEmpty();
-    }
-  }
-
-  @Test
-  void appendAmongSeveralNodesIsLostIfItsListHasALaterOneOfItsNode() {
-    ConsistencyModel model = ConsistencyModel.READ_COMMITTED;
-    List<Step> steps = joinByKill("1:a:x:1 1:c", 2, "2:a:x:2 2:c 3:r:x:2, 3:c");
-    steps.add(4, new Step(2, new Action.Connect(1), Reply.OK, 0));
-    assertThat(listVerifiedNames(steps, model)).containsExactly("lost-commit");
-
-    Anomaly anomaly = Checker.checkSteps(steps, model).anomalies().get(0);
-    steps.set(4, new Step(2, new Action.Connect(2), Reply.OK, 0));
-    assertThat(listVerifiedNames(steps, model)).isEmpty();
-    assertThat(ProofVerifier.verifyProof(steps, model, anomaly)).isPresent();
-  }
-
-  @Test
-  void deletesBeforeTheWriteAndAfterTheReadExplainNoLostCommit() {
-    List<Step> steps = joinByKill("1:d:x 1:c 1:w:x:1 1:c", 1, "2:r:x 2:c 3:d:x 3:u");
-    assertThat(listVerifiedNames(steps, ConsistencyModel.READ_COMMITTED))
-        .containsExactly("lost-commit");
-  }
-
-  @Test
-  void verifierRejectsLostCommitWithoutKillAcknowledgementOrSingleNode() {
-    ConsistencyModel model = ConsistencyModel.STRICT_SERIALIZABLE;
-    List<Step> steps = joinByKill("1:w:x:1 1:c", 1, "2:r:x 2:c");
-    assertThat(listVerifiedNames(steps, model)).containsExactly("lost-commit");
-    Anomaly anomaly = Checker.checkSteps(steps, model).anomalies().get(0);
-    for (Step replacement :
-        List.of(
-            new Step(1, Request.COMMIT, Reply.CLOSED, 0),
-            new Step(0, new Action.Pause(1), Reply.OK, 0),
-            new Step(0, new Action.Kill(2), Reply.OK, 0))) {
-      List<Step> mutated = new ArrayList<>(steps);
-      mutated.set(replacement.isRequest() ? 2 : 3, replacement);
-      assertThat(ProofVerifier.verifyProof(mutated, model, anomaly))
-          .as("%s", replacement)
-          .isPresent();
-    }
-  }
-
-  @Test
-  void verifierAcceptsLostBlindDelete() {
-    Request begin = new Request(Verb.BEGIN, "serializable", "");
-    List<Step> steps =
-        List.of(
-            new Step(1, begin, Reply.OK, 0),
-            new Step(1, new Request(Verb.PUT, "x", "1"), Reply.OK, 0),
-            new Step(1, Request.COMMIT, Reply.OK, 0),
-            new Step(2, begin, Reply.OK, 0),
-            new Step(2, new Request(Verb.DELETE, "x", ""), Reply.OK, 0),
-            new Step(2, Request.COMMIT, Reply.OK, 0),
-            new Step(0, new Action.Kill(1), Reply.OK, 0),
-            new Step(0, new Action.Start(1), Reply.OK, 0),
-            new Step(3, begin, Reply.OK, 0),
-            new Step(3, new Request(Verb.GET, "x", ""), new Reply.Value("1"), 0),
-            new Step(3, Request.COMMIT, Reply.OK, 0));
-    ConsistencyModel model = ConsistencyModel.STRICT_SERIALIZABLE;
-
-    List<Anomaly> anomalies = Checker.checkSteps(steps, model).anomalies();
-
-    assertThat(anomalies).extracting(Anomaly::anomaly).containsExactly("lost-commit");
-    assertThat(ProofVerifier.verifyProof(steps, model, anomalies.get(0))).isEmpty();
   }
 }

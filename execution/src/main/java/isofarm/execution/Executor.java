@@ -118,8 +118,25 @@ public final class Executor {
    * Runs until the source is exhausted or the target fails. A source may be refilled afterwards.
    */
   public void executeAllSteps() throws InterruptedException {
-    isFinished = hasTerminalFailure();
+    reopenRun();
     executeSteps(Integer.MAX_VALUE, UNLIMITED);
+  }
+
+  /** Lets {@link #executeSteps} continue after an exhausted source has been refilled. */
+  public void reopenRun() {
+    isFinished = hasTerminalFailure();
+  }
+
+  /** Records the steps that the target has already executed, so that the source can be replaced. */
+  public void finishBatch() throws InterruptedException {
+    while (!isFinished && batches.hasReplies()) {
+      executeSteps(steps.getSize() + 1, UNLIMITED);
+    }
+  }
+
+  /** Returns the sessions with an open transaction, or an outstanding or paused statement. */
+  public List<Integer> listActiveSessions() {
+    return sessions.listActive().stream().map(session -> session.number).toList();
   }
 
   /**
@@ -298,8 +315,8 @@ public final class Executor {
     steps.setStep(stepIndex, new Step(session, action, Reply.OK, 0));
     if (action instanceof Action.Batch) {
       return; // The source plans the batches.
-    } else if (action instanceof Action.Sleep sleep) {
-      Thread.sleep(sleep.millis());
+    } else if (action instanceof Action.Delay delay) {
+      Thread.sleep(delay.millis());
     } else if (action instanceof Action.Clear) {
       if (driver.getInfo().features().contains(Feature.RESET) && !sessions.hasActiveSession()) {
         var unused = driver.resetData();

@@ -190,8 +190,7 @@ public final class FakeSource implements ReportSource {
                 List.of(
                     ConsistencyModel.STRONG_SNAPSHOT_ISOLATION,
                     ConsistencyModel.STRICT_SERIALIZABLE),
-                faultCounts,
-                Map.of()));
+                faultCounts));
     CampaignTotals totals =
         new CampaignTotals(
             seeds.completed(),

@@ -144,7 +144,7 @@ final class RunGenerator implements PlanListener {
     return stepIndexes;
   }
 
-  StatementSource getSource() {
+  RunTally getSource() {
     return tally;
   }
 

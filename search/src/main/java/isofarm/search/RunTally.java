@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts what passes between a source and the executor, and records its coverage. */
 final class RunTally implements StatementSource {
-  private final StatementSource source;
+  private StatementSource source;
   private final PatternCoverage coverage;
 
   private static final class OpenTransaction {
@@ -65,6 +65,11 @@ final class RunTally implements StatementSource {
   RunTally(StatementSource source, PatternCoverage coverage) {
     this.source = source;
     this.coverage = coverage;
+  }
+
+  /** Continues the run with the statements of {@code newSource}. */
+  void replaceSource(StatementSource newSource) {
+    source = newSource;
   }
 
   @Override
@@ -166,8 +171,7 @@ final class RunTally implements StatementSource {
         unknownCount,
         blockedCount,
         collectCounts(verbCounts, verb -> true),
-        new RunEvidence(
-                collectCounts(effectiveCounts, Verb::isOperation), List.of(), faultCounts, Map.of())
+        new RunEvidence(collectCounts(effectiveCounts, Verb::isOperation), List.of(), faultCounts)
             .addEvidence(surveyed));
   }
 

@@ -1,6 +1,8 @@
 package isofarm.search;
 
 import isofarm.checker.Checker;
+import isofarm.checker.recovery.LostWrites;
+import isofarm.checker.recovery.MissingWrite;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
 import isofarm.execution.Executor;
@@ -9,6 +11,9 @@ import isofarm.history.proof.Failure;
 import isofarm.history.run.RunParameters;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transactions;
+import isofarm.history.table.History;
+import isofarm.history.table.StepTabulator;
+import isofarm.search.audit.WriteAudit;
 import isofarm.search.feedback.Fingerprinter;
 import isofarm.search.proxy.ProxySource;
 import isofarm.target.Instance;
@@ -18,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Executes one run and checks it at growing prefixes, so that a slow target reports early. The
@@ -38,8 +44,16 @@ public final class SeedRunner {
   /** A long prefix is not checked if it has more than this share of the planned operations. */
   private static final double LAST_PREFIX_SHARE = 0.3;
 
+  /**
+   * One in this many runs that already have a sighting also waits for a proof of a lost write, so
+   * that the waits do not slow the search for a build's other bugs.
+   */
+  private static final int FAILED_RUNS_PER_AUDIT = 8;
+
   /** Identifies a sighting across prefixes, whose proofs may cite different witnesses. */
   private record SightingKey(String anomaly, List<Long> transactions) {}
+
+  private record CheckedPrefix(int stepCount, History history, List<Anomaly> anomalies) {}
 
   private final ConsistencyModel model;
   private final RunGenerator generator;
@@ -47,6 +61,7 @@ public final class SeedRunner {
   private final Executor executor;
   private final RunListener listener;
   private final ClearedSegments segments;
+  private final WriteAudit audit;
   private final Set<SightingKey> reportedSightings = new HashSet<>();
 
   private SeedRunner(
@@ -57,6 +72,7 @@ public final class SeedRunner {
     this.instance = instance;
     segments = new ClearedSegments(model);
     executor = new Executor(instance, generator.getSource());
+    audit = new WriteAudit(model, instance.getDriver().getStatementTimeout(), executor::getSteps);
   }
 
   /**
@@ -101,21 +117,33 @@ public final class SeedRunner {
   private RunResult completeRun(Duration startTime, Duration timeLimit, int plannedOperationCount)
       throws InterruptedException {
     long startNanos = System.nanoTime();
+    CheckedPrefix checked = null;
+    Duration runTime = null;
     try {
       executeRun(timeLimit, plannedOperationCount);
+      executor.finishBatch();
+      checked = checkPrefix(executor.getSteps());
+      // An audit's waits do not grow with the run, so they must not shorten later runs.
+      runTime = Duration.ofNanos(System.nanoTime() - startNanos);
+      auditWrites(checked);
     } catch (InterruptedException e) {
       if (!listener.keepsInterruptedRun()) {
         throw e;
       }
     }
     List<Step> steps = executor.getSteps();
-    List<Anomaly> anomalies = checkPrefix(steps);
+    if (checked == null || checked.stepCount() < steps.size()) {
+      checked = checkPrefix(steps);
+    }
+    List<Anomaly> anomalies = checked.anomalies();
     return new RunResult(
         steps,
         anomalies,
         reportedSightings.size(),
         generator.summarizeCounts(HistorySurvey.surveySteps(steps, anomalies)),
-        generator.createFeedback(startTime, Duration.ofNanos(System.nanoTime() - startNanos)),
+        generator.createFeedback(
+            startTime,
+            runTime != null ? runTime : Duration.ofNanos(System.nanoTime() - startNanos)),
         executor.getFailure(),
         instance.readLog());
   }
@@ -141,6 +169,36 @@ public final class SeedRunner {
     }
   }
 
+  /** Decides whether the writes that the run's last reads lack, without an anomaly, are lost. */
+  private void auditWrites(CheckedPrefix run) throws InterruptedException {
+    if (executor.hasTerminalFailure()
+        || run.history().getFaults().hasFaultDuring(run.stepCount(), run.stepCount())
+        || (!reportedSightings.isEmpty() && run.stepCount() % FAILED_RUNS_PER_AUDIT != 0)) {
+      return;
+    }
+    Set<String> citedKeys = new HashSet<>();
+    for (Anomaly anomaly : run.anomalies()) {
+      anomaly.proof().listEvidence().forEach(cited -> citedKeys.add(cited.key()));
+    }
+    List<MissingWrite> missingWrites =
+        LostWrites.findMissingWrites(run.history(), key -> !citedKeys.contains(key));
+    if (missingWrites.isEmpty()) {
+      return;
+    }
+    AtomicInteger lastSession =
+        new AtomicInteger(executor.getSteps().stream().mapToInt(Step::session).max().orElse(0));
+    generator
+        .getSource()
+        .replaceSource(
+            audit.auditRun(
+                missingWrites, executor.listActiveSessions(), lastSession::incrementAndGet));
+    executor.reopenRun();
+    while (executor.executeSteps(Integer.MAX_VALUE, PROGRESS_INTERVAL)) {
+      // To stop at the end of the campaign could turn a lost write into exit code 0.
+      var unused = listener.acceptProgress(generator.summarizeCounts());
+    }
+  }
+
   private static int computeNextCheckStepCount(int stepCount) {
     if (stepCount < DOUBLING_STEP_COUNT) {
       return stepCount + stepCount / 2;
@@ -148,10 +206,11 @@ public final class SeedRunner {
     return stepCount * (stepCount < SPARSE_STEP_COUNT ? 2 : SPARSE_GROWTH_FACTOR);
   }
 
-  private List<Anomaly> checkPrefix(List<Step> steps) {
+  private CheckedPrefix checkPrefix(List<Step> steps) {
     Map<Failure, Integer> prefixLengths =
         new LinkedHashMap<>(segments.checkSegments(steps, generator.takeClearingSteps()));
-    List<Anomaly> anomalies = Checker.checkSteps(steps, model).anomalies();
+    History history = StepTabulator.tabulateSteps(steps);
+    List<Anomaly> anomalies = Checker.checkRun(history, model).anomalies();
     anomalies.forEach(anomaly -> prefixLengths.putIfAbsent(anomaly, steps.size()));
     prefixLengths
         .keySet()
@@ -168,7 +227,7 @@ public final class SeedRunner {
                 reportFailures(steps.subList(0, stepCount), Map.of(failure, stepCount));
               }
             });
-    return anomalies;
+    return new CheckedPrefix(steps.size(), history, anomalies);
   }
 
   /** Reports the keys of {@code failures}. Each maps to the length of a prefix that shows it. */

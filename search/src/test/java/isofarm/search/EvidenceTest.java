@@ -9,10 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Reply;
-import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -71,25 +69,6 @@ class EvidenceTest {
 
     assertThat(findRunDeficit(statistics).orElseThrow())
         .contains("SCAN statements read a committed write");
-  }
-
-  private static Optional<String> findDeleteDeficit(Reply replyAfterDelete) {
-    RunGenerator generator = createGenerator(createCampaign("portfolio", 0, 8_000), FULL_TARGET, 1);
-    // The map stores an empty value for a delete.
-    List<Step> steps =
-        new MapTarget()
-            .executeRun(
-                generator.getSource(),
-                (verb, hasWritten, reply) ->
-                    reply.equals(new Reply.Value("")) ? replyAfterDelete : reply);
-    return findRunDeficit(generator.summarizeCounts(HistorySurvey.surveySteps(steps, List.of())));
-  }
-
-  @Test
-  void deletesThatNoReadSeesAreNoEvidence() {
-    assertThat(findDeleteDeficit(Reply.NIL)).isEmpty();
-    assertThat(findDeleteDeficit(new Reply.Value("1")).orElseThrow())
-        .endsWith("reads after an acknowledged DELETE returned an older value");
   }
 
   @Test

@@ -9,7 +9,7 @@ public final class KeyAccesses {
   private final int[] accesses;
 
   /** Runs a counting sort. */
-  KeyAccesses(History history) {
+  public KeyAccesses(History history) {
     int keyCount = history.getSymbols().getKeyCount();
     starts = new int[keyCount + 2];
     accesses = new int[history.getAccessCount()];

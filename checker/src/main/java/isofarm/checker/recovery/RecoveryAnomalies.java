@@ -8,7 +8,6 @@ import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.EdgeType;
 import isofarm.history.proof.Proof;
-import isofarm.history.step.FaultLog;
 import isofarm.history.step.Outcome;
 import isofarm.history.step.Verb;
 import isofarm.history.table.History;
@@ -27,16 +26,15 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Finds reads that miss a write which must be visible after a fault. No proof assumes that a
- * transaction with an unknown outcome committed: if it did not, the cited read of its write is an
- * aborted read.
+ * Finds reads that miss a write of an interrupted commit which another read has shown. No proof
+ * assumes that a transaction with an unknown outcome committed: if it did not, the cited read of
+ * its write is an aborted read.
  */
 public final class RecoveryAnomalies {
   /** A write, and a read that returned it. */
   private record ObservedWrite(int write, int read) {}
 
   private final History history;
-  private final FaultLog faults;
   private final ConsistencyModel model;
   private final ModelRules rules;
   private final Map<Integer, KeyVersions> versionsByKey = new TreeMap<>();
@@ -50,7 +48,6 @@ public final class RecoveryAnomalies {
   private RecoveryAnomalies(History history, ConsistencyModel model) {
     this.history = history;
     this.model = model;
-    faults = history.getFaults();
     rules = ModelRules.forModel(model);
   }
 
@@ -126,14 +123,10 @@ public final class RecoveryAnomalies {
         if (observedWrites.contains(write) || anomaliesByWriter.containsKey(writer)) {
           continue;
         }
-        boolean mayBeVisible =
-            history.isCommitted(writer)
-                ? faults.hasKillBetween(getEnd(write), getStart(read))
-                : firstObservedByWriter.containsKey(writer);
-        if (mayBeVisible && missesWrite(versions, read, write, rules.includesRealTimeOrder())) {
-          (history.isCommitted(writer)
-                  ? proveLostCommit(write, read)
-                  : provePartialCommit(write, read).or(() -> proveVanishedWrite(write, read)))
+        if (firstObservedByWriter.containsKey(writer)
+            && missesWrite(versions, read, write, rules.includesRealTimeOrder())) {
+          provePartialCommit(write, read)
+              .or(() -> proveVanishedWrite(write, read))
               .ifPresent(anomaly -> anomaliesByWriter.put(writer, anomaly));
         }
       }
@@ -141,37 +134,8 @@ public final class RecoveryAnomalies {
   }
 
   private boolean missesWrite(KeyVersions versions, int read, int write, boolean isRealTime) {
-    return versions.precedesWrite(read, write, isRealTime || followsRestart(read, write))
+    return versions.precedesWrite(read, write, isRealTime)
         && (isRealTime || !versions.isBlindDelete(write));
-  }
-
-  /** Returns whether the only node was killed between the starts of the two transactions. */
-  private boolean followsRestart(int read, int write) {
-    return !faults.hasSeveralNodes() && faults.hasKillBetween(getStart(write), getStart(read));
-  }
-
-  /**
-   * Among several nodes, the replica of any key may lag. Only a list with a later append, sent
-   * after the kill through the writer's node, shows that the missing one will never arrive.
-   */
-  private Optional<Anomaly> proveLostCommit(int write, int read) {
-    String name = "lost-commit";
-    ConsistencyModel weakestModel =
-        needsRealTimeOrder(write, read)
-            ? ConsistencyModel.STRONG_SNAPSHOT_ISOLATION
-            : ConsistencyModel.READ_COMMITTED;
-    if (!faults.hasSeveralNodes()) {
-      return Optional.of(createAnomaly(name, weakestModel, write, read));
-    }
-    return streamObservedWrites(read)
-        .filter(
-            later ->
-                later.read() == read
-                    && history.getKeyType(history.getKey(read)) == KeyType.LIST
-                    && getNode(later.write()) == getNode(write)
-                    && faults.hasKillBetween(getEnd(write), getStart(later.write())))
-        .findFirst()
-        .map(later -> createAnomaly(name, weakestModel, write, read, later.write(), later.read()));
   }
 
   private boolean needsRealTimeOrder(int write, int read) {
@@ -185,24 +149,23 @@ public final class RecoveryAnomalies {
         rules.includesAntiDependency(isPredicate ? EdgeType.PREDICATE_RW : EdgeType.RW);
     return streamObservedWrites(read)
         .filter(other -> history.getTransaction(other.write()) == history.getTransaction(write))
-        .filter(other -> isAtomic || (followsRestart(read, write) && other.read() < read))
+        .filter(other -> isAtomic)
         .findFirst()
         .map(
             other ->
                 createAnomaly(
+                    history,
                     "partial-commit",
-                    findWeakestModel(write, read, other),
+                    findWeakestModel(write, read),
                     write,
                     read,
                     other.write(),
                     other.read()));
   }
 
-  private ConsistencyModel findWeakestModel(int write, int read, ObservedWrite other) {
+  private ConsistencyModel findWeakestModel(int write, int read) {
     if (needsRealTimeOrder(write, read)) {
       return ConsistencyModel.STRONG_SNAPSHOT_ISOLATION;
-    } else if (followsRestart(read, write) && other.read() < read) {
-      return ConsistencyModel.READ_COMMITTED;
     }
     return model == ConsistencyModel.REPEATABLE_READ ? model : ConsistencyModel.SNAPSHOT_ISOLATION;
   }
@@ -213,6 +176,7 @@ public final class RecoveryAnomalies {
         .map(
             earlier ->
                 createAnomaly(
+                    history,
                     "vanished-write",
                     ConsistencyModel.STRONG_SNAPSHOT_ISOLATION,
                     write,
@@ -233,11 +197,8 @@ public final class RecoveryAnomalies {
     return history.getEndPosition(history.getTransaction(access));
   }
 
-  private int getNode(int access) {
-    return faults.getNode(history.getSession(history.getTransaction(access)));
-  }
-
-  private Anomaly createAnomaly(String name, ConsistencyModel violatedModel, int... accesses) {
+  static Anomaly createAnomaly(
+      History history, String name, ConsistencyModel violatedModel, int... accesses) {
     return new Anomaly(
         name,
         "recovery",

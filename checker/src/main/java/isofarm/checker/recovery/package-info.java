@@ -1,4 +1,4 @@
-/** Proves lost, partial and vanished writes in histories with faults. */
+/** Proves lost, partial and vanished writes. */
 @NullMarked
 package isofarm.checker.recovery;
 

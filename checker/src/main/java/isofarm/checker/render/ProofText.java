@@ -204,7 +204,7 @@ public final class ProofText {
           case "lost-commit" ->
               "The commit of "
                   + first
-                  + " was acknowledged before a kill, and a read after the kill lacks its write";
+                  + " was acknowledged and not superseded, yet its write is still missing after a later commit and a quiet period";
           case "partial-commit" ->
               "One transaction saw a write of "
                   + first

@@ -38,6 +38,8 @@ public final class ProofVerifier {
         new CycleVerifier(anomaly.proof()).verifyCycle(keys, model, anomaly);
       } else if (anomaly.adyaClass().equals("malformed-scan")) {
         ScanVerifier.verifyScan(keys.getHistory(), anomaly);
+      } else if (LostWriteVerifier.isApplicable(anomaly)) {
+        new LostWriteVerifier(keys, anomaly).verifyAnomaly();
       } else if (anomaly.adyaClass().equals("recovery")) {
         new RecoveryVerifier(keys, anomaly).verifyAnomaly(model);
       } else if (anomaly.anomaly().equals(OrderVerifier.NAME)) {

@@ -7,43 +7,36 @@ import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.EdgeType;
 import isofarm.history.proof.Observation;
-import isofarm.history.step.FaultLog;
-import isofarm.history.step.Outcome;
 import java.util.List;
 import java.util.Set;
 
 /**
- * Verifies an anomaly of the class {@code recovery}. Its proof cites a write and a read that misses
- * it, and then optionally a witness: a write and a read that returns it.
+ * Verifies a partial or vanished commit. Its proof cites a write and a read that misses it, and
+ * then a witness: a write of the same transaction, and a read that returns it.
  */
 final class RecoveryVerifier {
   private final KeyIndex keys;
   private final Anomaly anomaly;
   private final List<Observation> cited;
-  private final FaultLog faults;
   private final KeyEvidence missed;
 
   RecoveryVerifier(KeyIndex keys, Anomaly anomaly) {
     this.keys = keys;
     this.anomaly = anomaly;
     cited = anomaly.proof().observations();
-    faults = keys.getHistory().getFaults();
-    require(
-        cited.size() == 2 || cited.size() == 4,
-        "expected 2 or 4 cited operations, got " + cited.size());
+    require(cited.size() == 4, "expected 4 cited operations, got " + cited.size());
     missed = new KeyEvidence(keys, cited.subList(0, 2));
     missed.requireShape("wr");
   }
 
   void verifyAnomaly(ConsistencyModel checkedModel) {
     require(anomaly.signature().equals(anomaly.anomaly()), "the signature does not match the name");
-    if (hasWitness()) {
-      KeyEvidence witness = new KeyEvidence(keys, cited.subList(2, 4));
-      witness.requireShape("wr");
-      require(
-          witness.returnsWrite(cited.get(3), cited.get(2)),
-          "the witness does not return its write");
-    }
+    KeyEvidence witness = new KeyEvidence(keys, cited.subList(2, 4));
+    witness.requireShape("wr");
+    require(
+        cited.get(2).transaction() == cited.get(0).transaction()
+            && witness.returnsWrite(cited.get(3), cited.get(2)),
+        "the witness does not return a write of the same transaction");
     for (ConsistencyModel model :
         List.of(
             LevelVerifier.findPromisedModel(
@@ -51,11 +44,9 @@ final class RecoveryVerifier {
             anomaly.weakestViolatedModel())) {
       boolean isShown =
           switch (anomaly.anomaly()) {
-            case "lost-commit" -> showsLostCommit();
-            case "partial-commit" -> witnessesWriter() && showsPartialCommit(model);
+            case "partial-commit" -> showsPartialCommit(model);
             case "vanished-write" ->
-                witnessesWriter()
-                    && forbidsEdge(model, EdgeType.REALTIME)
+                forbidsEdge(model, EdgeType.REALTIME)
                     && getTransaction(3).end() < getTransaction(1).start();
             default -> false;
           };
@@ -65,50 +56,17 @@ final class RecoveryVerifier {
     }
   }
 
-  private boolean hasWitness() {
-    return cited.size() == 4;
-  }
-
   private Summary getTransaction(int index) {
     return missed.getTransaction(cited.get(index));
-  }
-
-  private boolean witnessesWriter() {
-    return hasWitness() && cited.get(2).transaction() == cited.get(0).transaction();
   }
 
   private static boolean forbidsEdge(ConsistencyModel model, EdgeType type) {
     return CycleVerifier.isForbidden(model, List.of(type), false);
   }
 
-  private boolean isWitnessReadFirst() {
-    return cited.get(3).transaction() == cited.get(1).transaction()
-        && cited.get(3).operation() <= cited.get(1).operation();
-  }
-
-  private boolean isOnlyNodeRestarted() {
-    return !faults.hasSeveralNodes()
-        && faults.hasKillBetween(getTransaction(0).start(), getTransaction(1).start());
-  }
-
-  private boolean showsLostCommit() {
-    Summary writer = getTransaction(0);
-    Summary reader = getTransaction(1);
-    boolean isCaughtUp =
-        hasWitness()
-            && missed.isList()
-            && cited.get(3).equals(cited.get(1))
-            && faults.getNode(writer.session()) == faults.getNode(getTransaction(2).session())
-            && faults.hasKillBetween(writer.end(), getTransaction(2).start());
-    return writer.outcome() == Outcome.COMMITTED
-        && faults.hasKillBetween(writer.end(), reader.start())
-        && (!faults.hasSeveralNodes() || isCaughtUp);
-  }
-
   private boolean showsPartialCommit(ConsistencyModel model) {
     EdgeType type = missed.isAbsentFromScan(cited.get(1)) ? EdgeType.PREDICATE_RW : EdgeType.RW;
-    return cited.get(3).transaction() == cited.get(1).transaction()
-        && (forbidsEdge(model, type) || (isOnlyNodeRestarted() && isWitnessReadFirst()));
+    return cited.get(3).transaction() == cited.get(1).transaction() && forbidsEdge(model, type);
   }
 
   private boolean missesWrite(ConsistencyModel model) {
@@ -133,7 +91,7 @@ final class RecoveryVerifier {
             .map(keys.getHistory()::getTransaction)
             .allMatch(
                 source ->
-                    (isRealTime || isOnlyNodeRestarted())
+                    isRealTime
                         && source.isOutsideInterval(
                             getTransaction(0).start(), getTransaction(1).end()));
   }

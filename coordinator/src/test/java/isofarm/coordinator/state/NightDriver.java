@@ -60,7 +60,7 @@ final class NightDriver {
             0,
             0,
             counts,
-            new RunEvidence(counts, List.of(), Map.of(), Map.of()));
+            new RunEvidence(counts, List.of(), Map.of()));
     farm.apply(
         new Command.RecordOffline(
             campaignId, "worker", 0, 1, new Outcome.Seed("build-1", statistics, Map.of(), false)),

@@ -11,7 +11,7 @@ import java.util.List;
 /**
  * The version that every stored form of this package carries. A file states the lowest version that
  * can express it: format 2 adds steps that are not requests, transaction modes, failures that are
- * not anomalies, and derivations; format 3 adds roles and rotations.
+ * not anomalies, and derivations; format 3 adds roles, rotations and quiet periods.
  */
 final class FormatVersion {
   private FormatVersion() {}
@@ -20,7 +20,10 @@ final class FormatVersion {
     if (steps.stream()
         .map(Step::action)
         .anyMatch(
-            action -> action instanceof Action.AwaitLeader || action instanceof Action.Rotate)) {
+            action ->
+                action instanceof Action.AwaitLeader
+                    || action instanceof Action.Rotate
+                    || action instanceof Action.Quiesce)) {
       return 3;
     }
     return steps.stream().allMatch(step -> step.isRequest() && !TransactionMode.hasOptions(step))

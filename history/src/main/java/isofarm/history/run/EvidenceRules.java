@@ -41,15 +41,6 @@ public final class EvidenceRules {
             verb.isWrite() ? "were committed" : "read a committed write",
             100 * EFFECTIVE_SHARE_FLOOR);
       }
-      // A model without real-time order permits each stale read, and so a write that does nothing.
-      RunEvidence.Visibility reads = statistics.evidence().visibilities().get(verb);
-      if (reads != null
-          && reads.readCount() >= CAMPAIGN_OPERATION_FLOOR
-          && reads.staleCount() > (1 - EFFECTIVE_SHARE_FLOOR) * reads.readCount()) {
-        return formatDeficit(
-            "%,d of %,d reads after an acknowledged %s returned an older value",
-            reads.staleCount(), reads.readCount(), verb);
-      }
     }
     return Optional.empty();
   }

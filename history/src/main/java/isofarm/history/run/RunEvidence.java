@@ -1,12 +1,12 @@
 package isofarm.history.run;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.step.Verb;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -17,22 +17,13 @@ import java.util.stream.Stream;
  *     saw another's commit
  * @param violatedModels the models, beyond the campaign's, that a sample of the steps violated
  * @param faultCounts the steps {@code kill}, {@code pause} and {@code stall}, by name
- * @param visibilities for PUT and DELETE, a sample of the reads that began after such a write had
- *     replaced a value
  */
+@JsonIgnoreProperties("visibilities") // Format 2 stored counts of stale reads.
 public record RunEvidence(
     Map<Verb, Long> effectiveCounts,
     List<ConsistencyModel> violatedModels,
-    Map<String, Long> faultCounts,
-    Map<Verb, Visibility> visibilities) {
-  public static final RunEvidence NONE = new RunEvidence(Map.of(), List.of(), Map.of(), Map.of());
-
-  /** Of {@code readCount} reads, {@code staleCount} returned a value that had been replaced. */
-  public record Visibility(long readCount, long staleCount) {
-    public Visibility addCounts(Visibility other) {
-      return new Visibility(readCount + other.readCount, staleCount + other.staleCount);
-    }
-  }
+    Map<String, Long> faultCounts) {
+  public static final RunEvidence NONE = new RunEvidence(Map.of(), List.of(), Map.of());
 
   /** Returns the models that held and that no other such model implies. */
   public List<ConsistencyModel> listStrongestModels() {
@@ -42,15 +33,12 @@ public record RunEvidence(
   }
 
   public RunEvidence addEvidence(RunEvidence other) {
-    Map<Verb, Visibility> sums = new TreeMap<>(visibilities);
-    other.visibilities.forEach((verb, counts) -> sums.merge(verb, counts, Visibility::addCounts));
     return new RunEvidence(
         RunStatistics.mergeCounts(effectiveCounts, other.effectiveCounts),
         Stream.concat(violatedModels.stream(), other.violatedModels.stream())
             .distinct()
             .sorted()
             .toList(),
-        RunStatistics.mergeCounts(faultCounts, other.faultCounts),
-        sums);
+        RunStatistics.mergeCounts(faultCounts, other.faultCounts));
   }
 }

@@ -10,7 +10,7 @@ public sealed interface Action
     permits Request,
         Action.Connect,
         Action.Disconnect,
-        Action.Sleep,
+        Action.Delay,
         Action.Clear,
         Action.Batch,
         Action.Repeat,
@@ -65,8 +65,27 @@ public sealed interface Action
   /** Closes the connection of the step's session, whose number is not used again. */
   record Disconnect() implements Action {}
 
-  /** Releases nothing for {@code millis}, so that timers in the target fire. */
-  record Sleep(int millis) implements Action {}
+  /** Releases nothing for {@code millis}. */
+  sealed interface Delay extends Action {
+    int millis();
+  }
+
+  /** Lets timers in the target fire. */
+  record Sleep(int millis) implements Delay {}
+
+  /**
+   * A quiet period, after which an acknowledged write counts as lost if the next transaction lacks
+   * it but sees a later one.
+   */
+  record Quiesce(int millis) implements Delay {
+    /** The default {@code statement_timeout}, after which a missing reply is a failure too. */
+    public static final int MAXIMUM_LAG_MILLIS = 10_000;
+
+    /** Returns whether a write counts as lost even if no later write is visible. */
+    public boolean exceedsAnyLag() {
+      return millis >= MAXIMUM_LAG_MILLIS;
+    }
+  }
 
   /**
    * Empties the store, by RESET or TRUNCATE, if the target can do that now. No transaction is open,

@@ -59,6 +59,7 @@ final class ActionJson {
       case "connect" -> new Action.Connect(takeField("node"));
       case "disconnect" -> new Action.Disconnect();
       case "sleep" -> new Action.Sleep(takeField("millis"));
+      case "quiesce" -> new Action.Quiesce(takeField("millis"));
       case "clear" -> new Action.Clear();
       case "batch" -> new Action.Batch();
       case "repeat" ->

@@ -5,14 +5,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /** The nodes and faults of a list of steps. */
 public final class FaultLog {
-  private final NavigableSet<Integer> killIndexes = new TreeSet<>();
+  private final NavigableMap<Integer, Action.Quiesce> quietPeriods = new TreeMap<>();
   private final Int2IntOpenHashMap nodesBySession = new Int2IntOpenHashMap();
   private final NavigableMap<Integer, Integer> leadersByIndex = new TreeMap<>();
   private int highestNode = 1;
@@ -23,7 +21,11 @@ public final class FaultLog {
     Action action = step.action();
     if (action.startsFault()) {
       endIndexesByFault.put(index, Integer.MAX_VALUE);
-      activeFaultsByNodes.put(action.listNodes(), index);
+      // The kill of a paused node also ends the pause.
+      Integer replacedIndex = activeFaultsByNodes.put(action.listNodes(), index);
+      if (replacedIndex != null) {
+        endIndexesByFault.put(replacedIndex, index);
+      }
     } else if (!(action instanceof Action.AwaitRecovery)
         && activeFaultsByNodes.containsKey(action.listNodes())) {
       endIndexesByFault.put(activeFaultsByNodes.remove(action.listNodes()), index);
@@ -35,9 +37,15 @@ public final class FaultLog {
       leadersByIndex.put(index, leader.node());
     }
     highestNode = action.listNodes().stream().reduce(highestNode, Math::max);
-    if (action instanceof Action.Kill) {
-      killIndexes.add(index);
-    }
+  }
+
+  void recordQuietPeriod(int index, Action.Quiesce period) {
+    quietPeriods.put(index, period);
+  }
+
+  /** Returns, by index, the {@code quiesce} steps during which no statement was paused. */
+  public NavigableMap<Integer, Action.Quiesce> getQuietPeriods() {
+    return quietPeriods;
   }
 
   public int getNode(int session) {
@@ -86,11 +94,9 @@ public final class FaultLog {
     return endIndexesByFault;
   }
 
-  /**
-   * Returns whether a step from {@code startIndex} up to but excluding {@code endIndex} is a kill.
-   */
-  public boolean hasKillBetween(int startIndex, int endIndex) {
-    Integer killIndex = killIndexes.ceiling(startIndex);
-    return killIndex != null && killIndex < endIndex;
+  /** Returns whether a fault is active at any step from {@code firstIndex} to {@code lastIndex}. */
+  public boolean hasFaultDuring(int firstIndex, int lastIndex) {
+    return endIndexesByFault.headMap(lastIndex, true).values().stream()
+        .anyMatch(endIndex -> endIndex >= firstIndex);
   }
 }

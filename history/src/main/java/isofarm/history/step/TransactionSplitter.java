@@ -93,6 +93,11 @@ final class TransactionSplitter {
     if (!step.isRequest()) {
       faults.recordAction(index, step);
       acceptAction(step);
+      // A paused commit may keep later commits invisible for any time.
+      if (step.action() instanceof Action.Quiesce period
+          && sessions.values().stream().allMatch(each -> each.pausedStepIndex == NO_STEP)) {
+        faults.recordQuietPeriod(index, period);
+      }
       statementStartOfStep[index] = index;
       return;
     }

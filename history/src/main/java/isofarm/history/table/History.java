@@ -283,6 +283,10 @@ public final class History {
     return sessions[transaction];
   }
 
+  public int getNode(int transaction) {
+    return faults.getNode(sessions[transaction]);
+  }
+
   public int getStartPosition(int transaction) {
     return startPositions[transaction];
   }

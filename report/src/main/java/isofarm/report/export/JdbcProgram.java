@@ -65,8 +65,8 @@ final class JdbcProgram {
     List<String> words =
         step.isRequest()
             ? step.request().listWords()
-            : step.action() instanceof Action.Sleep sleep
-                ? List.of(sleep.getName(), Integer.toString(sleep.millis()))
+            : step.action() instanceof Action.Delay sleep
+                ? List.of("sleep", Integer.toString(sleep.millis()))
                 : List.of(step.action().getName());
     return "        new Step(%s, %s, %s, %s)"
         .formatted(

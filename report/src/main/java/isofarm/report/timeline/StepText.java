@@ -28,8 +28,8 @@ public final class StepText {
     String name = action.getName();
     if (action instanceof Request request) {
       return formatRequest(request);
-    } else if (action instanceof Action.Sleep sleep) {
-      return "sleep " + sleep.millis() + " ms";
+    } else if (action instanceof Action.Delay delay) {
+      return name + " " + delay.millis() + " ms";
     } else if (action instanceof Action.Clear) {
       return "empty the store";
     } else if (action instanceof Action.Batch) {

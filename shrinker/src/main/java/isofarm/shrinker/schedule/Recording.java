@@ -8,7 +8,9 @@ import isofarm.history.step.RaceBlock;
 /** A schedule with the replies of a real run, and a failure that the run showed. */
 public record Recording(Schedule schedule, Failure failure) {
   public static Recording fromCounterexample(Counterexample counterexample) {
-    return new Recording(Schedule.fromSteps(counterexample.steps()), counterexample.failure());
+    return new Recording(
+        Schedule.fromSteps(LostCommitUpgrade.addEvidence(counterexample)),
+        counterexample.failure());
   }
 
   public Counterexample toCounterexample() {

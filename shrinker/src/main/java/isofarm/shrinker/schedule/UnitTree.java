@@ -116,6 +116,7 @@ public final class UnitTree {
         boolean isBackground =
             step.isRequest()
                 || step.action() instanceof Action.Sleep
+                || step.action() instanceof Action.Quiesce
                 || step.action() instanceof Action.Clear
                 || step.action() instanceof Action.Batch;
         unit =

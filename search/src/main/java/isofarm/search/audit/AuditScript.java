@@ -1,0 +1,140 @@
+package isofarm.search.audit;
+
+import isofarm.execution.Release;
+import isofarm.execution.StatementSource;
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Verb;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Releases the transactions and actions of one audit, one after another. It has one session for
+ * each node that it uses, and disconnects them at its end.
+ */
+public final class AuditScript implements StatementSource {
+  private final Request begin;
+  private final IntSupplier newSessions;
+  private final Map<Integer, Integer> sessionsByNode = new TreeMap<>();
+  private final Deque<Runnable> instructions = new ArrayDeque<>();
+
+  /** The instructions that the running one has added. They precede all others. */
+  private final Deque<Runnable> addedInstructions = new ArrayDeque<>();
+
+  private final Deque<Release> releases = new ArrayDeque<>();
+  private @Nullable Release outstanding;
+
+  // The results of the latest transaction.
+  private final List<String> presentKeys = new ArrayList<>();
+  private boolean hasFailed;
+
+  AuditScript(Request begin, IntSupplier newSessions) {
+    this.begin = begin;
+    this.newSessions = newSessions;
+    instructions.add(this::disconnectSessions);
+  }
+
+  /** Adds an instruction that runs after the earlier ones, and so can depend on their replies. */
+  void addInstruction(Runnable instruction) {
+    addedInstructions.add(instruction);
+  }
+
+  void addAction(int session, Action action) {
+    addInstruction(() -> releases.add(new Release(session, action)));
+  }
+
+  /**
+   * Adds a transaction on {@code node}. {@code onCommit} receives the keys for which it read a
+   * value.
+   */
+  void addTransaction(
+      int node, List<Request> operations, Consumer<List<String>> onCommit, Runnable onFailure) {
+    addInstruction(() -> startTransaction(node, operations));
+    addInstruction(
+        () -> {
+          if (hasFailed) {
+            onFailure.run();
+          } else {
+            onCommit.accept(List.copyOf(presentKeys));
+          }
+        });
+  }
+
+  private void startTransaction(int node, List<Request> operations) {
+    int session = sessionsByNode.computeIfAbsent(node, this::connectSession);
+    presentKeys.clear();
+    hasFailed = false;
+    releases.add(new Release(session, begin));
+    operations.forEach(operation -> releases.add(new Release(session, operation)));
+    releases.add(new Release(session, Request.COMMIT));
+  }
+
+  private int connectSession(int node) {
+    int session = newSessions.getAsInt();
+    if (node != 1) {
+      releases.add(new Release(session, new Action.Connect(node)));
+    }
+    return session;
+  }
+
+  private void disconnectSessions() {
+    sessionsByNode.values().forEach(each -> addAction(each, new Action.Disconnect()));
+  }
+
+  /** Returns null if the script {@link #isFinished}, or its statement is blocked. */
+  @Override
+  public @Nullable Release chooseRelease() {
+    if (outstanding != null) {
+      return null;
+    }
+    while (releases.isEmpty() && !isFinished()) {
+      while (!addedInstructions.isEmpty()) {
+        instructions.addFirst(addedInstructions.removeLast());
+      }
+      instructions.removeFirst().run();
+    }
+    Release release = releases.poll();
+    outstanding = release != null && release.isRequest() ? release : null;
+    return release;
+  }
+
+  /** Returns whether the script awaits a reply on {@code session}. It ignores other replies. */
+  public boolean ownsSession(int session) {
+    return outstanding != null && outstanding.session() == session;
+  }
+
+  @Override
+  public void acceptReply(int session, Reply reply) {
+    if (outstanding == null || !ownsSession(session)) {
+      return;
+    }
+    Request request = outstanding.request();
+    outstanding = null;
+    if (reply instanceof Reply.Value && request.verb() == Verb.GET) {
+      presentKeys.add(request.first());
+    } else if (reply instanceof Reply.Failure) {
+      hasFailed = true;
+      releases.clear();
+      if (reply.equals(Reply.CLOSED)) {
+        sessionsByNode.values().remove(session);
+      } else if (request.verb().isOperation() && !Reply.isAborted(reply)) {
+        releases.add(new Release(session, Request.ROLLBACK));
+      }
+    }
+  }
+
+  public boolean isFinished() {
+    return outstanding == null
+        && releases.isEmpty()
+        && instructions.isEmpty()
+        && addedInstructions.isEmpty();
+  }
+}

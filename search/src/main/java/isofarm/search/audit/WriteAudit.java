@@ -1,0 +1,221 @@
+package isofarm.search.audit;
+
+import isofarm.checker.recovery.LostWrites;
+import isofarm.checker.recovery.MissingWrite;
+import isofarm.config.ConsistencyModel;
+import isofarm.history.step.Action;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.TransactionMode;
+import isofarm.history.step.Verb;
+import isofarm.history.table.StepTabulator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Reads the written keys of one run, and starts a {@link LossConfirmation} if a write is missing. A
+ * target that misses no write therefore never waits.
+ */
+public final class WriteAudit {
+  /** The further attempts of a transaction that the target aborts. */
+  static final int RETRY_COUNT = 2;
+
+  /** Small transactions stay within a target's limits, and chance seldom aborts them. */
+  private static final int KEYS_PER_TRANSACTION = 8;
+
+  /** A recovery most often loses the latest writes. Older ones get one transaction's keys. */
+  private static final int RECENT_KEYS_PER_VERB = 2 * KEYS_PER_TRANSACTION;
+
+  /** Bounds the reads at the end of a run on a target with many stale reads. */
+  private static final int FINAL_SAMPLE_SIZE = 8 * KEYS_PER_TRANSACTION;
+
+  /** Tabulating this many steps takes milliseconds. The end of the run examines all steps. */
+  private static final int RECENT_STEP_COUNT = 20_000;
+
+  /** Makes the number of confirmations logarithmic in that of the recoveries. */
+  private static final int BACKOFF_FACTOR = 4;
+
+  private final ConsistencyModel model;
+  private final Duration statementTimeout;
+  private final Supplier<List<Step>> history;
+  private int recoveryCount;
+  private int lastConfirmedRecovery;
+  private int confirmationCount;
+
+  /** {@code history} supplies the run's steps so far. */
+  public WriteAudit(
+      ConsistencyModel model, Duration statementTimeout, Supplier<List<Step>> history) {
+    this.model = model;
+    this.statementTimeout = statementTimeout;
+    this.history = history;
+  }
+
+  /**
+   * Returns the audit that follows a recovery of all {@code nodeCount} nodes. No fault may start
+   * until it is finished, and other statements should be released only while it is blocked.
+   *
+   * @param newSessions supplies session numbers that the run has not used
+   */
+  public AuditScript auditRecovery(int nodeCount, IntSupplier newSessions) {
+    List<Step> steps = history.get();
+    AuditScript script = createScript(steps, newSessions);
+    List<String> keys = selectKeys(steps);
+    // One node reads all keys, and the others the most recent ones.
+    int fullNode = 1 + recoveryCount++ % nodeCount;
+    for (int node = 1; node <= nodeCount; node++) {
+      int keyCount = node == fullNode ? keys.size() : Math.min(keys.size(), RECENT_KEYS_PER_VERB);
+      for (List<String> batch : partitionKeys(keys.subList(0, keyCount))) {
+        addRetriedReads(script, node, batch, RETRY_COUNT);
+      }
+    }
+    // With real-time order, the first read that lacks a write already proves an anomaly.
+    if (!model.implies(ConsistencyModel.STRONG_SNAPSHOT_ISOLATION)
+        && recoveryCount >= BACKOFF_FACTOR * lastConfirmedRecovery) {
+      script.addInstruction(
+          () -> {
+            if (!findMissingWrites(listRecentSteps(history.get()), keys).isEmpty()) {
+              addConfirmation(script, keys);
+            }
+          });
+    }
+    return script;
+  }
+
+  /**
+   * Returns the audit that ends a run whose own reads show {@code missingWrites}. It first
+   * disconnects {@code activeSessions}, whose locks could block it.
+   */
+  public AuditScript auditRun(
+      List<MissingWrite> missingWrites, List<Integer> activeSessions, IntSupplier newSessions) {
+    AuditScript script = createScript(history.get(), newSessions);
+    activeSessions.forEach(session -> script.addAction(session, new Action.Disconnect()));
+    List<MissingWrite> sample = sampleEvenly(missingWrites, FINAL_SAMPLE_SIZE);
+    Map<Integer, List<String>> keysByNode = new TreeMap<>();
+    for (MissingWrite each : sample) {
+      keysByNode.computeIfAbsent(each.readerNode(), node -> new ArrayList<>()).add(each.getKey());
+    }
+    keysByNode.forEach(
+        (node, keys) ->
+            partitionKeys(keys).forEach(batch -> addRetriedReads(script, node, batch, 0)));
+    script.addInstruction(
+        () -> addConfirmation(script, sample.stream().map(MissingWrite::getKey).toList()));
+    return script;
+  }
+
+  private static AuditScript createScript(List<Step> steps, IntSupplier newSessions) {
+    // A run without a BEGIN has no write either, so its script sends nothing.
+    Request begin =
+        TransactionMode.findDefaultBegin(listRecentSteps(steps))
+            .orElse(new Request(Verb.BEGIN, "", ""));
+    return new AuditScript(begin, newSessions);
+  }
+
+  /**
+   * Returns the latest keys of each write verb, newest first, and then a few from the whole run.
+   */
+  private static List<String> selectKeys(List<Step> steps) {
+    Set<String> keys = new LinkedHashSet<>();
+    int[] countsByVerb = new int[Verb.values().length];
+    List<Step> recentSteps = listRecentSteps(steps);
+    for (int index = recentSteps.size() - 1; index >= 0; index--) {
+      Step step = recentSteps.get(index);
+      if (isWrite(step)
+          && countsByVerb[step.request().verb().ordinal()] < RECENT_KEYS_PER_VERB
+          && keys.add(step.request().first())) {
+        countsByVerb[step.request().verb().ordinal()]++;
+      }
+    }
+    for (int part = 0; part < KEYS_PER_TRANSACTION; part++) {
+      steps.subList(steps.size() / KEYS_PER_TRANSACTION * part, steps.size()).stream()
+          .filter(WriteAudit::isWrite)
+          .findFirst()
+          .ifPresent(write -> keys.add(write.request().first()));
+    }
+    return List.copyOf(keys);
+  }
+
+  private static boolean isWrite(Step step) {
+    return step.isRequest() && step.request().verb().isWrite();
+  }
+
+  /**
+   * The target may abort transactions until it has resolved an interrupted commit. A wait for
+   * recovery ends when it serves their keys again, and fails the target if it never does.
+   */
+  private static void addRetriedReads(
+      AuditScript script, int node, List<String> keys, int retryCount) {
+    script.addTransaction(
+        node,
+        createReads(keys),
+        presentKeys -> {},
+        () -> {
+          if (retryCount > 0) {
+            script.addAction(0, new Action.AwaitRecovery(node, 0));
+            addRetriedReads(script, node, keys, retryCount - 1);
+          }
+        });
+  }
+
+  /** Confirms the latest missing write of each verb, among those with the latest one's nodes. */
+  private void addConfirmation(AuditScript script, List<String> keys) {
+    List<Step> steps = history.get();
+    List<MissingWrite> missingWrites = findMissingWrites(steps, keys);
+    if (missingWrites.isEmpty()) {
+      return;
+    }
+    MissingWrite latest = missingWrites.get(missingWrites.size() - 1);
+    Map<Verb, MissingWrite> writesByVerb = new EnumMap<>(Verb.class);
+    for (MissingWrite each : missingWrites) {
+      if (each.writerNode() == latest.writerNode() && each.readerNode() == latest.readerNode()) {
+        writesByVerb.put(each.verb(), each);
+      }
+    }
+    List<String> chosenKeys = writesByVerb.values().stream().map(MissingWrite::getKey).toList();
+    lastConfirmedRecovery = recoveryCount;
+    new LossConfirmation(
+            script,
+            new ArrayList<>(writesByVerb.values()),
+            ++confirmationCount,
+            steps.stream().anyMatch(step -> step.hasVerb(Verb.APPEND)),
+            statementTimeout,
+            () ->
+                findMissingWrites(history.get(), chosenKeys).stream()
+                    .anyMatch(each -> each.readerNode() == latest.readerNode()))
+        .addAttempt(1);
+  }
+
+  private static List<MissingWrite> findMissingWrites(List<Step> steps, Collection<String> keys) {
+    return LostWrites.findMissingWrites(StepTabulator.tabulateSteps(steps), keys::contains);
+  }
+
+  private static List<Step> listRecentSteps(List<Step> steps) {
+    return steps.subList(Math.max(0, steps.size() - RECENT_STEP_COUNT), steps.size());
+  }
+
+  private static <T> List<T> sampleEvenly(List<T> elements, int limit) {
+    int count = Math.min(limit, elements.size());
+    return IntStream.range(0, count)
+        .mapToObj(index -> elements.get((int) ((long) index * elements.size() / count)))
+        .toList();
+  }
+
+  static List<List<String>> partitionKeys(List<String> keys) {
+    return IntStream.iterate(0, start -> start < keys.size(), start -> start + KEYS_PER_TRANSACTION)
+        .mapToObj(start -> keys.subList(start, Math.min(keys.size(), start + KEYS_PER_TRANSACTION)))
+        .toList();
+  }
+
+  static List<Request> createReads(List<String> keys) {
+    return keys.stream().map(key -> new Request(Verb.GET, key, "")).toList();
+  }
+}
