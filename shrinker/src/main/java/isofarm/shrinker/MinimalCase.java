@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * A labeled, 1-minimal schedule.
  *
  * @param confirmed a larger schedule that passed its series, if {@code schedule} is flaky
- * @param retained a larger schedule with the finding's own cause, if 1-minimality led to another
+ * @param retained the masked case: the smallest schedule with the finding's own cause, if
+ *     1-minimality led to another
  */
 public record MinimalCase(
     LabeledSchedule schedule,

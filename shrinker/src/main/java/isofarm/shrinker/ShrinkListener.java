@@ -8,9 +8,16 @@ public interface ShrinkListener {
 
   /**
    * Receives a recording from a fresh instance that is smaller than every earlier checkpoint of
-   * this shrink.
+   * this shrink. Its schedule has failed at least twice.
    */
   default void acceptCheckpoint(Counterexample checkpoint) {}
+
+  /**
+   * Receives the failing slice of a reduction, and then each smaller recording. It may rest on one
+   * replay on a reused instance, so it serves only as the start of a later {@link
+   * Shrinker#reduceFinding}.
+   */
+  default void acceptReduction(Counterexample reduction) {}
 
   /** Is called after every replay, so it must be cheap. */
   default void acceptProgress(ShrinkProgress progress) {}

@@ -2,30 +2,40 @@ package isofarm.shrinker;
 
 import isofarm.config.ConsistencyModel;
 import isofarm.execution.replay.Replayer;
+import isofarm.history.finding.Cause;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.run.ReplayMode;
 import isofarm.shrinker.cause.CauseClassifier;
-import isofarm.shrinker.publication.CauseCache;
 import isofarm.shrinker.publication.ProgressTracker;
 import isofarm.shrinker.publication.Publisher;
-import isofarm.shrinker.race.RaceReducer;
-import isofarm.shrinker.reduction.FaultReducer;
+import isofarm.shrinker.reduction.Precision;
+import isofarm.shrinker.reduction.RacePasses;
 import isofarm.shrinker.reduction.Reducer;
-import isofarm.shrinker.reduction.ReductionCache;
+import isofarm.shrinker.reduction.Reduction;
 import isofarm.shrinker.reduction.SearchContext;
+import isofarm.shrinker.reduction.Stabilizer;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.UnitTree;
+import isofarm.shrinker.slice.FailingSlice;
+import isofarm.shrinker.slice.SliceSearch;
+import isofarm.shrinker.trial.BaselineCheck;
 import isofarm.shrinker.trial.BudgetExceededException;
+import isofarm.shrinker.trial.FailureMatcher;
+import isofarm.shrinker.trial.FailureMatcher.Criterion;
+import isofarm.shrinker.trial.ReplayCache;
 import isofarm.shrinker.trial.ReplayCost;
 import isofarm.shrinker.trial.ReplayEvaluator;
 import isofarm.target.TargetInfo;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The two jobs that turn a finding into a case. An interrupt ends a job and cancels its queued
- * replays; an exception of the replayer passes through. Not thread-safe.
+ * The control replays of triage, and the two jobs that turn a finding into a case. An interrupt
+ * ends a job and cancels its queued replays; an exception of the replayer passes through. Not
+ * thread-safe.
  */
 public final class Shrinker {
   /** The statements for a publication, besides two replays of each removal from its candidate. */
@@ -39,11 +49,12 @@ public final class Shrinker {
 
   private final ConsistencyModel model;
   private final TargetInfo target;
-  private final CauseCache causes;
+  private final CauseClassifier classifier;
   private final ProgressTracker progress;
-  private final ReplayEvaluator runner;
-  private ReductionCache reductions = new ReductionCache();
+  private final ReplayEvaluator evaluator;
+  private @Nullable BaselineCheck baseline;
 
+  /** All shrinkers of one build should share {@code classifier}, which holds the build's cache. */
   public Shrinker(
       ConsistencyModel model,
       TargetInfo target,
@@ -52,19 +63,76 @@ public final class Shrinker {
       ShrinkListener listener) {
     this.model = model;
     this.target = target;
-    causes = new CauseCache(reduced -> classifier.classifyCounterexample(reduced, replayer));
+    this.classifier = classifier;
     progress = new ProgressTracker(listener);
-    runner = new ReplayEvaluator(replayer, progress::reportCost);
+    evaluator = new ReplayEvaluator(replayer, progress::reportCost);
   }
 
-  /** Shares {@code cache} with the other shrinkers of the build. */
-  public void shareReductions(ReductionCache cache) {
-    reductions = cache;
+  /**
+   * Makes every later search accept only schedules that pass on {@code baselineReplayer}, so that
+   * it cannot reach an old bug. A cause is then {@linkplain Cause#isIntroduced introduced} if fresh
+   * instances confirm the difference. 1-minimality still concerns the tested build alone.
+   */
+  public void requirePassOn(Replayer baselineReplayer) {
+    baseline = new BaselineCheck(baselineReplayer);
   }
 
-  /** Returns the cost of the replays so far, without those of the classifier. */
+  /** Returns the cost of the replays on the tested build so far. */
   public ReplayCost getCost() {
-    return runner.getCost();
+    return evaluator.getCost();
+  }
+
+  /**
+   * Returns the narrowest slice of {@code sighting} that fails. {@link #reduceFinding} continues
+   * from it without a new search, also in another shrinker that has the same classifier.
+   *
+   * @param effort the number of earlier attempts; each allows longer slices and more replays
+   */
+  public Optional<Counterexample> findFailingSlice(Counterexample sighting, int effort)
+      throws InterruptedException {
+    SliceSearch.Continuation remember =
+        slice -> {
+          classifier.getCache().putFailingMode(slice.recording().schedule(), slice.mode());
+          return Optional.of(slice.recording());
+        };
+    return new SliceSearch(createContext(effort), Recording.fromCounterexample(sighting), remember)
+        .searchSlices(listModes(effort))
+        .map(Recording::toCounterexample);
+  }
+
+  /**
+   * Returns whether {@code slice} also fails on {@code baselineReplayer}. That usually takes one
+   * replay if it does, and ten on each build if it does not.
+   */
+  public BaselineComparison compareWithBaseline(Counterexample slice, Replayer baselineReplayer)
+      throws InterruptedException {
+    Recording recording = Recording.fromCounterexample(slice);
+    SearchContext context = createContext(0, new BaselineCheck(baselineReplayer));
+    return context.compareWithBaseline(
+        recording,
+        classifier
+            .getCache()
+            .findFailingMode(recording.schedule())
+            .orElse(context.chooseMode(recording)));
+  }
+
+  /**
+   * Returns the names of the symptom and of the features of {@code slice}, in the vocabulary of
+   * {@link Cause#conditions}. No experiment tells which of them it needs.
+   */
+  public Set<String> listConditions(Counterexample slice) throws InterruptedException {
+    return new LinkedHashSet<>(
+        classifier.listConditions(createContext(0, null), Recording.fromCounterexample(slice)));
+  }
+
+  /**
+   * Returns whether {@code slice} keeps its symptom in one replay without all features that are not
+   * in {@code allowedConditions}. If those name another symptom, the result is false at once.
+   */
+  public boolean failsInPlainForm(Counterexample slice, Set<String> allowedConditions)
+      throws InterruptedException {
+    return classifier.failsInPlainForm(
+        createContext(0, null), Recording.fromCounterexample(slice), allowedConditions);
   }
 
   /**
@@ -75,17 +143,17 @@ public final class Shrinker {
   public Optional<ReducedFinding> reduceFinding(Counterexample finding, int effort)
       throws InterruptedException {
     progress.recordStored(finding);
+    SearchContext context = createContext(effort);
     Optional<Recording> reduced =
-        reduceInModes(
-            finding,
-            effort,
-            effort == 0
-                ? List.of(ReplayMode.ACCELERATED)
-                : List.of(ReplayMode.ACCELERATED, ReplayMode.FRESH));
-    return reduced.isEmpty()
-        ? Optional.empty()
-        : Optional.of(
-            new ReducedFinding(reduced.get().toCounterexample(), causes.findCause(reduced.get())));
+        reduceInModes(context, Recording.fromCounterexample(finding), listModes(effort));
+    if (reduced.isEmpty()) {
+      return Optional.empty();
+    }
+    progress.enterStage(ShrinkProgress.Stage.GROUPING);
+    return Optional.of(
+        new ReducedFinding(
+            reduced.get().toCounterexample(),
+            classifier.classifyRecording(context, reduced.get())));
   }
 
   /**
@@ -113,10 +181,11 @@ public final class Shrinker {
       int effort)
       throws InterruptedException {
     progress.recordStored(checkpoint == null ? finding : checkpoint);
-    SearchContext context = new SearchContext(runner, model, target, effort);
-    Publisher publisher = new Publisher(context, causes, progress);
+    SearchContext context = createContext(effort);
+    // The cause is checked with replays of its own, because the cached ones gave that cause.
+    evaluator.setCache(new ReplayCache());
     Recording own = Recording.fromCounterexample(reduced.counterexample());
-    causes.putCause(own, reduced.cause());
+    Publisher publisher = new Publisher(context, classifier, own, reduced.cause(), progress);
     Optional<Recording> candidate =
         checkpoint == null
             ? Optional.empty()
@@ -125,7 +194,11 @@ public final class Shrinker {
       candidate = publisher.findCandidate(own);
     }
     if (candidate.isEmpty()) {
-      Optional<Recording> fresh = reduceInModes(finding, effort + 1, List.of(ReplayMode.FRESH));
+      Optional<Recording> fresh =
+          reduceInModes(
+              createContext(effort + 1),
+              Recording.fromCounterexample(finding),
+              List.of(ReplayMode.FRESH));
       if (fresh.isEmpty()) {
         return Optional.empty();
       }
@@ -146,7 +219,7 @@ public final class Shrinker {
     } catch (BudgetExceededException e) {
       return Optional.empty();
     } finally {
-      runner.clearBudget();
+      evaluator.clearBudget();
     }
   }
 
@@ -166,20 +239,83 @@ public final class Shrinker {
     return result;
   }
 
+  private SearchContext createContext(int effort) {
+    return createContext(effort, baseline);
+  }
+
+  private SearchContext createContext(int effort, @Nullable BaselineCheck requiredBaseline) {
+    // A retry must not be answered by the cached misses of the attempt that it follows.
+    evaluator.setCache(effort == 0 ? classifier.getCache() : new ReplayCache());
+    return new SearchContext(
+        evaluator, model, target, classifier.getBegin(), effort, requiredBaseline);
+  }
+
+  private static List<ReplayMode> listModes(int effort) {
+    return effort == 0
+        ? List.of(ReplayMode.ACCELERATED)
+        : List.of(ReplayMode.ACCELERATED, ReplayMode.FRESH);
+  }
+
   private Optional<Recording> reduceInModes(
-      Counterexample finding, int effort, List<ReplayMode> modes) throws InterruptedException {
+      SearchContext context, Recording finding, List<ReplayMode> modes)
+      throws InterruptedException {
     progress.enterStage(ShrinkProgress.Stage.REDUCING);
-    SearchContext context = new SearchContext(runner, model, target, effort);
-    Recording start = Recording.fromCounterexample(finding);
-    if (!start.schedule().hasFault() && !start.isRepeated()) {
-      return new Reducer(context, finding, progress::saveCheckpoint).reduceFinding(modes);
-    }
+    SliceSearch search = new SliceSearch(context, finding, slice -> reduceSlice(context, slice));
+    Optional<ReplayMode> knownMode =
+        classifier
+            .getCache()
+            .findFailingMode(finding.schedule())
+            .filter(mode -> mode == ReplayMode.FRESH || modes.contains(mode));
     Optional<Recording> reduced =
-        start.isRepeated()
-            ? RaceReducer.reduceBlock(context, start)
-            : new FaultReducer(context, start, progress::saveCheckpoint).reduceFinding(reductions);
-    return reduced.isEmpty() || reduced.get().schedule().hasFault() || reduced.get().isRepeated()
-        ? reduced
-        : reduceInModes(reduced.get().toCounterexample(), effort, modes);
+        knownMode.isEmpty()
+            ? Optional.empty()
+            : search.resumeFrom(new FailingSlice(finding, knownMode.get(), Criterion.OWN_PROOF));
+    if (reduced.isEmpty()) {
+      reduced = search.searchSlices(modes);
+    }
+    Optional<Recording> serial =
+        reduced.isPresent() && reduced.get().isRepeated()
+            ? RacePasses.findSerialFailure(context, reduced.get())
+            : Optional.empty();
+    return serial.isPresent() ? reduceInModes(context, serial.get(), modes) : reduced;
+  }
+
+  private Optional<Recording> reduceSlice(SearchContext context, FailingSlice slice)
+      throws InterruptedException {
+    Reduction reduction =
+        Reduction.forFailure(context, slice.recording(), slice.mode(), slice.criterion());
+    // A costly slice is not replayed in advance, since the result's calibration exposes a chance
+    // hit.
+    boolean isTrusted = slice.recording().isCostly() && slice.mode() == ReplayMode.FRESH;
+    if (!isTrusted && !reduction.isRepeatable()) {
+      return Optional.empty();
+    }
+    reportGain(slice.recording(), slice.mode());
+    reduction.setGainListener(
+        gain -> {
+          reportGain(gain, slice.mode());
+          if (slice.mode() == ReplayMode.FRESH) {
+            progress.offerCheckpoint(context, gain);
+          }
+        });
+    try {
+      if (!Reducer.FINDINGS.reduceAtSameRate(
+          reduction, Precision.REDUCTION, result -> Stabilizer.listVariants(result, target, 0))) {
+        return Optional.empty();
+      }
+    } catch (BudgetExceededException e) {
+      // A finding that replays must not end as not reproduced. Its publication reduces it further.
+      if (slice.criterion() != Criterion.SIGNATURE) {
+        throw e;
+      }
+    }
+    Recording reduced = FailureMatcher.renameFailure(model, reduction.getCurrent());
+    reportGain(reduced, slice.mode());
+    return Optional.of(reduced);
+  }
+
+  private void reportGain(Recording gain, ReplayMode mode) {
+    classifier.getCache().putFailingMode(gain.schedule(), mode);
+    progress.reportReduction(gain);
   }
 }

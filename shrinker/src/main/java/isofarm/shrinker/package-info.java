@@ -5,7 +5,7 @@
  * on claims:
  *
  * <ol>
- *   <li>Cut the history down to the proof, and widen the cut until it reproduces.
+ *   <li>Replay the slice of the history that the proof cites, and widen it until it reproduces.
  *   <li>Remove the units that the proof does not cite, and classify the result. A duplicate ends
  *       here.
  *   <li>Simplify the schedule for reading, as far as it keeps its cause and its reliability.

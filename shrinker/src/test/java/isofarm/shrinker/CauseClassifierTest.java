@@ -196,15 +196,15 @@ class CauseClassifierTest {
 
     Cause cause = classifyCase(reduced, build, build.withoutBugs());
 
-    assertThat(cause.key()).isEqualTo("lost-update");
+    assertThat(cause.key()).isEqualTo("lost-update+chance");
     assertThat(cause.description()).contains("only some replays");
   }
 
   @Test
-  void laterClassificationTakesFewReplaysAndNoProcessStart() throws Exception {
+  void findingWithOtherNamesReusesTheCachedExperiments() throws Exception {
     InMemoryBuild build = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
     Counterexample reduced = build.recordFinding(Scripts.LOST_UPDATE).counterexample();
-    CauseClassifier classifier = createClassifier(build);
+    CauseClassifier classifier = build.createClassifier();
     Cause first = classifier.classifyCounterexample(reduced, build);
     List<ReplayMode> modes = new ArrayList<>();
     Replayer counting =
@@ -214,22 +214,10 @@ class CauseClassifierTest {
               return build.replaySchedule(schedule, mode).join();
             });
 
-    assertThat(classifier.classifyCounterexample(reduced, counting)).isEqualTo(first);
-    assertThat(modes).containsOnly(ReplayMode.ACCELERATED).hasSizeLessThan(60);
-  }
-
-  @Test
-  void causeIsReusedOnlyAfterTwoClassificationsInARowAgree() throws Exception {
-    InMemoryBuild build = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
-    Counterexample reduced = build.recordFinding(Scripts.LOST_UPDATE).counterexample();
-    CauseClassifier classifier = createClassifier(build);
-    Cause expected = classifier.classifyCounterexample(reduced, build);
-    Replayer misleading = build.withoutBugs();
-
-    assertThat(classifier.classifyCounterexample(reduced, misleading)).isNotEqualTo(expected);
-    for (Replayer replayer : List.of(build, build, misleading)) {
-      assertThat(classifier.classifyCounterexample(reduced, replayer)).isEqualTo(expected);
-    }
+    Counterexample renamed =
+        build.recordFinding(Scripts.LOST_UPDATE.replace("account", "other")).counterexample();
+    assertThat(classifier.classifyCounterexample(renamed, counting)).isEqualTo(first);
+    assertThat(modes).containsOnly(ReplayMode.ACCELERATED).hasSizeLessThan(10);
   }
 
   /** Classifies {@code failure} on a target that shows it in every replay that has {@code verb}. */
@@ -256,13 +244,8 @@ class CauseClassifierTest {
     return InMemoryBuild.withBugs(bugs[0], bugs);
   }
 
-  private static CauseClassifier createClassifier(InMemoryBuild build) {
-    return new CauseClassifier(
-        build.getModel(), build.getIsolation(), build.startInstance().getInfo());
-  }
-
   private static Cause classifyCase(Counterexample reduced, InMemoryBuild build, Replayer replayer)
       throws InterruptedException {
-    return createClassifier(build).classifyCounterexample(reduced, replayer);
+    return build.createClassifier().classifyCounterexample(reduced, replayer);
   }
 }

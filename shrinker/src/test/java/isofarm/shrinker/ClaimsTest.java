@@ -12,10 +12,8 @@ import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
 import isofarm.history.step.Step;
 import isofarm.shrinker.cause.CauseClassifier;
-import isofarm.shrinker.publication.CauseCache;
 import isofarm.shrinker.publication.LabelSeries;
 import isofarm.shrinker.retest.ReplaySeries;
-import isofarm.shrinker.schedule.Recording;
 import isofarm.standin.engine.Bug;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -151,13 +149,13 @@ class ClaimsTest {
 
   @Test
   void exceptionInTheClassifierGivesAProvisionalCause() throws Exception {
-    CauseCache causes =
-        new CauseCache(
-            counterexample -> {
+    Replayer defective =
+        new SynchronousReplayer(
+            (schedule, mode) -> {
               throw new IndexOutOfBoundsException();
             });
 
-    assertThat(causes.findCause(Recording.fromCounterexample(finding.counterexample())))
+    assertThat(buggy.createClassifier().classifyCounterexample(finding.counterexample(), defective))
         .isEqualTo(CauseClassifier.guessCause(finding.counterexample()));
   }
 

@@ -18,6 +18,7 @@ import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.shim.Feature;
+import isofarm.shrinker.cause.CauseClassifier;
 import isofarm.standin.engine.Bug;
 import isofarm.standin.engine.EngineKind;
 import isofarm.standin.server.Database;
@@ -75,6 +76,18 @@ final class InMemoryBuild implements Replayer {
 
   ConsistencyModel getModel() {
     return ConsistencyModel.parseName(getIsolation().toString());
+  }
+
+  CauseClassifier createClassifier() {
+    return new CauseClassifier(getModel(), getIsolation(), startInstance().getInfo());
+  }
+
+  Shrinker createShrinker(CauseClassifier classifier, Replayer replayer, ShrinkListener listener) {
+    return new Shrinker(getModel(), startInstance().getInfo(), classifier, replayer, listener);
+  }
+
+  Shrinker createShrinker() {
+    return createShrinker(createClassifier(), this, ShrinkListener.NONE);
   }
 
   InMemoryDriver startInstance() {

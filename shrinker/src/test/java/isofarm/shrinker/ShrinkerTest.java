@@ -25,15 +25,18 @@ import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
-import isofarm.shrinker.schedule.Cuts;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Unit;
 import isofarm.shrinker.schedule.UnitTree;
+import isofarm.shrinker.slice.HistorySlices;
 import isofarm.shrinker.trial.FailureMatcher;
+import isofarm.shrinker.trial.ReplayCost;
 import isofarm.standin.engine.Bug;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -107,14 +110,16 @@ class ShrinkerTest {
   }
 
   @Test
-  void sparseCutsIncludeAnAbortedWriteLongBeforeTheProof() {
+  void sparseSlicesIncludeAnAbortedWriteLongBeforeTheProof() {
     Finding finding =
         InMemoryBuild.withBugs(Bug.LOST_UPDATE)
             .recordFinding(
                 "3 PUT account 3; 3 ROLLBACK\n" + createFiller("between", 100) + LOST_UPDATE);
 
-    assertThat(new Cuts(Recording.fromCounterexample(finding.counterexample())).listSparseCuts())
-        .map(cut -> formatScript(cut.get().getSteps()))
+    assertThat(
+            new HistorySlices(Recording.fromCounterexample(finding.counterexample()))
+                .listSparseSlices())
+        .map(slice -> formatScript(slice.get().getSteps()))
         .anyMatch(script -> script.startsWith("3 BEGIN; 3 PUT account 3; 3 ROLLBACK; 1 BEGIN"));
   }
 
@@ -446,13 +451,23 @@ class ShrinkerTest {
   void firstReductionStartsNoProcess() throws Exception {
     InMemoryBuild build = InMemoryBuild.withBugs(Bug.ABORT_ERASES_STAMP);
     Finding finding = build.recordFinding(ABORT_ERASES_STAMP);
-    Shrinker shrinker = Shrunk.createShrinker(finding, build, ShrinkListener.NONE);
+    Map<ShrinkProgress.Stage, ReplayCost> costsByStage = new EnumMap<>(ShrinkProgress.Stage.class);
+    Shrinker shrinker =
+        Shrunk.createShrinker(
+            finding,
+            build,
+            new ShrinkListener() {
+              @Override
+              public void acceptProgress(ShrinkProgress progress) {
+                costsByStage.put(progress.stage(), progress.cost());
+              }
+            });
 
     ReducedFinding reduced = shrinker.reduceFinding(finding.counterexample(), 0).orElseThrow();
 
     assertThat(reduced.counterexample().countOperations()).isEqualTo(5);
     assertThat(shrinker.getCost().freshReplayCount()).isZero();
-    assertThat(shrinker.getCost().statementCount()).isLessThan(500);
+    assertThat(costsByStage.get(ShrinkProgress.Stage.REDUCING).statementCount()).isLessThan(500);
   }
 
   @ParameterizedTest

@@ -80,12 +80,13 @@ class TargetFailureShrinkTest {
             .join()
             .steps();
 
-    // The listener is told of the shrinker's own replays, and not of the classifier's.
+    // The limit does not cover the replays of the classifier.
     ShrinkListener counter =
         new ShrinkListener() {
           @Override
           public void acceptProgress(ShrinkProgress progress) {
-            failureCount += hasLastReplayFailed ? 1 : 0;
+            failureCount +=
+                hasLastReplayFailed && progress.stage() != ShrinkProgress.Stage.GROUPING ? 1 : 0;
           }
         };
 

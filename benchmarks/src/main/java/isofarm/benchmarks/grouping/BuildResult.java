@@ -12,10 +12,12 @@ import java.util.List;
 import java.util.TreeMap;
 
 /** The classified cases of one build. */
-record BuildResult(String name, List<ClassifiedCase> cases) {
+record BuildResult(String name, List<ClassifiedCase> cases, List<Cost> costs) {
+  /** What the reduction and classification of one sighting took, whether or not it succeeded. */
+  record Cost(long nanos, long replayCount) {}
+
   /** {@code bugNames} are the bugs with which alone the case fails. */
-  record ClassifiedCase(
-      Counterexample counterexample, Cause cause, List<String> bugNames, long nanos) {}
+  record ClassifiedCase(Counterexample counterexample, Cause cause, List<String> bugNames) {}
 
   /** Returns the cases of each group, smallest first. */
   Collection<List<ClassifiedCase>> listGroups() {

@@ -3,7 +3,6 @@ package isofarm.benchmarks.grouping;
 import isofarm.cli.replay.LocalTarget;
 import isofarm.config.Campaign;
 import isofarm.history.finding.Counterexample;
-import isofarm.history.run.ReplayMode;
 import isofarm.history.run.RunParameters;
 import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Step;
@@ -12,21 +11,16 @@ import isofarm.search.RunResult;
 import isofarm.search.SearchGuide;
 import isofarm.search.SeedRunner;
 import isofarm.search.Sighting;
-import isofarm.shrinker.reduction.Reducer;
-import isofarm.shrinker.reduction.SearchContext;
-import isofarm.shrinker.trial.ReplayEvaluator;
 import isofarm.target.Instance;
-import isofarm.target.TargetInfo;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 
-/** Fuzzes a build, and reduces a sample that has equally many sightings of each fingerprint key. */
+/** Fuzzes a build, and draws a sample that has equally many sightings of each fingerprint key. */
 final class Corpus implements RunListener {
   private static final Duration START_TIME = Duration.ofMillis(100);
 
@@ -39,36 +33,13 @@ final class Corpus implements RunListener {
     remainingSightingCount = sightingLimit;
   }
 
-  /** Fuzzing and reducing each take at most about {@code timeLimit}. */
-  static List<Counterexample> collectCases(
-      Build build,
-      LocalTarget target,
-      TargetInfo info,
-      long firstSeed,
-      int caseCount,
-      Duration timeLimit)
+  /** Returns up to {@code count} sightings, after at most about {@code timeLimit} of fuzzing. */
+  static List<Counterexample> collectSightings(
+      Build build, LocalTarget target, long firstSeed, int count, Duration timeLimit)
       throws InterruptedException {
-    Corpus corpus = new Corpus(timeLimit, 20 * caseCount);
+    Corpus corpus = new Corpus(timeLimit, 20 * count);
     corpus.fuzzTarget(build.campaign(), target, firstSeed);
-    List<Counterexample> cases = new ArrayList<>();
-    long deadlineNanos = System.nanoTime() + timeLimit.toNanos();
-    for (Counterexample sighting : corpus.orderSightings(new Random(firstSeed))) {
-      if (cases.size() < caseCount && System.nanoTime() < deadlineNanos) {
-        reduceSighting(sighting, build.campaign(), target, info).ifPresent(cases::add);
-      }
-    }
-    return cases;
-  }
-
-  private static Optional<Counterexample> reduceSighting(
-      Counterexample sighting, Campaign campaign, LocalTarget target, TargetInfo info)
-      throws InterruptedException {
-    ReplayEvaluator runner = new ReplayEvaluator(target.getReplayer(), unusedCost -> {});
-
-    return new Reducer(
-            new SearchContext(runner, campaign.model(), info, 0), sighting, unusedRecording -> {})
-        .reduceFinding(List.of(ReplayMode.ACCELERATED))
-        .map(recording -> recording.toCounterexample());
+    return corpus.orderSightings(new Random(firstSeed)).stream().limit(count).toList();
   }
 
   private void fuzzTarget(Campaign campaign, LocalTarget target, long firstSeed)

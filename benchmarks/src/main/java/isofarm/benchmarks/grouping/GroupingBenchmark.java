@@ -6,9 +6,11 @@ import isofarm.benchmarks.search.Subject;
 import isofarm.benchmarks.search.mutant.Trigger;
 import isofarm.cli.replay.LocalTarget;
 import isofarm.execution.replay.Replay;
-import isofarm.history.finding.Cause;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.run.ReplayMode;
+import isofarm.shrinker.ReducedFinding;
+import isofarm.shrinker.ShrinkListener;
+import isofarm.shrinker.Shrinker;
 import isofarm.shrinker.cause.CauseClassifier;
 import isofarm.shrinker.trial.Failures;
 import isofarm.target.Instance;
@@ -20,12 +22,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -43,12 +49,10 @@ public final class GroupingBenchmark implements Callable<Integer> {
   @Option(names = "--mutants", description = "Add the in-process mutants that match this regex.")
   private String mutantPattern = "";
 
-  @Option(names = "--cases", description = "Cases per bug (default: ${DEFAULT-VALUE}).")
+  @Option(names = "--cases", description = "Sightings per bug (default: ${DEFAULT-VALUE}).")
   private int casesPerBug = 40;
 
-  @Option(
-      names = "--duration",
-      description = "Fuzzing per bug, and as much reducing (default: 5s).")
+  @Option(names = "--duration", description = "Fuzzing per bug (default: 5s).")
   private Duration duration = Duration.ofSeconds(5);
 
   @Option(names = "--seed", description = "The first seed.")
@@ -57,8 +61,14 @@ public final class GroupingBenchmark implements Callable<Integer> {
   @Option(names = "--jobs", description = "Builds at a time (default: ${DEFAULT-VALUE}).")
   private int jobCount = 4;
 
-  @Option(names = "--corpus", description = "A directory that keeps reduced cases between runs.")
+  @Option(names = "--corpus", description = "A directory that keeps sightings between runs.")
   private @Nullable Path corpusDirectory;
+
+  @Option(names = "--timeout", description = "The time limit for one sighting (default: 30s).")
+  private Duration timeout = Duration.ofSeconds(30);
+
+  @Option(names = "--verbose", description = "Print each reduced schedule to standard error.")
+  private boolean isVerbose;
 
   @Override
   public Integer call() throws InterruptedException, ExecutionException {
@@ -72,8 +82,10 @@ public final class GroupingBenchmark implements Callable<Integer> {
           Stream.concat(campaignFiles.stream().map(Build::readBuild), mutants)
               .map(build -> threads.submit(() -> measureBuild(build)))
               .toList();
-      System.out.println("| build | bugs | as best case | groups | variants | median ms | keys |");
-      System.out.println("| --- ".repeat(7) + "|");
+      System.out.println(
+          "| build | bugs | as best case | groups | variants | sightings | reduced | median ms |"
+              + " mean ms | mean replays | keys |");
+      System.out.println("| --- ".repeat(11) + "|");
       List<BuildResult> results = new ArrayList<>();
       for (Future<BuildResult> future : futures) {
         BuildResult result = future.get();
@@ -88,21 +100,22 @@ public final class GroupingBenchmark implements Callable<Integer> {
   }
 
   private static void printRow(String name, List<BuildResult> results, String keys) {
-    long[] nanos =
-        results.stream()
-            .flatMap(result -> result.cases().stream())
-            .mapToLong(ClassifiedCase::nanos)
-            .sorted()
-            .toArray();
+    List<BuildResult.Cost> costs =
+        results.stream().flatMap(result -> result.costs().stream()).toList();
+    long[] nanos = costs.stream().mapToLong(BuildResult.Cost::nanos).sorted().toArray();
     System.out.printf(
         Locale.ROOT,
-        "| %s | %d | %d | %d | %d | %.0f | %s |%n",
+        "| %s | %d | %d | %d | %d | %d | %d | %.0f | %.0f | %.0f | %s |%n",
         name,
         sumResults(results, BuildResult::countBugsWithCase),
         sumResults(results, BuildResult::countBugsWithBestCase),
         sumResults(results, result -> result.listGroups().size()),
         sumResults(results, BuildResult::countVariants),
+        costs.size(),
+        sumResults(results, result -> result.cases().size()),
         nanos.length == 0 ? 0 : nanos[nanos.length / 2] / 1e6,
+        LongStream.of(nanos).average().orElse(0) / 1e6,
+        costs.stream().mapToLong(BuildResult.Cost::replayCount).average().orElse(0),
         keys);
   }
 
@@ -112,17 +125,38 @@ public final class GroupingBenchmark implements Callable<Integer> {
 
   private BuildResult measureBuild(Build build) throws IOException, InterruptedException {
     List<ClassifiedCase> cases = new ArrayList<>();
+    List<BuildResult.Cost> costs = new ArrayList<>();
     try (LocalTarget target = build.openTarget()) {
       Instance instance = target.getPool().acquireResetInstance();
       TargetInfo info = instance.getInfo();
       var classifier =
           new CauseClassifier(build.campaign().model(), build.campaign().isolation(), info);
       target.getPool().releaseInstance(instance);
-      for (Counterexample reduced : loadCases(build, target, info)) {
-        long startNanos = System.nanoTime();
-        Cause cause = classifier.classifyCounterexample(reduced, target.getReplayer());
-        cases.add(
-            new ClassifiedCase(reduced, cause, new ArrayList<>(), System.nanoTime() - startNanos));
+      for (Counterexample sighting : loadSightings(build, target)) {
+        TimedReplayer replayer = new TimedReplayer(target.getReplayer(), timeout);
+        Optional<ReducedFinding> reduced = Optional.empty();
+        try {
+          reduced =
+              new Shrinker(
+                      build.campaign().model(), info, classifier, replayer, ShrinkListener.NONE)
+                  .reduceFinding(sighting, 0);
+        } catch (CancellationException e) {
+          // The sighting counts as not reduced.
+        }
+        costs.add(replayer.getCost());
+        reduced.ifPresent(
+            each ->
+                cases.add(
+                    new ClassifiedCase(each.counterexample(), each.cause(), new ArrayList<>())));
+        if (isVerbose) {
+          System.err.println(
+              String.join(
+                  "\t",
+                  build.name(),
+                  sighting.failure().anomaly(),
+                  replayer.getCost().toString(),
+                  reduced.map(GroupingBenchmark::formatFinding).orElse("not reduced")));
+        }
       }
     }
     if (build.singleBugBuilds().isEmpty()) {
@@ -131,10 +165,32 @@ public final class GroupingBenchmark implements Callable<Integer> {
     for (Build single : build.singleBugBuilds()) {
       attributeCases(single, cases);
     }
-    return new BuildResult(build.name(), cases);
+    return new BuildResult(build.name(), cases, costs);
   }
 
-  private List<Counterexample> loadCases(Build build, LocalTarget target, TargetInfo info)
+  private static String formatFinding(ReducedFinding reduced) {
+    return reduced.counterexample().steps().stream()
+        .map(
+            step ->
+                step.session()
+                    + " "
+                    + (step.isRequest()
+                        ? String.join(" ", step.request().listWords()) + " " + step.reply()
+                        : step.action())
+                    + (step.raced() ? " raced" : step.isBlocked() ? " blocked" : ""))
+        .collect(
+            Collectors.joining(
+                "; ",
+                reduced.cause().key()
+                    + "\t"
+                    + reduced.cause().title()
+                    + "\t"
+                    + reduced.cause().description()
+                    + "\t",
+                ""));
+  }
+
+  private List<Counterexample> loadSightings(Build build, LocalTarget target)
       throws IOException, InterruptedException {
     String fileName = Integer.toHexString(build.name().hashCode()) + "-" + firstSeed + ".json";
     Path file =
@@ -144,13 +200,8 @@ public final class GroupingBenchmark implements Callable<Integer> {
     }
     int bugCount = Math.max(1, build.singleBugBuilds().size());
     List<Counterexample> cases =
-        Corpus.collectCases(
-            build,
-            target,
-            info,
-            firstSeed,
-            casesPerBug * bugCount,
-            duration.multipliedBy(bugCount));
+        Corpus.collectSightings(
+            build, target, firstSeed, casesPerBug * bugCount, duration.multipliedBy(bugCount));
     if (file != null) {
       Json.MAPPER.writeValue(file.toFile(), cases);
     }

@@ -6,6 +6,8 @@ import isofarm.benchmarks.search.Subject;
 import isofarm.benchmarks.search.mutant.Trigger;
 import isofarm.cli.replay.LocalTarget;
 import isofarm.history.finding.Counterexample;
+import isofarm.shrinker.ShrinkListener;
+import isofarm.shrinker.Shrinker;
 import isofarm.shrinker.cause.CauseClassifier;
 import isofarm.target.TargetInfo;
 import java.time.Duration;
@@ -37,9 +39,16 @@ class MutantGroupingTest {
       TargetInfo info = target.getPool().acquireFreshInstance().getInfo();
       CauseClassifier classifier =
           new CauseClassifier(build.campaign().model(), build.campaign().isolation(), info);
-      for (Counterexample reduced :
-          Corpus.collectCases(build, target, info, 1, CASE_COUNT, Duration.ofMinutes(1))) {
-        keys.add(classifier.classifyCounterexample(reduced, target.getReplayer()).key());
+      Shrinker shrinker =
+          new Shrinker(
+              build.campaign().model(),
+              info,
+              classifier,
+              target.getReplayer(),
+              ShrinkListener.NONE);
+      for (Counterexample sighting :
+          Corpus.collectSightings(build, target, 1, CASE_COUNT, Duration.ofMinutes(1))) {
+        keys.add(shrinker.reduceFinding(sighting, 0).orElseThrow().cause().key());
       }
     }
     assertThat(keys).hasSize(CASE_COUNT).containsOnly(expectedKey);

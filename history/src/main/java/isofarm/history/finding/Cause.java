@@ -1,5 +1,10 @@
 package isofarm.history.finding;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.util.List;
+
 /**
  * What a failure needs, as experiments showed.
  *
@@ -7,15 +12,28 @@ package isofarm.history.finding;
  * @param variant distinguishes the forms in which the group's bug appears
  * @param title a short name, such as "lost update; needs a flush between the two commits"
  * @param description one or two sentences for the report
+ * @param conditions the sorted names of the symptom and of the workload features in the simplest
+ *     schedule that has it, such as {@code symptom:stale-read} and {@code task:gc}; empty if
+ *     unknown
  */
-public record Cause(String key, String variant, String title, String description) {
+public record Cause(
+    String key,
+    String variant,
+    String title,
+    String description,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> conditions) {
   private static final String INTRODUCED_PREFIX = "introduced/";
+
+  public Cause(String key, String variant, String title, String description) {
+    this(key, variant, title, description, List.of());
+  }
 
   /**
    * Returns this cause for a schedule that fails on the tested build and passes on its baseline.
    */
   public Cause asIntroduced() {
-    return new Cause(INTRODUCED_PREFIX + getPlainKey(), variant, title, description);
+    return new Cause(INTRODUCED_PREFIX + getPlainKey(), variant, title, description, conditions);
   }
 
   public boolean isIntroduced() {

@@ -1,21 +1,29 @@
 package isofarm.shrinker.cause;
 
-import isofarm.execution.replay.Replayer;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Request;
-import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.shim.Feature;
-import isofarm.shrinker.cause.Need.Kind;
-import isofarm.shrinker.cause.edit.KeyEdits;
-import isofarm.shrinker.cause.edit.Minimizer;
-import isofarm.shrinker.cause.edit.Minimizer.CandidateTest;
-import isofarm.shrinker.cause.edit.OperationEdits;
-import isofarm.shrinker.cause.edit.ScheduleEditor;
-import isofarm.shrinker.cause.phenomenon.Occurrence;
-import isofarm.shrinker.cause.phenomenon.Oracle;
-import isofarm.shrinker.cause.phenomenon.Trace;
-import isofarm.target.TargetInfo;
+import isofarm.shrinker.feature.InterleavingEdits;
+import isofarm.shrinker.feature.OperationEdits;
+import isofarm.shrinker.feature.TriggerCondition;
+import isofarm.shrinker.feature.WorkloadFeature;
+import isofarm.shrinker.feature.WorkloadFeature.Rank;
+import isofarm.shrinker.phenomenon.Occurrence;
+import isofarm.shrinker.reduction.EditPass;
+import isofarm.shrinker.reduction.Precision;
+import isofarm.shrinker.reduction.Reducer;
+import isofarm.shrinker.reduction.Reduction;
+import isofarm.shrinker.reduction.ReductionPass;
+import isofarm.shrinker.reduction.SearchContext;
+import isofarm.shrinker.reduction.Simplifier;
+import isofarm.shrinker.reduction.UnitRemoval;
+import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Renaming;
+import isofarm.shrinker.schedule.Reordering;
+import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.schedule.ScheduleEditor;
+import isofarm.shrinker.trial.Oracle;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -23,78 +31,117 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
-/** Finds what one occurrence needs, and keeps its simplifications from reaching another bug. */
+/** Simplifies a schedule while its symptom occurs, and lists the features that remain. */
 final class Analysis {
-
   /** The keys are irrelevant if they can have each of these prefixes instead of their own bytes. */
   private static final List<String> KEY_PREFIXES = List.of("q", "key-", "m");
 
   /** Brings a key close to the limit of the protocol, 256 bytes. */
   private static final String LONG_KEY_PADDING = "x".repeat(230);
 
-  private final Experiments experiments;
-  private final Experiments freshExperiments;
-  private final Effort effort;
-  private final TargetInfo target;
-  private final Request begin;
-  private Occurrence current;
-  private CandidateTest test;
-  private double rate;
-  private boolean areReadsMinimal;
-  private boolean needsUsedProcess;
+  /** A plainer read can reach a bug of plain reads, so these features are removed last. */
+  private static final Set<WorkloadFeature> READ_FEATURES =
+      EnumSet.of(WorkloadFeature.SCAN, WorkloadFeature.LOCKING_READ);
 
-  Analysis(
-      Occurrence recorded,
-      Oracle oracle,
-      Replayer replayer,
-      Effort effort,
-      TargetInfo target,
-      Request begin) {
-    experiments = new Experiments(replayer, effort.mode(), oracle);
-    freshExperiments = new Experiments(replayer, ReplayMode.FRESH, oracle);
-    this.effort = effort;
-    this.target = target;
-    this.begin = begin;
-    current = recorded;
-    test = schedule -> experiments.findHit(schedule, 1);
+  private final SearchContext context;
+  private final Symptom recorded;
+  private final Oracle oracle;
+  private final ReplayMode mode;
+  private Reduction reduction;
+  private String keyPrefix = KEY_PREFIXES.get(0);
+  private boolean areReadsMinimal;
+
+  Analysis(SearchContext context, Symptom recorded, Oracle oracle, ReplayMode mode) {
+    this.context = context;
+    this.recorded = recorded;
+    this.oracle = oracle;
+    this.mode = mode;
+    reduction = createReduction(recorded.recording(), mode);
   }
 
-  /** Returns nothing if the occurrence reproduces too rarely for experiments. */
-  Optional<Explanation> findNeeds() throws InterruptedException {
-    Trace recorded = current.trace();
-    boolean wasLong = Minimizer.isLong(current);
-    if (!minimizeOccurrence()) {
+  private Reduction createReduction(Recording start, ReplayMode replayMode) {
+    return new Reduction(context, start, replayMode, unused -> oracle, Complexity::isSimpler);
+  }
+
+  /** Returns nothing if the symptom reproduces too rarely for experiments. */
+  Optional<Explanation> explainSymptom() throws InterruptedException {
+    if (!minimizeSchedule()) {
       return Optional.empty();
     }
     Optional<String> missingPrefix = findMissingPrefix("");
-    needsUsedProcess =
-        wasLong && !Minimizer.isLong(current) && freshExperiments.findHit(getSteps(), 2).isEmpty();
     Explanation result = createExplanation(missingPrefix.isPresent());
-    if (missingPrefix.isPresent()) {
-      // If the recording does not need its keys, a simplification has reached a bug that does.
-      Optional<Occurrence> renamed =
-          test.testCandidate(KeyEdits.renameKeys(recorded, missingPrefix.get()));
-      if (renamed.isPresent()) {
-        current = renamed.get();
-        if (minimizeOccurrence()) {
-          result = createExplanation(findMissingPrefix("").isPresent());
-        }
+    // If the recording does not need its keys, a simplification has reached a bug that does.
+    Optional<Recording> renamed =
+        missingPrefix.isEmpty()
+            ? Optional.empty()
+            : reduction.findHit(
+                Renaming.replaceKeys(recorded.recording().schedule(), missingPrefix.get()));
+    if (renamed.isPresent()) {
+      keyPrefix = missingPrefix.orElseThrow();
+      reduction = createReduction(renamed.get(), mode);
+      if (minimizeSchedule()) {
+        result = createExplanation(findMissingPrefix("").isPresent());
       }
     }
     return Optional.of(result);
   }
 
-  private boolean minimizeOccurrence() throws InterruptedException {
-    List<Step> recorded = getSteps();
-    if (experiments.findHit(recorded, effort.hitCount()).isPresent()) {
-      minimizeStructure(current);
-      confirmMinimality();
+  private Reducer createReducer(boolean replacesReads) {
+    List<ReductionPass> passes = new ArrayList<>();
+    if (!reduction.getSchedule().isShort()) {
+      // The exact size of a volume does not affect the cause.
+      return new Reducer(List.of(UnitRemoval::removeHalves));
     }
-    if (isIntermittent() && !adoptReliableSchedule(List.of(recorded)) && mayNeedTimer(recorded)) {
-      insertTasks();
+    passes.add(UnitRemoval::removeUnits);
+    passes.add(Simplifier::removeYields);
+    if (!recorded.recording().isHang()) {
+      passes.add(this::normalizeNames);
     }
-    if (rate == 0) {
+    // The reduction has already tried to remove each fault, which takes a restart.
+    Stream.of(WorkloadFeature.values())
+        .filter(
+            feature ->
+                feature != WorkloadFeature.FAULT && feature != WorkloadFeature.UNREACHABLE_NODE)
+        .filter(feature -> replacesReads || !READ_FEATURES.contains(feature))
+        .forEach(feature -> passes.add(new EditPass(feature)));
+    // These edits only refine the context, which the key of a fault's cause omits.
+    if (!hasFault()) {
+      passes.add(new EditPass(InterleavingEdits::shortenTransaction, false));
+      passes.add(new EditPass(OperationEdits::detachWrite, false));
+      if (replacesReads) {
+        passes.add(0, new EditPass(OperationEdits::detachRead, false));
+      }
+    }
+    return new Reducer(passes);
+  }
+
+  /** With equal names, the findings of one bug reach equal schedules, whose replays are cached. */
+  private void normalizeNames(Reduction current) throws InterruptedException {
+    Recording original = current.getCurrent();
+    Schedule renamed =
+        Renaming.replaceValues(
+            Renaming.replaceKeys(Reordering.renumberSessions(original.schedule()), keyPrefix));
+    if (current.adoptVariant(renamed) && Complexity.isSimpler(original, current.getCurrent())) {
+      current.setCurrent(original);
+    }
+  }
+
+  private boolean minimizeSchedule() throws InterruptedException {
+    boolean isRepeatable = reduction.isRepeatable();
+    if (isRepeatable && !reduction.getSchedule().isShort()) {
+      createReducer(false).runPasses(reduction);
+    }
+    if (isRepeatable && reduction.getSchedule().isShort()) {
+      isRepeatable =
+          createReducer(hasFault())
+              .reduceAtSameRate(reduction, Precision.CLASSIFICATION, unused -> List.of());
+    }
+    if (hasFault()) {
+      areReadsMinimal = true;
+      return isRepeatable;
+    } else if (!isRepeatable && !(mayNeedTimer() && insertTasks())) {
       return false;
     }
     replaceReads();
@@ -105,172 +152,168 @@ final class Analysis {
     return true;
   }
 
-  private void minimizeStructure(Occurrence initial) throws InterruptedException {
-    current = new Minimizer(initial, test, begin).applyEdits(/* replacesReads= */ false);
-  }
-
-  /** Repeats the candidates that missed, as often as the reproduction rate requires. */
-  private void confirmMinimality() throws InterruptedException {
-    if (Minimizer.isLong(current)) {
-      rate = 1; // Each repetition is expensive, and the result is a volume in any case.
-      return;
-    }
-    Occurrence measured;
-    do {
-      measured = current;
-      rate = experiments.measureRate(getSteps(), effort.hitCount(), effort.missLimit());
-      if (rate > 0) {
-        int missLimit = effort.countSignificantMisses(rate);
-        test = schedule -> experiments.findHit(schedule, missLimit);
-        minimizeStructure(current);
-      }
-    } while (!current.equals(measured));
-  }
-
   /** A short replay rarely meets a timer, on any process. */
-  private boolean mayNeedTimer(List<Step> recorded) throws InterruptedException {
-    return rate == 0
-        && !target.tasks().isEmpty()
-        && effort.mode() == ReplayMode.ACCELERATED
-        && collectKinds(current).stream().noneMatch(kind -> kind.rank == Need.Rank.STATE)
-        && freshExperiments.findHit(recorded, 1).isEmpty();
+  private boolean mayNeedTimer() throws InterruptedException {
+    return !context.target().tasks().isEmpty()
+        && mode == ReplayMode.ACCELERATED
+        && collectFeatures().stream().noneMatch(feature -> feature.rank == Rank.STATE)
+        && !failsOnFreshProcess(recorded.recording());
+  }
+
+  private boolean failsOnFreshProcess(Recording recording) throws InterruptedException {
+    return createReduction(recording, ReplayMode.FRESH).findHit(recording.schedule()).isPresent();
   }
 
   /** Time can trigger a task, and so can filler that mostly precedes the core transactions. */
   private boolean mayTriggerTask() throws InterruptedException {
-    Set<Kind> kinds = collectKinds(current);
-    return !target.tasks().isEmpty()
-        && (kinds.contains(Kind.SLEEP)
-            || (kinds.contains(Kind.MANY_OPERATIONS)
-                && TaskInsertion.hasFiller(current)
-                && isHit(TaskInsertion.moveFillerToStart(current))));
-  }
-
-  /** Continues with the first of {@code schedules} that hits reliably, and keeps it reliable. */
-  private boolean adoptReliableSchedule(List<List<Step>> schedules) throws InterruptedException {
-    CandidateTest reliableTest = experiments::findReliableHit;
-    for (List<Step> schedule : schedules) {
-      Optional<Occurrence> hit = reliableTest.testCandidate(schedule);
-      // Tested twice: after a false positive, every step would seem necessary.
-      if (hit.isPresent()
-          && !Minimizer.isLong(hit.get())
-          && reliableTest.testCandidate(schedule).isPresent()) {
-        test = reliableTest;
-        rate = 1;
-        minimizeStructure(hit.get());
-        return true;
-      }
-    }
-    return false;
+    Set<WorkloadFeature> features = collectFeatures();
+    return !context.target().tasks().isEmpty()
+        && (features.contains(WorkloadFeature.SLEEP)
+            || (features.contains(WorkloadFeature.MANY_OPERATIONS)
+                && TaskInsertion.hasFiller(locateCore())
+                && isHit(TaskInsertion.moveFillerToStart(locateCore()))));
   }
 
   private boolean insertTasks() throws InterruptedException {
-    return adoptReliableSchedule(TaskInsertion.listSchedules(current, target.tasks()));
+    List<Schedule> schedules = TaskInsertion.listSchedules(locateCore(), context.target().tasks());
+    boolean isAdopted =
+        reduction.adoptReliableCandidate(
+            schedules.stream().filter(Schedule::isShort).toList(), Precision.CLASSIFICATION);
+    if (isAdopted) {
+      createReducer(false).runPasses(reduction);
+    }
+    return isAdopted;
   }
 
   private void replaceReads() throws InterruptedException {
-    if (Minimizer.isLong(current)) {
-      return;
-    }
-    Occurrence plain = new Minimizer(current, test, begin).applyEdits(/* replacesReads= */ true);
-    Set<Kind> lostKinds = collectKinds(current);
-    lostKinds.removeAll(collectKinds(plain));
-    areReadsMinimal = lostKinds.stream().noneMatch(Kind::isTrigger);
-    if (areReadsMinimal) {
-      current = plain;
+    Recording original = reduction.getCurrent();
+    Set<WorkloadFeature> lostFeatures = collectFeatures();
+    createReducer(true).runPasses(reduction);
+    lostFeatures.removeAll(collectFeatures());
+    areReadsMinimal = lostFeatures.stream().noneMatch(WorkloadFeature::isSpecific);
+    if (!areReadsMinimal) {
+      reduction.setCurrent(original);
     }
   }
 
   /** A rolled back insert often leaves the same tombstone as a delete. */
   private void replaceRollback() throws InterruptedException {
-    Optional<List<Step>> schedule = OperationEdits.replaceRollback(current, begin);
+    Optional<Schedule> schedule = ScheduleRewrites.replaceRollback(locateCore(), context.begin());
     if (schedule.isPresent()
-        && target.features().contains(Feature.DELETE)
-        && !Minimizer.isLong(current)) {
-      test.testCandidate(schedule.get()).ifPresent(hit -> current = hit);
+        && context.target().features().contains(Feature.DELETE)
+        && reduction.getSchedule().isShort()) {
+      reduction.adoptVariant(schedule.get());
     }
   }
 
   private Explanation createExplanation(boolean dependsOnKeys) throws InterruptedException {
-    List<Need> needs = new ArrayList<>(NeedExtractor.listNeeds(current));
+    List<TriggerCondition> conditions = new ArrayList<>(listTestedConditions());
     if (!areReadsMinimal) {
-      needs.removeIf(need -> need.kind() == Kind.SCAN || need.kind() == Kind.LOCKING_READ);
+      conditions.removeIf(each -> READ_FEATURES.contains(each.feature()));
     }
-    if (needs.removeIf(need -> need.kind() == Kind.TASK)) {
-      needs.add(findTaskNeed());
+    if (!hasFault() && reduction.getSchedule().isShort()) {
+      if (conditions.removeIf(each -> each.feature() == WorkloadFeature.TASK)) {
+        conditions.add(findTaskCondition());
+      }
+      Optional<Schedule> withWrites =
+          ScheduleRewrites.addWritesToReaders(locateCore(), context.begin());
+      if (conditions.isEmpty() && withWrites.isPresent() && !isHit(withWrites.get())) {
+        conditions.add(new TriggerCondition(WorkloadFeature.READ_ONLY));
+      }
+      findHiddenFeature(dependsOnKeys).map(TriggerCondition::new).ifPresent(conditions::add);
     }
-    Optional<List<Step>> withWrites = OperationEdits.addWritesToReaders(current, begin);
-    if (needs.isEmpty() && withWrites.isPresent() && !isHit(withWrites.get())) {
-      needs.add(new Need(Kind.READ_ONLY));
-    }
-    if (needsUsedProcess) {
-      needs.add(new Need(Kind.USED_PROCESS));
+    return new Explanation(new Symptom(recorded.phenomenon(), reduction.getCurrent()), conditions);
+  }
+
+  /** Returns what the symptom needs that no step shows. */
+  private Optional<WorkloadFeature> findHiddenFeature(boolean dependsOnKeys)
+      throws InterruptedException {
+    if (!recorded.recording().schedule().isShort()
+        && !failsOnFreshProcess(reduction.getCurrent())) {
+      return Optional.of(WorkloadFeature.USED_PROCESS);
     } else if (isIntermittent()) {
-      needs.add(new Need(Kind.CHANCE));
-    } else if (!Minimizer.isLong(current) && !isHit(KeyEdits.renameValues(current.trace()))) {
+      return Optional.of(WorkloadFeature.CHANCE);
+    } else if (!isHit(Renaming.replaceValues(reduction.getSchedule()))) {
       // As in a collision of checksums, whose steps and keys differ between findings.
-      needs.removeIf(need -> need.kind() == Kind.EQUAL_VALUES);
-      needs.add(new Need(Kind.EQUAL_VALUES));
-    } else if (dependsOnKeys) {
-      needs.add(
-          new Need(
-              findMissingPrefix(LONG_KEY_PADDING).isEmpty()
-                  ? Kind.LONG_KEYS
-                  : Kind.PARTICULAR_KEYS));
+      return Optional.of(WorkloadFeature.EQUAL_VALUES);
+    } else if (!dependsOnKeys) {
+      return Optional.empty();
     }
-    return new Explanation(current, needs);
+    return Optional.of(
+        findMissingPrefix(LONG_KEY_PADDING).isEmpty()
+            ? WorkloadFeature.LONG_KEYS
+            : WorkloadFeature.PARTICULAR_KEYS);
   }
 
   /** Names every task that can replace the last MAINTAIN step, since one may include another. */
-  private Need findTaskNeed() throws InterruptedException {
-    int index = getSteps().size() - 1;
-    while (!getSteps().get(index).hasVerb(Verb.MAINTAIN)) {
+  private TriggerCondition findTaskCondition() throws InterruptedException {
+    Schedule schedule = reduction.getSchedule();
+    int index = schedule.countSteps() - 1;
+    while (!schedule.getStep(index).hasVerb(Verb.MAINTAIN)) {
       index--;
     }
-    SortedSet<String> names = new TreeSet<>(List.of(getSteps().get(index).request().first()));
-    for (String task : target.tasks()) {
-      ScheduleEditor editor = new ScheduleEditor(current.trace());
-      editor.replaceRequest(index, new Request(Verb.MAINTAIN, task, ""));
-      if (!names.contains(task)
-          && !isIntermittent()
-          && experiments.findReliableHit(editor.buildSchedule()).isPresent()) {
+    SortedSet<String> names = new TreeSet<>(List.of(schedule.getStep(index).request().first()));
+    for (String task : context.target().tasks()) {
+      Schedule replaced =
+          new ScheduleEditor(schedule)
+              .setRequest(index, new Request(Verb.MAINTAIN, task, ""))
+              .buildSchedule();
+      if (!names.contains(task) && reduction.getRate() == 1 && isHit(replaced)) {
         names.add(task);
       }
     }
-    return new Need(
-        Kind.TASK,
+    return new TriggerCondition(
+        WorkloadFeature.TASK,
         String.join(":", names),
-        "the task " + String.join(" or ", names) + NeedExtractor.describePosition(current, index));
+        "the task "
+            + String.join(" or ", names)
+            + CauseFormatter.describePosition(locateCore(), index));
   }
 
-  /** Returns a key prefix with which the occurrence does not reproduce. */
+  /** Returns a key prefix with which the symptom does not occur. */
   private Optional<String> findMissingPrefix(String padding) throws InterruptedException {
-    if (isIntermittent() || Minimizer.isLong(current)) {
+    if (hasFault() || !reduction.getSchedule().isShort() || isIntermittent()) {
       return Optional.empty();
     }
     for (String prefix : KEY_PREFIXES) {
-      if (!isHit(KeyEdits.renameKeys(current.trace(), prefix + padding))) {
+      if (!isHit(Renaming.replaceKeys(reduction.getSchedule(), prefix + padding))) {
         return Optional.of(prefix);
       }
     }
     return Optional.empty();
   }
 
-  private List<Step> getSteps() {
-    return current.trace().getSteps();
+  private boolean isIntermittent() throws InterruptedException {
+    return reduction.getRate() < 1 && !reduction.isReliable(Precision.CLASSIFICATION);
   }
 
-  private boolean isIntermittent() {
-    return rate <= 0.5;
+  private boolean hasFault() {
+    return reduction.getSchedule().hasFault();
   }
 
-  private boolean isHit(List<Step> schedule) throws InterruptedException {
-    return test.testCandidate(schedule).isPresent();
+  private boolean isHit(Schedule schedule) throws InterruptedException {
+    return schedule.hashActions() == reduction.getSchedule().hashActions()
+        || reduction.findHit(schedule).isPresent();
   }
 
-  private static Set<Kind> collectKinds(Occurrence occurrence) {
-    Set<Kind> kinds = EnumSet.noneOf(Kind.class);
-    NeedExtractor.listNeeds(occurrence).forEach(need -> kinds.add(need.kind()));
-    return kinds;
+  private Occurrence locateCore() {
+    return Occurrence.fromRecording(reduction.getCurrent());
+  }
+
+  /** Of a long schedule, only the volume and the faults were tested. */
+  private List<TriggerCondition> listTestedConditions() {
+    return TriggerCondition.listConditions(locateCore(), context.begin()).stream()
+        .filter(
+            each ->
+                reduction.getSchedule().isShort()
+                    || each.feature().isVolume()
+                    || each.feature().rank == Rank.FAULT)
+        .toList();
+  }
+
+  private Set<WorkloadFeature> collectFeatures() {
+    Set<WorkloadFeature> features = EnumSet.noneOf(WorkloadFeature.class);
+    listTestedConditions().forEach(each -> features.add(each.feature()));
+    return features;
   }
 }

@@ -5,29 +5,37 @@ import static java.util.stream.Collectors.partitioningBy;
 
 import isofarm.base.EnumNames;
 import isofarm.history.finding.Cause;
+import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Verb;
-import isofarm.shrinker.cause.DeviationFinder.Deviation;
-import isofarm.shrinker.cause.Need.Kind;
-import isofarm.shrinker.cause.Need.Rank;
-import isofarm.shrinker.cause.phenomenon.Access;
-import isofarm.shrinker.cause.phenomenon.ConflictGraph;
-import isofarm.shrinker.cause.phenomenon.Occurrence;
-import isofarm.shrinker.cause.phenomenon.Phenomenon;
-import isofarm.shrinker.cause.phenomenon.Phenomenon.Family;
+import isofarm.shrinker.feature.TriggerCondition;
+import isofarm.shrinker.feature.WorkloadFeature;
+import isofarm.shrinker.feature.WorkloadFeature.Rank;
+import isofarm.shrinker.phenomenon.Access;
+import isofarm.shrinker.phenomenon.ConflictGraph;
+import isofarm.shrinker.phenomenon.Occurrence;
+import isofarm.shrinker.phenomenon.Phenomenon;
+import isofarm.shrinker.phenomenon.Phenomenon.Family;
+import isofarm.shrinker.schedule.Recording;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the result of an analysis into a key, a variant and text. */
-final class CauseFormatter {
-  private static final Comparator<Need> SIGNIFICANCE = Comparator.comparing(Need::kind);
+public final class CauseFormatter {
+  private static final Comparator<TriggerCondition> SIGNIFICANCE =
+      Comparator.comparing(TriggerCondition::feature).thenComparing(TriggerCondition::qualifier);
 
   private static final String CYCLE_KEY = "cycle";
+  private static final String INTERMEDIATE_KEY = "intermediate-state";
+  private static final String PROOF_INFIX = ", proved as ";
 
   /** One defect often fails several kinds of statement. */
   private static final Pattern VERB_NAME =
@@ -36,87 +44,154 @@ final class CauseFormatter {
 
   private CauseFormatter() {}
 
-  static Cause formatCause(Phenomenon phenomenon, Explanation result, String variant) {
-    List<Need> needs = result.needs();
-    String title =
-        phenomenon == Phenomenon.CYCLE ? nameCycle(result.occurrence().core()) : phenomenon.title;
-    Map<Boolean, List<Need>> needsByIsVariant =
-        needs.stream()
-            .collect(partitioningBy(need -> isVariant(need, phenomenon, result.occurrence())));
+  /** {@code conditionNames} become {@link Cause#conditions}. */
+  static Cause formatCause(Explanation result, String variant, List<String> conditionNames) {
+    Phenomenon phenomenon = result.symptom().phenomenon();
+    Failure failure = result.symptom().recording().failure();
+    Occurrence minimal = result.symptom().locateCore();
+    // Without a phenomenon, the witnesses of the failure would count as context.
+    List<TriggerCondition> conditions =
+        result.conditions().stream()
+            .filter(each -> phenomenon != null || each.feature().rank != Rank.CONTEXT)
+            .toList();
+    Map<Boolean, List<TriggerCondition>> conditionsByIsVariant =
+        conditions.stream()
+            .collect(partitioningBy(condition -> isVariant(condition, phenomenon, minimal)));
+    List<TriggerCondition> keyConditions =
+        selectKeyConditions(conditionsByIsVariant.getOrDefault(false, List.of()));
+    if (result.symptom().recording().isRepeated()) {
+      // The effect of a race depends on the statements that follow it.
+      return new Cause(
+          (failure instanceof Anomaly ? INTERMEDIATE_KEY : formatFailureKey(failure))
+              + joinNames(keyConditions),
+          failure.proof().cycle().isEmpty() ? failure.anomaly() : CYCLE_KEY,
+          formatTitle(failure.anomaly().replace('-', ' '), conditions),
+          describeConditions(conditions) + " In either order, the statements do not fail.",
+          conditionNames);
+    } else if (phenomenon == null) {
+      String sentence =
+          failure instanceof TargetFailure targetFailure
+              ? "In this case " + targetFailure.cause()
+              : "The history violates the model";
+      return new Cause(
+          formatFailureKey(failure)
+              + (failure instanceof TargetFailure.ErrorReply
+                  ? ""
+                  : joinNames(selectFirstConditions(keyConditions))),
+          failure.anomaly() + joinNames(keyConditions),
+          formatTitle(failure.anomaly().replace('-', ' '), conditions),
+          sentence + ". " + describeConditions(conditions),
+          conditionNames);
+    }
     return new Cause(
-        formatKeyHead(phenomenon, needs)
-            + joinNames(selectKeyNeeds(needsByIsVariant.getOrDefault(false, List.of()))),
-        variant + joinNames(needsByIsVariant.getOrDefault(true, List.of())),
-        formatTitle(title, needs),
-        phenomenon.sentence + ". " + describeNeeds(needs));
+        formatKeyHead(phenomenon, conditions) + joinNames(keyConditions),
+        variant + joinNames(conditionsByIsVariant.getOrDefault(true, List.of())),
+        formatTitle(
+            phenomenon == Phenomenon.CYCLE ? nameCycle(minimal.core()) : phenomenon.title,
+            conditions),
+        phenomenon.sentence + ". " + describeConditions(conditions),
+        conditionNames);
   }
 
-  /** Formats a failure that no phenomenon explains, such as a crash. */
-  static Cause formatCause(Failure failure, List<Need> allNeeds) {
-    // Without core accesses, every plain operation would count as a need.
-    List<Need> needs = allNeeds.stream().filter(need -> need.kind().rank != Rank.CONTEXT).toList();
-    // Without a phenomenon, the steps that break an invariant and those that meet it are not told
-    // apart.
-    List<Need> firstKind =
-        selectKeyNeeds(needs).stream().map(Need::kind).sorted().limit(1).map(Need::new).toList();
-    String sentence =
-        failure instanceof TargetFailure targetFailure
-            ? "In this case " + targetFailure.cause()
-            : "The history violates the model";
-    return new Cause(
-        failure instanceof TargetFailure.ErrorReply error
-            ? error.anomaly()
-                + ":"
-                + Integer.toHexString(VERB_NAME.matcher(error.cause()).replaceAll("").hashCode())
-            : (failure.proof().cycle().isEmpty() && !failure.anomaly().equals("no-valid-order")
-                    ? failure.anomaly()
-                    : CYCLE_KEY)
-                + joinNames(firstKind),
-        failure.anomaly() + joinNames(selectKeyNeeds(needs)),
-        formatTitle(failure.anomaly().replace('-', ' '), needs),
-        sentence + ". " + describeNeeds(needs));
+  /** Names a failure that no phenomenon explains, such as a crash. */
+  static String formatFailureKey(Failure failure) {
+    if (failure instanceof TargetFailure.ErrorReply error) {
+      return error.anomaly()
+          + ":"
+          + Integer.toHexString(VERB_NAME.matcher(error.cause()).replaceAll("").hashCode());
+    }
+    return failure.proof().cycle().isEmpty() && !failure.anomaly().equals("no-valid-order")
+        ? failure.anomaly()
+        : CYCLE_KEY;
+  }
+
+  /**
+   * Returns the faults and the first other feature. Without a phenomenon, the steps that break an
+   * invariant and those that meet it are not told apart.
+   */
+  private static List<TriggerCondition> selectFirstConditions(List<TriggerCondition> conditions) {
+    return Stream.concat(
+            conditions.stream().filter(each -> each.feature().rank == Rank.FAULT),
+            conditions.stream()
+                .map(TriggerCondition::feature)
+                .filter(feature -> feature.rank != Rank.FAULT && feature.rank != Rank.DETAIL)
+                .sorted()
+                .limit(1)
+                .map(TriggerCondition::new))
+        .toList();
+  }
+
+  /** Returns where the step at {@code index} lies, as text that follows a noun. */
+  static String describePosition(Occurrence occurrence, int index) {
+    if (occurrence.core().size() != 2 || !occurrence.core().get(0).isCommittedBefore(index)) {
+      return "";
+    }
+    Access peer = occurrence.core().get(1);
+    return peer.verb().isRead() && index < peer.stepIndex()
+        ? " between the commit and the read"
+        : " between the two commits";
+  }
+
+  /**
+   * Returns {@code cause} with a title that also names {@code failure}, the anomaly of its case.
+   */
+  public static Cause addAnomalyName(Cause cause, Failure failure) {
+    String name = failure.anomaly().replace('-', ' ');
+    String head = cause.title().split(";", 2)[0];
+    return head.contains(name) || head.contains(PROOF_INFIX)
+        ? cause
+        : new Cause(
+            cause.key(),
+            cause.variant(),
+            head + PROOF_INFIX + name + cause.title().substring(head.length()),
+            cause.description()
+                + " The title names the first wrong event, and the case proves its consequence.",
+            cause.conditions());
   }
 
   /** All anomalies share one key, because their names do not separate bugs. */
   static Cause formatProvisionalCause(Failure failure) {
     return new Cause(
-        failure instanceof TargetFailure ? formatCause(failure, List.of()).key() : "not-reproduced",
+        failure instanceof TargetFailure ? formatFailureKey(failure) : "not-reproduced",
         failure.anomaly() + "+not-reproduced",
         failure.anomaly().replace('-', ' ') + "; trigger unknown",
-        "Replays did not show this failure often enough to find what it needs.");
+        "Replays did not show this failure often enough to find what it conditions.");
   }
 
   /** Returns the cause of every cycle on a build that does not protect reads at all. */
-  static Cause formatUnprotectedReads(String variant) {
+  static Cause formatUnprotectedReads(String variant, Symptom symptom) {
     return new Cause(
         CYCLE_KEY,
         variant,
         "write skew; reads are not protected",
         "A write ignores concurrent reads of its key: plain write skews of two and of three"
-            + " transactions commit.");
+            + " transactions commit.",
+        List.of(symptom.formatName()));
   }
 
   /**
    * A long cycle's own transactions can supply the context that a short one needs. And many earlier
    * rows can serve only to put a cycle's keys on different pages, whose locks would cause an abort.
    */
-  private static boolean isVariant(Need need, Phenomenon phenomenon, Occurrence minimal) {
+  private static boolean isVariant(
+      TriggerCondition condition, @Nullable Phenomenon phenomenon, Occurrence minimal) {
     boolean isHistory =
-        need.kind() == Kind.MANY_OPERATIONS
+        condition.feature() == WorkloadFeature.MANY_OPERATIONS
             && minimal.core().stream()
                 .allMatch(access -> 2 * access.transaction().id() > minimal.trace().countSteps());
-    return need.kind() == Kind.PARTICULAR_KEYS
-        || (phenomenon == Phenomenon.CYCLE && (need.kind().rank == Rank.CONTEXT || isHistory));
+    return condition.feature() == WorkloadFeature.PARTICULAR_KEYS
+        || (phenomenon == Phenomenon.CYCLE
+            && (condition.feature().rank == Rank.CONTEXT || isHistory));
   }
 
-  /** The fewer needs separate bugs, the more precisely the key names the phenomenon. */
-  private static String formatKeyHead(Phenomenon phenomenon, List<Need> needs) {
-    if (needs.isEmpty()) {
+  /** The fewer conditions separate bugs, the more precisely the key names the phenomenon. */
+  private static String formatKeyHead(Phenomenon phenomenon, List<TriggerCondition> conditions) {
+    if (conditions.isEmpty()) {
       return phenomenon.title.replace(' ', '-');
     }
-    Kind first = Collections.min(needs, SIGNIFICANCE).kind();
-    if (first == Kind.PAUSE_POINT) {
-      return "intermediate-state"; // Its effect depends on the statement that runs next.
+    WorkloadFeature first = Collections.min(conditions, SIGNIFICANCE).feature();
+    if (first == WorkloadFeature.PAUSE_POINT) {
+      return INTERMEDIATE_KEY; // Its effect depends on the statement that runs next.
     }
     Family family = phenomenon.family;
     return switch (first.rank) {
@@ -124,7 +199,7 @@ final class CauseFormatter {
           family == Family.MISSED_CONFLICT || family == Family.CYCLE
               ? EnumNames.formatName(family)
               : "wrong-read";
-      case EVENT -> EnumNames.formatName(family);
+      case FAULT, EVENT -> EnumNames.formatName(family);
       case CONTEXT, DETAIL -> phenomenon.title.replace(' ', '-');
     };
   }
@@ -133,9 +208,10 @@ final class CauseFormatter {
    * Returns what the analysis of {@code first} may replace. That may have a bug of its own, so it
    * gets a case of its own.
    */
-  static String formatVariant(Failure failure, Deviation first) {
-    List<Access> core = first.occurrence().core();
-    Family family = first.phenomenon().family;
+  static String formatVariant(Recording reduced, Symptom first) {
+    Failure failure = reduced.failure();
+    List<Access> core = first.locateCore().core();
+    Family family = first.phenomenon() == null ? null : first.phenomenon().family;
     if (failure instanceof TargetFailure
         || (family == Family.MISSED_CONFLICT && failure.proof().cycle().isEmpty())) {
       return failure.anomaly();
@@ -149,42 +225,56 @@ final class CauseFormatter {
         .orElse("plain");
   }
 
-  private static List<Need> selectKeyNeeds(List<Need> needs) {
-    if (needs.isEmpty()) {
-      return needs;
+  /**
+   * Returns the faults and the conditions of the highest other rank. Chance separates only bugs
+   * that have nothing more specific, since timers and restarts make many triggers intermittent.
+   */
+  private static List<TriggerCondition> selectKeyConditions(List<TriggerCondition> conditions) {
+    Map<Rank, List<TriggerCondition>> byRank =
+        conditions.stream()
+            .sorted(SIGNIFICANCE)
+            .collect(Collectors.groupingBy(each -> each.feature().rank));
+    List<TriggerCondition> selected = new ArrayList<>(byRank.getOrDefault(Rank.FAULT, List.of()));
+    if (byRank.containsKey(Rank.STATE)) {
+      selected.add(byRank.get(Rank.STATE).get(0));
+    } else if (byRank.containsKey(Rank.EVENT)) {
+      selected.addAll(byRank.get(Rank.EVENT));
+    } else if (selected.isEmpty()) {
+      byRank.getOrDefault(Rank.CONTEXT, List.of()).stream().limit(1).forEach(selected::add);
+      conditions.stream()
+          .filter(each -> each.feature() == WorkloadFeature.CHANCE)
+          .forEach(selected::add);
     }
-    Need first = Collections.min(needs, SIGNIFICANCE);
-    return switch (first.kind().rank) {
-      case STATE, CONTEXT -> List.of(first);
-      case EVENT -> needs.stream().filter(need -> need.kind().rank == Rank.EVENT).toList();
-      case DETAIL -> List.of();
-    };
+    return selected;
   }
 
-  private static String joinNames(List<Need> needs) {
-    return needs.stream()
+  private static String joinNames(List<TriggerCondition> conditions) {
+    return conditions.stream()
         .sorted(SIGNIFICANCE)
-        .map(need -> "+" + need.formatName())
+        .map(condition -> "+" + condition.formatName())
         .distinct()
         .collect(joining());
   }
 
-  private static String formatTitle(String title, List<Need> needs) {
-    List<Need> keyNeeds = selectKeyNeeds(needs);
-    return needs.isEmpty()
+  private static String formatTitle(String title, List<TriggerCondition> conditions) {
+    List<TriggerCondition> keyConditions = new ArrayList<>(selectKeyConditions(conditions));
+    conditions.stream()
+        .filter(each -> each.feature() == WorkloadFeature.STATEMENT_FORM)
+        .forEach(keyConditions::add);
+    return conditions.isEmpty()
         ? title
-        : title + "; needs " + joinPhrases(keyNeeds.isEmpty() ? needs : keyNeeds);
+        : title + "; needs " + joinPhrases(keyConditions.isEmpty() ? conditions : keyConditions);
   }
 
-  private static String describeNeeds(List<Need> needs) {
-    return needs.isEmpty()
+  private static String describeConditions(List<TriggerCondition> conditions) {
+    return conditions.isEmpty()
         ? "It needs only plain reads and writes."
-        : "It needs " + joinPhrases(needs) + ".";
+        : "It needs " + joinPhrases(conditions) + ".";
   }
 
-  private static String joinPhrases(List<Need> needs) {
+  private static String joinPhrases(List<TriggerCondition> conditions) {
     List<String> phrases =
-        needs.stream().sorted(SIGNIFICANCE).map(Need::phrase).distinct().toList();
+        conditions.stream().sorted(SIGNIFICANCE).map(TriggerCondition::phrase).distinct().toList();
     int lastIndex = phrases.size() - 1;
     return lastIndex == 0
         ? phrases.get(0)

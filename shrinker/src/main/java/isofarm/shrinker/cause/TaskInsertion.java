@@ -2,12 +2,13 @@ package isofarm.shrinker.cause;
 
 import isofarm.history.step.Action;
 import isofarm.history.step.Request;
-import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
 import isofarm.history.step.Verb;
-import isofarm.shrinker.cause.edit.ScheduleEditor;
-import isofarm.shrinker.cause.phenomenon.Occurrence;
-import isofarm.shrinker.cause.phenomenon.Trace;
+import isofarm.shrinker.feature.FurtherOperations;
+import isofarm.shrinker.phenomenon.Occurrence;
+import isofarm.shrinker.phenomenon.Trace;
+import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.schedule.ScheduleEditor;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -18,7 +19,7 @@ final class TaskInsertion {
   /**
    * Returns schedules with MAINTAIN steps instead of sleeps and filler: each task, and then all.
    */
-  static List<List<Step>> listSchedules(Occurrence occurrence, List<String> tasks) {
+  static List<Schedule> listSchedules(Occurrence occurrence, List<String> tasks) {
     return Stream.concat(tasks.stream().map(List::of), Stream.of(tasks))
         .filter(selected -> !selected.isEmpty())
         .distinct()
@@ -27,23 +28,23 @@ final class TaskInsertion {
   }
 
   /** Returns the schedule in which all filler but its last transaction runs first. */
-  static List<Step> moveFillerToStart(Occurrence occurrence) {
-    ScheduleEditor editor = new ScheduleEditor(occurrence.trace());
+  static Schedule moveFillerToStart(Occurrence occurrence) {
+    ScheduleEditor editor = occurrence.trace().createEditor();
     List<Transaction> filler = listFiller(occurrence);
-    for (int position = filler.size() - 2; position >= 0; position--) {
-      editor.moveToStart(filler.get(position));
+    for (int position = 0; position < filler.size() - 1; position++) {
+      editor.moveSteps(filler.get(position).stepIndexes(), -1);
     }
     return editor.buildSchedule();
   }
 
-  private static List<Step> insertTasks(Occurrence occurrence, List<String> tasks) {
+  private static Schedule insertTasks(Occurrence occurrence, List<String> tasks) {
     Trace trace = occurrence.trace();
-    ScheduleEditor editor = new ScheduleEditor(trace);
+    ScheduleEditor editor = trace.createEditor();
     List<Transaction> filler = listFiller(occurrence);
     // The bug may also need a few unrelated commits.
     filler
-        .subList(0, Math.max(0, filler.size() - NeedExtractor.MINIMUM_VOLUME + 1))
-        .forEach(editor::removeTransaction);
+        .subList(0, Math.max(0, filler.size() - FurtherOperations.MINIMUM_VOLUME + 1))
+        .forEach(each -> editor.removeSteps(each.stepIndexes()));
     int session = editor.allocateSession();
     for (int index = 0; index < trace.countSteps(); index++) {
       if (editor.isRemoved(index)) {
@@ -64,7 +65,7 @@ final class TaskInsertion {
     return listFiller(occurrence).stream()
             .mapToInt(each -> Math.max(1, each.operations().size()))
             .sum()
-        >= NeedExtractor.MINIMUM_VOLUME;
+        >= FurtherOperations.MINIMUM_VOLUME;
   }
 
   /** Returns the transactions that share no key with an operation of the core. */

@@ -2,16 +2,22 @@ package isofarm.shrinker.publication;
 
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
-import isofarm.shrinker.race.RaceReducer;
-import isofarm.shrinker.race.RepeatCountSearch;
-import isofarm.shrinker.reduction.FaultReducer;
+import isofarm.shrinker.reduction.Precision;
+import isofarm.shrinker.reduction.RacePasses;
+import isofarm.shrinker.reduction.Reducer;
 import isofarm.shrinker.reduction.Reduction;
+import isofarm.shrinker.reduction.RepeatCounts;
 import isofarm.shrinker.reduction.SearchContext;
 import isofarm.shrinker.reduction.Simplifier;
 import isofarm.shrinker.reduction.Stabilizer;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Reordering;
 import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.trial.FailureMatcher.Criterion;
+import isofarm.shrinker.trial.Trial;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 
@@ -20,38 +26,61 @@ import java.util.Optional;
  * start, has its cause, and has no failing removal on a reused process.
  */
 final class CandidateSearch {
-  private static final int CALIBRATION_HIT_COUNT = 3;
   private static final int MAXIMUM_NEIGHBOR_COUNT = 32;
 
   /** The replays that compare the reliability and the cause of a variant with the start's. */
   private static final int COMPARISON_REPLAY_COUNT = 60;
 
-  /**
-   * The search cannot tell a higher rate from a reliable one, and would remove what it inserted.
-   */
-  private static final double HIGHEST_STABILIZED_RATE = 0.8;
+  private final CaseCauses causes;
 
-  private final SearchContext context;
-  private final CauseCache causes;
+  /** Has no baseline once 1-minimality has led to a schedule on which the baseline fails too. */
+  private SearchContext context;
 
   /** {@code FRESH} once a reused process has misled the search. */
   private ReplayMode mode = ReplayMode.ACCELERATED;
 
-  CandidateSearch(SearchContext context, CauseCache causes) {
+  CandidateSearch(SearchContext context, CaseCauses causes) {
     this.context = context;
     this.causes = causes;
   }
 
-  /** Returns a fresh recording of the simplest form of {@code start}, if one fails. */
-  Optional<Recording> findCandidate(Recording start) throws InterruptedException {
-    if (start.schedule().hasFault()) {
-      return new FaultReducer(context, start, unused -> {}).simplifyRecording();
+  private Reduction createReduction(Recording start, ReplayMode replayMode) {
+    return Reduction.forFailure(context, start, replayMode, Criterion.OWN_PROOF);
+  }
+
+  /** Prepares to continue from {@code removal}, which was judged on the tested build alone. */
+  void followRemoval(Recording removal) throws InterruptedException {
+    if (!context.passesOnBaseline(removal)) {
+      context = context.withoutBaseline();
     }
+  }
+
+  /** Where one of hundreds of units can go, many can, and chunks remove them in fewer rounds. */
+  Recording reduceLongSchedule(Recording start, Reduction.GainListener listener)
+      throws InterruptedException {
+    Reduction reduction = createReduction(start, ReplayMode.FRESH);
+    reduction.setGainListener(listener);
+    Reducer.FINDINGS.runPasses(reduction);
+    return reduction.getCurrent();
+  }
+
+  /** Returns a fresh recording of the simplest form of {@code start}, which has failed before. */
+  Optional<Recording> findCandidate(Recording start) throws InterruptedException {
     if (start.isRepeated()) {
-      Optional<Recording> prepared = RaceReducer.prepareCase(context, start);
-      return prepared.isEmpty() || prepared.get().isRepeated()
-          ? prepared
-          : findCandidate(prepared.get());
+      // A removal can expose another bug, which needs no race.
+      Optional<Recording> plain = RacePasses.findDeterministicForm(context, start);
+      return plain.isPresent()
+          ? findCandidate(plain.get())
+          : RepeatCounts.sizeForCase(context, start);
+    }
+    if (start.schedule().hasFault() && !start.isHang()) {
+      Recording simplest =
+          Simplifier.listSimplifications(createReduction(start, context.chooseMode(start))).get(0);
+      causes.copyCause(start, simplest);
+      Optional<Recording> verified = context.verifyRecording(simplest);
+      return verified.isPresent() || simplest.equals(start)
+          ? verified
+          : context.verifyRecording(start);
     }
     if (mode == ReplayMode.ACCELERATED) {
       Optional<Recording> candidate = simplifyRecording(start);
@@ -66,17 +95,19 @@ final class CandidateSearch {
     return verified.isEmpty() ? verified : simplifyRecording(verified.get()).or(() -> verified);
   }
 
-  /** Returns a variant of {@code recording} that fails above {@code rate}, or else itself. */
+  /** Returns a variant of {@code recording} that fails more often, or else itself. */
   Recording stabilizeRecording(Recording recording, double rate) throws InterruptedException {
     if (recording.isRepeated()) {
-      return RepeatCountSearch.extendBlock(recording);
+      return RepeatCounts.extendBlock(recording);
     }
-    Reduction reduction = new Reduction(context, recording, ReplayMode.FRESH);
-    boolean isStabilized =
-        rate <= HIGHEST_STABILIZED_RATE
-            && Stabilizer.stabilizeReduction(
-                reduction, context.target(), context.countSleepDurations(), List.of());
-    return isStabilized ? reduction.getCurrent() : recording;
+    Reduction reduction = createReduction(recording, ReplayMode.FRESH);
+    if (rate <= Stabilizer.HIGHEST_STABILIZED_RATE
+        && reduction.adoptReliableCandidate(
+            Stabilizer.listVariants(recording, context.target(), context.countSleepDurations()),
+            Precision.REDUCTION)) {
+      Reducer.FINDINGS.runPasses(reduction);
+    }
+    return reduction.getCurrent();
   }
 
   /** Returns nothing if {@code start} does not reproduce in this search's mode. */
@@ -84,37 +115,44 @@ final class CandidateSearch {
     if (start.isHang()) {
       return Optional.of(start);
     }
-    Reduction reduction = new Reduction(context, start, mode);
-    if (!reduction.isRepeatable(CALIBRATION_HIT_COUNT)) {
+    Reduction reduction = createReduction(start, mode);
+    double rate = reduction.calibrateTest(Precision.REDUCTION);
+    if (rate == 0) {
       return Optional.empty();
     }
     List<Recording> variants = Simplifier.listSimplifications(reduction);
     boolean isComparisonCostly =
-        reduction.getRate() == 1
-            && context.runner().countAffordableReplays(mode) < COMPARISON_REPLAY_COUNT;
+        rate == 1 && context.evaluator().countAffordableReplays(mode) < COMPARISON_REPLAY_COUNT;
     if (!start.schedule().isShort() || isComparisonCostly) {
       causes.copyCause(start, variants.get(0));
       // A counter that survives a reset can have been in the right phase by chance.
-      return mode == ReplayMode.FRESH || reduction.isRepeatable(1)
+      return reduction.calibrateTest(Precision.REDUCTION) > 0
           ? Optional.of(variants.get(0))
           : Optional.empty();
     }
-    double rate = reduction.getRate();
-    Optional<Recording> removal = Optional.empty();
+    List<Recording> otherBugs = new ArrayList<>();
     for (Recording variant : variants) {
-      if (isEquivalent(variant, start, rate)) {
-        removal = screenRemovals(variant, rate);
-        if (removal.isEmpty()) {
-          return Optional.of(variant);
-        } else if (causes.haveSameCause(removal.get(), start)) {
-          return Optional.of(simplifyRecording(removal.get()).orElse(variant));
+      if (!isEquivalent(variant, start, rate)) {
+        continue;
+      }
+      int earlierCount = otherBugs.size();
+      Iterator<Trial> removals = createScreening(variant, rate);
+      for (Optional<Recording> hit = findHit(removals); hit.isPresent(); hit = findHit(removals)) {
+        if (causes.haveSameCause(hit.get(), start)) {
+          return Optional.of(simplifyRecording(hit.get()).orElse(variant));
         }
+        otherBugs.add(hit.get());
+      }
+      if (otherBugs.size() == earlierCount) {
+        return Optional.of(variant);
       }
     }
     Optional<Recording> neighbor = findMinimalNeighbor(start, rate);
-    return neighbor.isPresent()
-        ? neighbor
-        : Optional.of(simplifyRecording(removal.orElseThrow()).orElse(start));
+    if (neighbor.isPresent()) {
+      return neighbor;
+    }
+    followRemoval(otherBugs.get(0));
+    return Optional.of(simplifyRecording(otherBugs.get(0)).orElse(start));
   }
 
   /**
@@ -124,11 +162,12 @@ final class CandidateSearch {
   private Optional<Recording> findMinimalNeighbor(Recording start, double rate)
       throws InterruptedException {
     for (Schedule neighbor : Reordering.listNeighbors(start.schedule(), MAXIMUM_NEIGHBOR_COUNT)) {
-      Reduction reduction = new Reduction(context, start, mode);
-      if (reduction.adoptCandidate(Reordering.renumberSessions(neighbor))
-          && screenRemovals(reduction.getCurrent(), rate).isEmpty()
-          && isEquivalent(reduction.getCurrent(), start, rate)) {
-        return Optional.of(reduction.getCurrent());
+      Optional<Recording> hit =
+          createReduction(start, mode).findHit(Reordering.renumberSessions(neighbor));
+      if (hit.isPresent()
+          && findHit(createScreening(hit.get(), rate)).isEmpty()
+          && isEquivalent(hit.get(), start, rate)) {
+        return hit;
       }
     }
     return Optional.empty();
@@ -138,6 +177,7 @@ final class CandidateSearch {
       throws InterruptedException {
     // Each reproduction of a crash costs a start, and its signature already names its cause.
     if (variant.equals(start) || start.failure() instanceof TargetFailure.Crash) {
+      causes.copyCause(start, variant);
       return true;
     }
     boolean isLessReliable = rate == 1 && !isReliable(variant) && isReliable(start);
@@ -145,14 +185,20 @@ final class CandidateSearch {
   }
 
   private boolean isReliable(Recording recording) throws InterruptedException {
-    return new Reduction(context, recording, mode).isReliable();
+    return createReduction(recording, mode).isReliable(Precision.CLASSIFICATION);
   }
 
   /** On fresh instances, screening would cost more than the final check. */
-  private Optional<Recording> screenRemovals(Recording recording, double rate)
-      throws InterruptedException {
+  private Iterator<Trial> createScreening(Recording recording, double rate) {
     return mode == ReplayMode.FRESH
-        ? Optional.empty()
-        : new RemovalCheck(context, recording, rate).screenRemovals();
+        ? Collections.emptyIterator()
+        : new RemovalCheck(context, recording, rate).createScreeningTrials();
+  }
+
+  private Optional<Recording> findHit(Iterator<Trial> removals) throws InterruptedException {
+    return context
+        .evaluator()
+        .searchTrials(removals, ReplayMode.ACCELERATED)
+        .flatMap(Trial::findAcceptedHit);
   }
 }

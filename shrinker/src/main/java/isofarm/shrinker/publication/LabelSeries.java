@@ -61,12 +61,13 @@ public final class LabelSeries {
     typicalRecording = recording;
   }
 
-  static LabelSeries runSeries(ReplayEvaluator runner, ConsistencyModel model, Recording recording)
+  static LabelSeries runSeries(
+      ReplayEvaluator evaluator, ConsistencyModel model, Recording recording)
       throws InterruptedException {
     LabelSeries series = new LabelSeries(model, recording);
     for (int count = series.countNextRuns(); count > 0; count = series.countNextRuns()) {
       // A series passes only with a whole batch, so the order of completion cannot earn a label.
-      runner.consumeFreshReplays(
+      evaluator.consumeFreshReplays(
           recording.schedule(),
           count,
           replay -> {
@@ -82,10 +83,10 @@ public final class LabelSeries {
       throws InterruptedException {
     Recording recording = Recording.fromCounterexample(finding.counterexample());
     LabelSeries series = new LabelSeries(finding.origin().model(), recording);
-    ReplayEvaluator runner = new ReplayEvaluator(replayer);
+    ReplayEvaluator evaluator = new ReplayEvaluator(replayer);
     // One replay of a long history at a time bounds the memory.
     while (series.runCount < FINDING_RUN_COUNT) {
-      runner.collectFreshReplays(recording.schedule(), 1).forEach(series::addReplay);
+      evaluator.collectFreshReplays(recording.schedule(), 1).forEach(series::addReplay);
     }
     return series.toLabeledSchedule(new ReplayCounts(series.runCount, series.plainHitCount));
   }

@@ -3,6 +3,7 @@ package isofarm.shrinker.publication;
 import isofarm.history.finding.Counterexample;
 import isofarm.shrinker.ShrinkListener;
 import isofarm.shrinker.ShrinkProgress;
+import isofarm.shrinker.reduction.SearchContext;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.ScheduleOrder;
 import isofarm.shrinker.trial.ReplayCost;
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells a {@link ShrinkListener} of a job's stages, cost and checkpoints. */
 public final class ProgressTracker {
+  /** Bounds the checkpoints of a shrink by the logarithm of its history's length. */
+  private static final double CHECKPOINT_RATIO = 0.5;
+
   private final ShrinkListener listener;
   private ShrinkProgress.Stage stage = ShrinkProgress.Stage.REDUCING;
   private @Nullable Counterexample smallest;
@@ -33,12 +37,30 @@ public final class ProgressTracker {
     return true;
   }
 
-  /** Reports {@code recording}, which must come from a fresh instance, if it is the smallest. */
-  public void saveCheckpoint(Recording recording) {
+  /**
+   * Reports {@code recording} if it is the smallest. It must come from a fresh instance, and its
+   * schedule must have failed before.
+   */
+  void saveCheckpoint(Recording recording) {
     Counterexample checkpoint = recording.toCounterexample();
     if (recordStored(checkpoint)) {
       listener.acceptCheckpoint(checkpoint);
     }
+  }
+
+  /**
+   * Reports {@code gain}, which has failed once, as a checkpoint if a further fresh replay fails
+   * too. That replay is spent only on a schedule that is clearly shorter than the stored one.
+   */
+  public void offerCheckpoint(SearchContext context, Recording gain) throws InterruptedException {
+    if (smallest == null
+        || gain.schedule().countSteps() <= CHECKPOINT_RATIO * smallest.steps().size()) {
+      context.verifyRecording(gain).ifPresent(this::saveCheckpoint);
+    }
+  }
+
+  public void reportReduction(Recording gain) {
+    listener.acceptReduction(gain.toCounterexample());
   }
 
   public void reportCost(ReplayCost cost) {

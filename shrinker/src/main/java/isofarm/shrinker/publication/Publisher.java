@@ -1,12 +1,12 @@
 package isofarm.shrinker.publication;
 
+import isofarm.history.finding.Cause;
 import isofarm.history.finding.Minimality;
-import isofarm.history.run.ReplayMode;
 import isofarm.shrinker.LabeledSchedule;
 import isofarm.shrinker.MinimalCase;
 import isofarm.shrinker.ShrinkProgress;
-import isofarm.shrinker.reduction.DeltaDebugger;
-import isofarm.shrinker.reduction.Reduction;
+import isofarm.shrinker.cause.CauseClassifier;
+import isofarm.shrinker.cause.CauseFormatter;
 import isofarm.shrinker.reduction.SearchContext;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.UnitTree;
@@ -18,11 +18,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a reduced schedule into a labeled, 1-minimal case. */
 public final class Publisher {
   private final SearchContext context;
-  private final CauseCache causes;
+  private final CaseCauses causes;
   private final ProgressTracker progress;
   private final CandidateSearch candidates;
 
@@ -31,9 +32,15 @@ public final class Publisher {
 
   private boolean isStabilizationTried;
 
-  public Publisher(SearchContext context, CauseCache causes, ProgressTracker progress) {
+  /** {@code cause} is what an earlier job found for {@code reduced}. */
+  public Publisher(
+      SearchContext context,
+      CauseClassifier classifier,
+      Recording reduced,
+      Cause cause,
+      ProgressTracker progress) {
     this.context = context;
-    this.causes = causes;
+    causes = new CaseCauses(context, classifier, reduced, cause);
     this.progress = progress;
     candidates = new CandidateSearch(context, causes);
   }
@@ -78,16 +85,15 @@ public final class Publisher {
     }
   }
 
-  /** Where one of hundreds of units can go, many can, and chunks remove them in fewer rounds. */
   private Recording reduceRemoval(Recording removal) throws InterruptedException {
-    progress.saveCheckpoint(removal);
-    Reduction reduction = new Reduction(context, removal, ReplayMode.FRESH);
+    candidates.followRemoval(removal);
+    Recording reduced = removal;
     if (!removal.schedule().isShort()) {
       progress.enterStage(ShrinkProgress.Stage.REDUCING);
-      reduction.setGainListener(progress::saveCheckpoint);
-      DeltaDebugger.removeUncitedUnits(reduction);
+      reduced =
+          candidates.reduceLongSchedule(removal, gain -> progress.offerCheckpoint(context, gain));
     }
-    return findCandidate(reduction.getCurrent()).orElse(reduction.getCurrent());
+    return findCandidate(reduced).orElse(reduced);
   }
 
   /** Returns a fresh recording of the simplest form of {@code start}, if one fails. */
@@ -127,7 +133,7 @@ public final class Publisher {
     progress.enterStage(ShrinkProgress.Stage.CONFIRMING);
     series =
         LabelSeries.runSeries(
-            context.runner(),
+            context.evaluator(),
             context.model(),
             FailureMatcher.renameFailure(context.model(), recording));
     seriesByHash.put(hash, series);
@@ -137,28 +143,33 @@ public final class Publisher {
   private MinimalCase createCase(LabelSeries series, Minimality minimality, Recording own)
       throws InterruptedException {
     progress.enterStage(ShrinkProgress.Stage.GROUPING);
-    context.runner().clearBudget();
+    context.evaluator().clearBudget();
     Recording minimal = series.getTypicalRecording();
-    boolean isSmaller = countRequestUnits(minimal) < countRequestUnits(own);
-    boolean hasSlipped = isSmaller && !causes.haveSameCause(minimal, own);
-    boolean needsOwnLabel = hasSlipped || (isSmaller && findSmallestPassed().isEmpty());
-    LabelSeries ownSeries =
-        needsOwnLabel && context.verifyRecording(own).isPresent() ? labelRecording(own) : null;
+    LabelSeries masked = causes.haveSameCause(minimal, own) ? null : labelMaskedCase(own);
+    boolean isSmaller = UnitTree.listUnits(minimal).size() < UnitTree.listUnits(own).size();
+    if (isSmaller && findSmallestPassed().isEmpty() && context.verifyRecording(own).isPresent()) {
+      var unused = labelRecording(own);
+    }
     return new MinimalCase(
         series.toLabeledSchedule(),
         minimality,
-        causes.findCause(minimal),
+        CauseFormatter.addAnomalyName(causes.findCause(minimal), minimal.failure()),
         series.isPassed() ? null : findSmallestPassed().orElse(null),
-        hasSlipped && ownSeries != null && ownSeries.hasHit()
-            ? ownSeries.toLabeledSchedule()
-            : null);
+        masked == null ? null : masked.toLabeledSchedule());
   }
 
-  /** The removal of a fault or a sleep changes the cause, but seldom the bug. */
-  private static long countRequestUnits(Recording recording) {
-    return UnitTree.listUnits(recording).stream()
-        .filter(unit -> recording.schedule().getStep(unit.getFirstIndex()).isRequest())
-        .count();
+  /** Labels the smallest schedule that has the cause of {@code own}, and fails when it is fresh. */
+  private @Nullable LabelSeries labelMaskedCase(Recording own) throws InterruptedException {
+    for (Recording equivalent : causes.listEquivalents(own)) {
+      // The last attempt gets a whole series, so that chance cannot lose an intermittent bug.
+      if (equivalent.equals(own) || context.verifyRecording(equivalent).isPresent()) {
+        LabelSeries series = labelRecording(equivalent);
+        if (series.hasHit()) {
+          return series;
+        }
+      }
+    }
+    return null;
   }
 
   private Optional<LabeledSchedule> findSmallestPassed() {

@@ -3,6 +3,9 @@ package isofarm.shrinker.publication;
 import isofarm.history.finding.Minimality;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
 import isofarm.shim.Feature;
 import isofarm.shrinker.reduction.Reduction;
 import isofarm.shrinker.reduction.SearchContext;
@@ -26,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Looks for a single removal after which a schedule still shows a failure of any type. The stated
@@ -101,16 +105,15 @@ final class RemovalCheck {
         && recording.schedule().hashActions() == other.recording.schedule().hashActions();
   }
 
-  /** Returns a removal that fails on a reused process. This saves starts, and supports no claim. */
-  Optional<Recording> screenRemovals() throws InterruptedException {
+  /**
+   * Returns the removals as trials for a reused process. They save starts, and support no claim.
+   */
+  Iterator<Trial> createScreeningTrials() {
     SequentialTest test =
         SequentialTest.forAbsence(
             Math.min(isScreeningAffordable() ? RACE_RATE : LONG_FLOOR, rate),
             SCREENING_ERROR_PROBABILITY);
-    return context
-        .runner()
-        .searchTrials(createTrials(units, unit -> test), ReplayMode.ACCELERATED)
-        .flatMap(Trial::findAcceptedHit);
+    return createTrials(units, unit -> test);
   }
 
   /** Returns the trial of a removal that fails on a fresh instance, or that stayed undecided. */
@@ -120,7 +123,8 @@ final class RemovalCheck {
         context.target().features().contains(Feature.RESET) && isScreeningAffordable()
             ? UNCITED_RUN_COUNT / 2
             : UNCITED_RUN_COUNT;
-    long affordableCount = Math.max(1, context.runner().countAffordableReplays(ReplayMode.FRESH));
+    long affordableCount =
+        Math.max(1, context.evaluator().countAffordableReplays(ReplayMode.FRESH));
     double sharedFloor =
         1
             - Math.pow(
@@ -132,17 +136,17 @@ final class RemovalCheck {
     List<Unit> bulk = listBulkUnits();
     List<Unit> others = new ArrayList<>(units);
     others.removeAll(Set.copyOf(bulk));
-    ReplayEvaluator runner = context.runner();
-    Optional<Trial> unrejected = runner.rejectTrials(createTrials(others, chooseTest));
+    ReplayEvaluator evaluator = context.evaluator();
+    Optional<Trial> unrejected = evaluator.rejectTrials(createTrials(others, chooseTest));
     boolean isDecided =
         unrejected.isPresent()
             || bulk.isEmpty()
             || (failsAfterReset()
-                && runner
+                && evaluator
                     .rejectTrials(createTrials(bulk, chooseTest), ReplayMode.ACCELERATED)
                     .isEmpty()
                 && failsAfterReset());
-    return isDecided ? unrejected : runner.rejectTrials(createTrials(bulk, chooseTest));
+    return isDecided ? unrejected : evaluator.rejectTrials(createTrials(bulk, chooseTest));
   }
 
   /** Returns the uncited operations and transactions of a long case, except an even sample. */
@@ -165,7 +169,7 @@ final class RemovalCheck {
     return rate == 1
         && context.target().features().contains(Feature.RESET)
         && context
-            .runner()
+            .evaluator()
             .runTrial(
                 new Trial(
                     recording.schedule(),
@@ -177,7 +181,7 @@ final class RemovalCheck {
   }
 
   private boolean isScreeningAffordable() {
-    return context.runner().countAffordableReplays(ReplayMode.ACCELERATED)
+    return context.evaluator().countAffordableReplays(ReplayMode.ACCELERATED)
         >= SCREENING_RUN_COUNT * units.size();
   }
 
@@ -186,13 +190,18 @@ final class RemovalCheck {
     FailureMatcher matcher = new FailureMatcher(context.model(), recording, Criterion.ANY);
     LongSet hashes = new LongOpenHashSet();
     return removed.stream()
-        .map(
+        .flatMap(
             unit ->
-                new Trial(
-                    recording.schedule().removeUnits(List.of(unit)),
-                    matcher,
-                    isStabilizing(unit) ? createStabilityTest() : chooseTest.apply(unit),
-                    UNCOUNTED_RUN_LIMIT * context.getEffortFactor()))
+                streamRemovals(unit)
+                    .map(
+                        removal ->
+                            new Trial(
+                                removal,
+                                matcher,
+                                isStabilizing(unit)
+                                    ? createStabilityTest()
+                                    : chooseTest.apply(unit),
+                                UNCOUNTED_RUN_LIMIT * context.getEffortFactor())))
         .filter(
             trial ->
                 mayFail(trial.getSchedule())
@@ -200,11 +209,25 @@ final class RemovalCheck {
         .iterator();
   }
 
-  /** Every anomaly cites a read. */
+  /** A fault is removed with the waits for its recovery, and also without them. */
+  private Stream<Schedule> streamRemovals(Unit unit) {
+    Schedule removal = recording.schedule().removeUnits(List.of(unit));
+    return unit.kind() == Unit.Kind.FAULT
+        ? Stream.of(removal, recording.schedule().removeFaultOnly(unit))
+        : Stream.of(removal);
+  }
+
+  /** Every anomaly cites a read. A write that reports its row count reads its key too. */
   private boolean mayFail(Schedule removal) {
-    boolean needsRead = recording.failure() instanceof Anomaly;
-    return removal.getSteps().stream()
-        .anyMatch(step -> !needsRead || (step.isOperation() && step.request().verb().isRead()));
+    return !(recording.failure() instanceof Anomaly)
+        || removal.getSteps().stream()
+            .filter(Step::isOperation)
+            .anyMatch(
+                step ->
+                    step.request().verb().isRead()
+                        || step.hasVerb(Verb.DELETE)
+                        || step.sql() != null
+                        || Reply.isRowCount(step.reply()));
   }
 
   /**
@@ -218,7 +241,7 @@ final class RemovalCheck {
   /** With costly replays, six hits in a row remove the step. */
   private SequentialTest createStabilityTest() {
     boolean isAffordable =
-        context.runner().countAffordableReplays(ReplayMode.FRESH) >= STABILITY_RUN_COUNT;
+        context.evaluator().countAffordableReplays(ReplayMode.FRESH) >= STABILITY_RUN_COUNT;
     return new SequentialTest(
         isAffordable ? LabelSeries.LABEL_TEST.lowRate() : RACE_RATE,
         SHORT_FLOOR,

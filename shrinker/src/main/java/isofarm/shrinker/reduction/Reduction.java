@@ -1,15 +1,19 @@
 package isofarm.shrinker.reduction;
 
-import isofarm.history.proof.TargetFailure;
+import isofarm.execution.replay.Replay;
 import isofarm.history.run.ReplayMode;
+import isofarm.shrinker.feature.Site;
+import isofarm.shrinker.phenomenon.Occurrence;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.schedule.ScheduleOrder;
 import isofarm.shrinker.schedule.Unit;
 import isofarm.shrinker.schedule.UnitTree;
 import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.statistics.SequentialTest.Decision;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
+import isofarm.shrinker.trial.Oracle;
 import isofarm.shrinker.trial.Trial;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -20,70 +24,107 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The best recording so far, and the test that a candidate must pass to replace it. */
 public final class Reduction {
-  /** Separates a schedule that fails nearly always from a coin toss, in 7 hits or 2 misses. */
-  private static final SequentialTest RELIABILITY_TEST = new SequentialTest(0.5, 0.95, 0.02, 0.02);
-
-  /** Passes a coin toss once in 1,000 trials, and takes 11 hits. */
-  private static final SequentialTest STRICT_RELIABILITY_TEST =
-      new SequentialTest(0.5, 0.95, 0.001, 0.02);
-
   /** Accepts at three hits in a row, and rejects at a first miss. */
   public static final SequentialTest DETERMINISM_TEST = new SequentialTest(0.5, 0.99, 0.15, 0.1);
 
+  /** A schedule that fails at this rate counts as one that always fails. */
+  private static final double RELIABLE_RATE = 0.95;
+
+  /** The rate of a coin toss, the highest that the test of reliability is sure to reject. */
+  private static final double INTERMITTENT_RATE = 0.5;
+
+  /** A rate has clearly fallen if it is lower by this factor; estimates from 4 hits vary by 2. */
+  private static final double RATE_LOSS_FACTOR = 4;
+
+  /** Noise that no reply shows may cause one miss for this many hits of a reliable schedule. */
+  private static final int HITS_PER_TOLERATED_MISS = 8;
+
+  /** With fewer affordable replays, one takes 400 ms or more: as long as a process start. */
+  private static final int SLOW_REPLAY_COUNT = 20;
+
   private static final int MANY_TRANSACTIONS = 12;
-
-  /** The accepted probability of missing a candidate. The check of 1-minimality finds it later. */
-  static final double MISS_PROBABILITY = 0.05;
-
-  /** The rate at which one undisturbed miss rejects a candidate. */
-  private static final double RELIABLE_RATE = 1 - MISS_PROBABILITY;
-
-  /** A candidate is given up after this many replays that chance disturbed. */
-  static final int UNCOUNTED_RUN_LIMIT = 2;
 
   private final SearchContext context;
   private final ReplayMode mode;
+  private final Function<Recording, Oracle> createOracle;
+  private final BiPredicate<Recording, Recording> isSimpler;
   private final LongSet rejectedHashes = new LongOpenHashSet();
+  private final Set<Object> triedEdits = new HashSet<>();
   private final Set<Map<Integer, String>> usualErrors = new HashSet<>();
-  private Consumer<Recording> gainListener = unused -> {};
-  private SequentialTest test;
+  private GainListener gainListener = unused -> {};
+  private SequentialTest test = SequentialTest.forAbsence(RELIABLE_RATE, 1 - RELIABLE_RATE);
   private Recording current;
   private @Nullable List<Unit> roots;
+  private @Nullable List<Site> sites;
   private double rate = 1;
+  private int gainCount;
+  private boolean needsDeterminism;
+
+  /** Receives each simpler recording. */
+  public interface GainListener {
+    void acceptGain(Recording gain) throws InterruptedException;
+  }
 
   /**
-   * If a schedule of many transactions fails only at times on a reused process, it depends on
-   * elapsed time or on state that survives a reset, and each removal would only lower its rate.
+   * Creates a reduction in which a candidate must satisfy the oracle of the current recording.
+   *
+   * @param isSimpler a well-founded order, so that passes cannot undo each other
    */
-  private final boolean needsDeterminism;
-
-  public Reduction(SearchContext context, Recording start, ReplayMode mode) {
+  public Reduction(
+      SearchContext context,
+      Recording start,
+      ReplayMode mode,
+      Function<Recording, Oracle> createOracle,
+      BiPredicate<Recording, Recording> isSimpler) {
     this.context = context;
-    this.current = start;
     this.mode = mode;
-    needsDeterminism =
-        mode == ReplayMode.ACCELERATED
-            && listRoots().stream()
-                    .filter(root -> root.kind() == Unit.Kind.TRANSACTION && !root.isCited())
-                    .count()
-                > MANY_TRANSACTIONS;
-    test =
-        needsDeterminism
-            ? DETERMINISM_TEST
-            : SequentialTest.forAbsence(RELIABLE_RATE, MISS_PROBABILITY);
+    this.createOracle = createOracle;
+    this.isSimpler = isSimpler;
+    current = start;
+  }
+
+  /** Creates a reduction that keeps the failure of {@code start} according to {@code criterion}. */
+  public static Reduction forFailure(
+      SearchContext context, Recording start, ReplayMode mode, Criterion criterion) {
+    Reduction reduction =
+        new Reduction(
+            context,
+            start,
+            mode,
+            reference -> new FailureMatcher(context.model(), reference, criterion),
+            (candidate, best) ->
+                ScheduleOrder.isSmaller(
+                    candidate.schedule().getSteps(), best.schedule().getSteps()));
+    // If a schedule of many transactions fails only at times on a reused process, it depends on
+    // elapsed time or on state that survives a reset, and each removal would only lower its rate.
+    if (mode == ReplayMode.ACCELERATED
+        && !start.schedule().hasFault()
+        && reduction.listRoots().stream()
+                .filter(root -> root.kind() == Unit.Kind.TRANSACTION && !root.isCited())
+                .count()
+            > MANY_TRANSACTIONS) {
+      reduction.needsDeterminism = true;
+      reduction.setTest(DETERMINISM_TEST);
+    }
+    return reduction;
+  }
+
+  SearchContext getContext() {
+    return context;
   }
 
   public Recording getCurrent() {
     return current;
   }
 
-  Schedule getSchedule() {
+  public Schedule getSchedule() {
     return current.schedule();
   }
 
@@ -94,83 +135,159 @@ public final class Reduction {
     return roots;
   }
 
-  /** Returns the lowest reproduction rate that was measured; 1 if no replay has missed. */
+  List<Site> listSites() {
+    if (sites == null) {
+      sites = Site.listSites(Occurrence.fromRecording(current), context.begin());
+    }
+    return sites;
+  }
+
+  /** Returns the latest estimate of the failure rate; 1 for a reliable schedule. */
   public double getRate() {
     return rate;
   }
 
-  public void setGainListener(Consumer<Recording> listener) {
+  int getGainCount() {
+    return gainCount;
+  }
+
+  public void setGainListener(GainListener listener) {
     gainListener = listener;
   }
 
-  /**
-   * Replays the current schedule until it has {@code hitTarget} hits, and gives later candidates as
-   * many attempts as its rate needs.
-   */
-  public boolean isRepeatable(int hitTarget) throws InterruptedException {
-    if (current.isHang()) {
-      return true;
-    }
-    if (needsDeterminism) {
-      return context
-          .runner()
-          .runTrial(createTrial(getSchedule(), DETERMINISM_TEST), mode)
-          .isPresent();
-    }
-    SequentialTest presence = SequentialTest.forAbsence(context.getLowestRate(), MISS_PROBABILITY);
-    boolean isCrash = current.failure() instanceof TargetFailure.Crash;
-    int hitCount = 0;
-    int missCount = 0;
-    for (boolean isHit = true;
-        isHit && hitCount < (isCrash ? 1 : hitTarget);
-        hitCount += isHit ? 1 : 0) {
-      Trial trial = createTrial(getSchedule(), presence);
-      isHit = context.runner().runTrial(trial, mode).isPresent();
-      missCount += trial.getMissCount();
-    }
-    if (hitCount > 0 && missCount > 0) {
-      rate = Math.min(rate, hitCount / (hitCount + missCount + 1.0));
-      setTest(SequentialTest.forAbsence(rate, MISS_PROBABILITY));
-    }
-    return hitCount > 0;
+  /** Returns whether replays take so long that their number matters, and not their length. */
+  public boolean isCostly() {
+    return current.isCostly()
+        || mode == ReplayMode.FRESH
+        || context.evaluator().countAffordableReplays(mode) < SLOW_REPLAY_COUNT;
   }
 
-  /** Returns whether the current schedule fails nearly always. */
-  public boolean isReliable() throws InterruptedException {
-    return context
-        .runner()
-        .runTrial(createTrial(getSchedule(), STRICT_RELIABILITY_TEST), mode)
-        .isPresent();
+  /** Returns whether the current schedule fails once more, so that a search from it can pay. */
+  public boolean isRepeatable() throws InterruptedException {
+    // A reused cluster that needs a second attempt has moved a role, so fresh ones must take over.
+    SequentialTest presence =
+        needsDeterminism || (getSchedule().hasFault() && mode == ReplayMode.ACCELERATED)
+            ? test
+            : SequentialTest.forAbsence(context.getLowestRate(), 1 - RELIABLE_RATE);
+    return current.isHang() || findHit(getSchedule(), presence).isPresent();
   }
 
-  /**
-   * Adopts the first of {@code candidates} that fails nearly always, and returns whether there was
-   * one. Later candidates must then be as reliable.
-   */
-  boolean adoptReliableCandidate(List<Schedule> candidates) throws InterruptedException {
-    SequentialTest previousTest = test;
-    setTest(RELIABILITY_TEST);
+  /** Measures and returns the current rate, and chooses the test of later candidates by it. */
+  public double calibrateTest(Precision precision) throws InterruptedException {
+    rate = measureRate(current, precision);
+    double errorProbability = precision.getErrorProbability(isCostly());
+    if (rate == 0 || needsDeterminism) {
+      return rate;
+    } else if (rate < 1) {
+      // The estimate is lowered by half of its relative standard error.
+      double floorRate = rate * (1 - 0.5 / Math.sqrt(precision.getHitCount(isCostly())));
+      triedEdits.clear();
+      setTest(SequentialTest.forAbsence(floorRate, errorProbability));
+    } else if (precision == Precision.CLASSIFICATION && getSchedule().isShort()) {
+      // A candidate that has missed once must not be adopted for a later hit of another bug.
+      setTest(
+          new SequentialTest(
+              INTERMITTENT_RATE, RELIABLE_RATE, isCostly() ? 0.3 : 0.01, errorProbability));
+    }
+    return rate;
+  }
+
+  /** Returns 1 if {@code recording} is reliable, and 0 if it fails too rarely for a search. */
+  double measureRate(Recording recording, Precision precision) throws InterruptedException {
+    if (recording.isHang()) {
+      return 1;
+    } else if (needsDeterminism) {
+      return findHit(recording.schedule(), DETERMINISM_TEST).isPresent() ? 1 : 0;
+    }
+    boolean isCostly = isCostly() || !recording.schedule().isShort();
+    SequentialTest presence =
+        SequentialTest.forAbsence(
+            context.getLowestRate(),
+            (isCostly ? Precision.REDUCTION : precision).getErrorProbability(false));
+    Trial trial = createTrial(recording, recording.schedule(), presence);
+    int missStreak = 0;
+    while (trial.getCounts().hits() < precision.getHitCount(isCostly)
+        && missStreak < presence.countMissesToLow(0, 0)) {
+      missStreak = context.evaluator().extendTrial(trial, mode) ? 0 : missStreak + 1;
+    }
+    int hitCount = trial.getCounts().hits();
+    if (hitCount < 2) {
+      return 0; // The first hit can be the cached one that selected this schedule.
+    }
+    return HITS_PER_TOLERATED_MISS * trial.getMissCount() <= hitCount
+        ? 1
+        : (double) hitCount / (hitCount + trial.getMissCount());
+  }
+
+  /** Returns whether the current schedule fails nearly always, and not like a coin toss. */
+  public boolean isReliable(Precision precision) throws InterruptedException {
+    return findHit(getSchedule(), createReliabilityTest(precision)).isPresent();
+  }
+
+  /** Adopts the first of {@code candidates} that is reliable. Later ones must then be so too. */
+  public boolean adoptReliableCandidate(List<Schedule> candidates, Precision precision)
+      throws InterruptedException {
     for (Schedule candidate : candidates) {
-      if (adoptCandidate(candidate)) {
+      Optional<Recording> hit = findHit(candidate, createReliabilityTest(precision));
+      if (hit.isPresent()) {
+        setCurrent(hit.get());
+        setTest(createReliabilityTest(precision));
+        triedEdits.clear();
         rate = 1;
         return true;
       }
     }
-    setTest(previousTest);
     return false;
   }
 
-  /** Adopts {@code candidate} if it passes the test, and returns whether it did. */
+  private SequentialTest createReliabilityTest(Precision precision) {
+    double errorProbability = Math.min(0.02, precision.getErrorProbability(isCostly()));
+    return current.isCostly()
+        ? DETERMINISM_TEST
+        : new SequentialTest(INTERMITTENT_RATE, RELIABLE_RATE, errorProbability, errorProbability);
+  }
+
+  /** Returns to {@code start} if it fails far more often. Later candidates must then do so too. */
+  boolean restoreRate(Recording start, double startRate) {
+    if (startRate <= RATE_LOSS_FACTOR * rate) {
+      return false;
+    }
+    rate = Math.min(startRate, RELIABLE_RATE);
+    setCurrent(start);
+    triedEdits.clear();
+    setTest(
+        new SequentialTest(rate / RATE_LOSS_FACTOR, rate, 1 - RELIABLE_RATE, 1 - RELIABLE_RATE));
+    return true;
+  }
+
+  /** Returns the recording of {@code schedule} if it passes the test, without adopting it. */
+  public Optional<Recording> findHit(Schedule schedule) throws InterruptedException {
+    return findHit(schedule, test);
+  }
+
+  private Optional<Recording> findHit(Schedule schedule, SequentialTest hitTest)
+      throws InterruptedException {
+    return context
+        .searchTrials(List.of(createTrial(current, schedule, hitTest)).iterator(), mode)
+        .flatMap(Trial::findAcceptedHit);
+  }
+
+  /** Adopts {@code variant}, which need not be simpler, if it differs and passes the test. */
+  public boolean adoptVariant(Schedule variant) throws InterruptedException {
+    Optional<Recording> hit =
+        variant.hashActions() == getSchedule().hashActions() ? Optional.empty() : findHit(variant);
+    hit.ifPresent(this::setCurrent);
+    return hit.isPresent();
+  }
+
+  /** Adopts {@code candidate} if it passes the test, and if its recording is simpler. */
   public boolean adoptCandidate(Schedule candidate) throws InterruptedException {
     return adoptFirstCandidate(List.of(candidate), Function.identity()).isPresent();
   }
 
-  /**
-   * Adopts the schedule of the first of {@code edits} that passes the test, and returns that edit.
-   */
+  /** Like {@link #adoptCandidate} for each of {@code edits} in turn. Returns the adopted one. */
   <T> Optional<T> adoptFirstCandidate(List<T> edits, Function<T, Schedule> applyEdit)
       throws InterruptedException {
-
     Map<Trial, T> editsByTrial = new LinkedHashMap<>();
     LongSet hashes = new LongOpenHashSet(new long[] {getSchedule().hashActions()});
     Iterator<Trial> trials =
@@ -180,38 +297,76 @@ public final class Reduction {
                   Schedule candidate = applyEdit.apply(edit);
                   long hash = candidate.hashActions();
                   if (!rejectedHashes.contains(hash) && hashes.add(hash)) {
-                    Trial trial = createTrial(candidate, test);
-                    trial.shareUsualErrors(usualErrors);
+                    Trial trial = createTrial(current, candidate, test);
                     editsByTrial.put(trial, edit);
                     sink.accept(trial);
                   }
                 })
             .iterator();
-    Optional<Trial> accepted = context.runner().searchTrials(trials, mode);
+    // A replay can add a lock wait or an abort that the candidate's stale replies did not show.
+    Optional<Trial> accepted =
+        context.searchTrials(trials, mode, hit -> isSimpler.test(hit, current));
     editsByTrial.keySet().stream()
-        .filter(trial -> trial.getDecision() == Decision.LOW)
+        .filter(
+            trial ->
+                trial.getDecision() != Decision.UNDECIDED && !Optional.of(trial).equals(accepted))
         .forEach(trial -> rejectedHashes.add(trial.getSchedule().hashActions()));
-
-    accepted.flatMap(Trial::findAcceptedHit).ifPresent(this::setCurrent);
+    if (accepted.isPresent()) {
+      setCurrent(accepted.get().findAcceptedHit().orElseThrow());
+      gainCount++;
+      gainListener.acceptGain(current);
+    }
     return accepted.map(editsByTrial::get);
   }
 
-  void setCurrent(Recording recording) {
+  /**
+   * Returns whether the recorded replies of {@code candidate} satisfy the oracle, without a replay.
+   */
+  boolean isPlausible(Schedule candidate) {
+    Replay recorded =
+        new Replay(
+            candidate.getSteps(),
+            IntStream.range(0, candidate.countSteps()).toArray(),
+            -1,
+            List.of(),
+            true,
+            "");
+    // The recorded read of a removed write looks like garbage.
+    return createOracle
+        .apply(current)
+        .matchTrace(candidate, recorded)
+        .filter(match -> !match.failure().anomaly().equals("garbage-read"))
+        .isPresent();
+  }
+
+  /**
+   * Returns false if replays are costly and {@code edit} was tried before. An edit that one round
+   * rejects seldom succeeds in the next.
+   */
+  boolean markEdit(Object edit) {
+    return !current.isCostly() || triedEdits.add(edit);
+  }
+
+  public void setCurrent(Recording recording) {
     current = recording;
     roots = null;
-    gainListener.accept(recording);
+    sites = null;
   }
 
-  private void setTest(SequentialTest newTest) {
-    test = newTest;
-    rejectedHashes.clear();
+  void setTest(SequentialTest newTest) {
+    if (!newTest.equals(test)) {
+      test = newTest;
+      rejectedHashes.clear();
+    }
   }
 
-  private Trial createTrial(Schedule candidate, SequentialTest candidateTest) {
+  private Trial createTrial(Recording reference, Schedule candidate, SequentialTest candidateTest) {
+    Oracle oracle = createOracle.apply(reference);
     return new Trial(
-        candidate,
-        new FailureMatcher(context.model(), current, Criterion.OWN_PROOF),
-        candidateTest,
-        UNCOUNTED_RUN_LIMIT);
+            candidate,
+            reference.isRepeated() ? RepeatCounts.requireSameRate(oracle, reference) : oracle,
+            candidateTest,
+            SearchContext.UNCOUNTED_RUN_LIMIT)
+        .shareEvidence(usualErrors);
   }
 }

@@ -1,24 +1,44 @@
 package isofarm.shrinker.reduction;
 
 import isofarm.config.ConsistencyModel;
+import isofarm.history.proof.Anomaly;
 import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Request;
 import isofarm.shim.Feature;
+import isofarm.shrinker.BaselineComparison;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.statistics.SequentialTest;
+import isofarm.shrinker.trial.BaselineCheck;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.shrinker.trial.ReplayEvaluator;
 import isofarm.shrinker.trial.Trial;
 import isofarm.target.TargetInfo;
+import java.util.Iterator;
 import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What all parts of one job share.
  *
+ * @param begin the BEGIN of a plain transaction
+ * @param baseline the build on which every candidate must pass, if any
  * @param effort the number of earlier attempts at this finding; each doubles the persistence
  */
 public record SearchContext(
-    ReplayEvaluator runner, ConsistencyModel model, TargetInfo target, int effort) {
+    ReplayEvaluator evaluator,
+    ConsistencyModel model,
+    TargetInfo target,
+    Request begin,
+    int effort,
+    @Nullable BaselineCheck baseline) {
+  /** A candidate is given up after this many replays that chance disturbed. */
+  public static final int UNCOUNTED_RUN_LIMIT = 2;
+
+  /** The last attempt for which {@code shrink} and the drain of a campaign wait. */
+  private static final int LAST_RESORT_EFFORT = 2;
+
   /** At this effort a schedule that fails once in 200 runs is found. */
   private static final int MAXIMUM_EFFORT = 6;
 
@@ -32,9 +52,71 @@ public record SearchContext(
    */
   private static final int STATEMENTS_PER_TIMEOUT = 200;
 
+  public SearchContext withoutBaseline() {
+    return new SearchContext(evaluator, model, target, begin, effort, null);
+  }
+
+  /** Returns whether a poor result is now better than none. */
+  public boolean isLastResort() {
+    return effort >= LAST_RESORT_EFFORT;
+  }
+
+  /**
+   * Returns the cheapest mode that suits {@code recording}. A race block lowers the priority of its
+   * process for good. A killed single node saves only every second start by reuse, and its recovery
+   * would read the files of earlier replays.
+   */
+  public ReplayMode chooseMode(Recording recording) {
+    boolean isReusable =
+        recording.schedule().hasFault()
+            ? effort == 0
+                && recording.failure() instanceof Anomaly
+                && recording.schedule().hasSeveralNodes()
+            : !recording.isRepeated();
+    return isReusable ? ReplayMode.ACCELERATED : ReplayMode.FRESH;
+  }
+
+  /** Returns the first of {@code trials} that is accepted, and whose hit the baseline passes. */
+  public Optional<Trial> searchTrials(Iterator<Trial> trials, ReplayMode mode)
+      throws InterruptedException {
+    return searchTrials(trials, mode, hit -> true);
+  }
+
+  Optional<Trial> searchTrials(
+      Iterator<Trial> trials, ReplayMode mode, Predicate<Recording> isUseful)
+      throws InterruptedException {
+    while (true) {
+      Optional<Trial> accepted = evaluator.searchTrials(trials, mode);
+      Optional<Recording> hit = accepted.flatMap(Trial::findAcceptedHit);
+      if (hit.isEmpty()
+          || (isUseful.test(hit.get())
+              && (baseline == null
+                  || baseline.isPassing(hit.get(), accepted.orElseThrow().getOracle(), mode)))) {
+        return accepted;
+      }
+    }
+  }
+
+  /** Returns true if there is no baseline. */
+  public boolean passesOnBaseline(Recording recording) throws InterruptedException {
+    return baseline == null
+        || baseline.isPassing(
+            recording,
+            new FailureMatcher(model, recording, Criterion.OWN_PROOF),
+            chooseMode(recording));
+  }
+
+  public BaselineComparison compareWithBaseline(Recording recording, ReplayMode mode)
+      throws InterruptedException {
+    return baseline == null
+        ? BaselineComparison.UNKNOWN
+        : baseline.compareBuilds(
+            evaluator, recording, new FailureMatcher(model, recording, Criterion.OWN_PROOF), mode);
+  }
+
   /** Limits the replays from now on to the cost of {@code statementCount} statements. */
   public void startBudget(long statementCount) {
-    runner.setBudget(
+    evaluator.setBudget(
         statementCount, target.features().contains(Feature.WAITS) ? 0 : STATEMENTS_PER_TIMEOUT);
   }
 
@@ -55,12 +137,12 @@ public record SearchContext(
 
   /** Returns the recording of a fresh replay of {@code recording} that reproduces its proof. */
   public Optional<Recording> verifyRecording(Recording recording) throws InterruptedException {
-    return runner.runTrial(
+    return evaluator.runTrial(
         new Trial(
             recording.schedule(),
             new FailureMatcher(model, recording, Criterion.OWN_PROOF),
             SequentialTest.forAbsence(getLowestRate(), VERIFICATION_MISS_PROBABILITY),
-            Reduction.UNCOUNTED_RUN_LIMIT * 2 * getEffortFactor()),
+            UNCOUNTED_RUN_LIMIT * 2 * getEffortFactor()),
         ReplayMode.FRESH);
   }
 }

@@ -2,29 +2,65 @@ package isofarm.shrinker.reduction;
 
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
-import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
+import isofarm.shrinker.feature.WorkloadFeature;
+import isofarm.shrinker.schedule.FaultEdits;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Renaming;
 import isofarm.shrinker.schedule.Reordering;
 import isofarm.shrinker.schedule.Rewrites;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.ScheduleOrder;
-import isofarm.target.StatementForms;
+import isofarm.shrinker.statistics.SequentialTest;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.IntUnaryOperator;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
-/** Makes a reduced schedule easier to read. A rewrite is kept if it is smaller and still fails. */
+/** The passes that make a reduced schedule easier to read. */
 public final class Simplifier {
-  private final Reduction reduction;
+  /** Accepts at two hits in a row: readability is not worth a less reliable case. */
+  private static final SequentialTest REPETITION_TEST = new SequentialTest(0.5, 0.99, 0.3, 0.1);
 
-  private Simplifier(Reduction reduction) {
-    this.reduction = reduction;
-  }
+  private static final Reducer SESSIONS =
+      new Reducer(List.of(forRewrite(Reordering::renumberSessions)));
+
+  private static final Reducer INTERLEAVING =
+      new Reducer(
+          List.of(
+              forRewrite(Rewrites::removeRaces),
+              forRewrite(Rewrites::makeAbortsExplicit),
+              forRewrite(Rewrites::resetForms),
+              new EditPass(WorkloadFeature.ACCESS_PATH),
+              new EditPass(WorkloadFeature.STATEMENT_FORM),
+              new EditPass(WorkloadFeature.WEAKER_LEVEL),
+              new EditPass(WorkloadFeature.READ_ONLY),
+              forRewrite(Reordering::releaseAtReplies),
+              Simplifier::removeYields,
+              reduction ->
+                  reduction.adoptCandidate(
+                      Reordering.compactSessions(
+                          Reordering.serializeConcurrentTransactions(reduction.getCurrent()))),
+              forRewrite(Reordering::compactSessions),
+              Simplifier::mergeRuns,
+              forRewrite(Reordering::renumberSessions)));
+
+  private static final Reducer NAMES =
+      new Reducer(List.of(Simplifier::unifyFiller, Simplifier::shortenNames));
+
+  /** Each replay of a schedule with faults takes seconds, so it gets only the largest gains. */
+  private static final Reducer FAULTS =
+      new Reducer(
+          List.of(
+              forRewrite(Rewrites::removeRaces),
+              Simplifier::removeYields,
+              reduction ->
+                  adoptFirst(reduction, FaultEdits.listNodeMerges(reduction.getSchedule())),
+              Simplifier::shortenAllNames));
+
+  private Simplifier() {}
 
   /**
    * Returns the recording after each stage, simplest first. A rewrite can reach another bug, so the
@@ -32,121 +68,101 @@ public final class Simplifier {
    */
   public static List<Recording> listSimplifications(Reduction reduction)
       throws InterruptedException {
-    Simplifier simplifier = new Simplifier(reduction);
-    Recording original = reduction.getCurrent();
-    simplifier.applyRewrite(Reordering::renumberSessions);
-    Recording renumbered = reduction.getCurrent();
-    simplifier.simplifyInterleaving();
-    Recording reordered = reduction.getCurrent();
-    simplifier.simplifyNames();
-    return Stream.of(reduction.getCurrent(), reordered, renumbered, original).distinct().toList();
+    boolean hasFault = reduction.getSchedule().hasFault();
+    if (hasFault) {
+      reduction.setTest(REPETITION_TEST);
+    }
+    Deque<Recording> results = new ArrayDeque<>(List.of(reduction.getCurrent()));
+    for (Reducer stage : hasFault ? List.of(FAULTS) : List.of(SESSIONS, INTERLEAVING, NAMES)) {
+      stage.runPasses(reduction);
+      results.addFirst(reduction.getCurrent());
+    }
+    return results.stream().distinct().toList();
   }
 
-  /** Removes races, aborts, lock waits, pause points, sessions and context switches. */
-  private void simplifyInterleaving() throws InterruptedException {
-    applyRewrite(Rewrites::removeRaces);
-    applyRewrite(Rewrites::makeAbortsExplicit);
-    resetForms();
-    resetModes();
-    applyRewrite(Reordering::releaseAtReplies);
-    removeYields();
-    if (!applyRewrite(
-        unused ->
-            Reordering.compactSessions(Reordering.serializeBystanders(reduction.getCurrent())))) {
-      applyRewrite(Reordering::compactSessions);
-    }
-    while (reduction.getSchedule().isShort() && mergeRuns()) {
-      // Each merge removes at least one context switch.
-    }
-    applyRewrite(Reordering::renumberSessions);
+  private static boolean adoptFirst(Reduction reduction, List<Schedule> candidates)
+      throws InterruptedException {
+    List<Step> steps = reduction.getSchedule().getSteps();
+    return reduction
+        .adoptFirstCandidate(
+            candidates.stream()
+                .filter(each -> ScheduleOrder.isSmaller(each.getSteps(), steps))
+                .toList(),
+            Function.identity())
+        .isPresent();
   }
 
-  /** Shortens the keys and values on which the failure does not depend. */
-  private void simplifyNames() throws InterruptedException {
-    boolean isShort = reduction.getSchedule().isShort();
-    Recording current = reduction.getCurrent();
-    Stream<Schedule> unified =
-        Stream.of(false, true)
-            .map(keepsDeletes -> Renaming.unifyUncitedOperations(current, keepsDeletes));
-    if (!isShort && adoptSmallerCandidate(unified)) {
-      // Few distinct units are left, so each is now tried.
-      DeltaDebugger.removeUncitedUnits(reduction);
-    }
-    if (!applyRewrite(schedule -> Renaming.renameKeys(schedule, key -> true)) && isShort) {
-      for (String key : Renaming.listKeys(reduction.getSchedule())) {
-        applyRewrite(schedule -> Renaming.renameKeys(schedule, key::equals));
-      }
-    }
-    if (!applyRewrite(schedule -> Renaming.renameValues(schedule, write -> true)) && isShort) {
-      for (Request write : Renaming.listValueWrites(reduction.getSchedule())) {
-        applyRewrite(schedule -> Renaming.renameValues(schedule, write::equals));
-      }
-    }
+  private static ReductionPass forRewrite(UnaryOperator<Schedule> rewrite) {
+    return reduction -> applyRewrite(reduction, rewrite);
   }
 
-  /** Keeps only the access paths and statement variants that the failure needs. */
-  private void resetForms() throws InterruptedException {
-    if (applyRewrite(Rewrites::resetForms) || !reduction.getSchedule().isShort()) {
-      return;
-    }
-    List<IntUnaryOperator> mappings =
-        List.of(
-            form -> 0,
-            StatementForms::decodeVariant,
-            form -> form - StatementForms.decodeVariant(form));
-    for (IntUnaryOperator mapping : mappings) {
-      for (int index = 0; index < reduction.getSchedule().countSteps(); index++) {
-        int requestIndex = index;
-        if (reduction.getSchedule().getStep(index).isRequest()) {
-          applyRewrite(schedule -> Rewrites.mapForm(schedule, requestIndex, mapping));
-        }
-      }
-    }
+  private static boolean applyRewrite(Reduction reduction, UnaryOperator<Schedule> rewrite)
+      throws InterruptedException {
+    return adoptFirst(reduction, List.of(rewrite.apply(reduction.getSchedule())));
   }
 
-  private void resetModes() throws InterruptedException {
-    for (int index = 0; index < reduction.getSchedule().countSteps(); index++) {
-      int beginIndex = index;
-      if (TransactionMode.hasOptions(reduction.getSchedule().getStep(index))) {
-        applyRewrite(schedule -> Rewrites.resetMode(schedule, beginIndex));
-      }
-    }
-  }
-
-  private void removeYields() throws InterruptedException {
-    if (applyRewrite(schedule -> Rewrites.removeYields(schedule, session -> true))
-        || applyRewrite(Rewrites::removeYieldsLate)) {
+  /** Turns pause points off on all sessions, or else on single ones. */
+  public static void removeYields(Reduction reduction) throws InterruptedException {
+    if (applyRewrite(reduction, schedule -> Rewrites.removeYields(schedule, session -> true))
+        || applyRewrite(reduction, Rewrites::removeYieldsLate)) {
       return;
     }
     for (Step step : reduction.getSchedule().getSteps()) {
       if (step.hasVerb(Verb.YIELDS)) {
         applyRewrite(
+            reduction,
             schedule -> Rewrites.removeYields(schedule, session -> session == step.session()));
       }
     }
   }
 
-  private boolean mergeRuns() throws InterruptedException {
-    return adoptSmallerCandidate(
-        Reordering.listRunMerges(reduction.getSchedule()).stream()
-            .map(Reordering::compactSessions));
-  }
-
-  private boolean applyRewrite(UnaryOperator<Schedule> rewrite) throws InterruptedException {
-    return adoptSmallerCandidate(Stream.of(rewrite.apply(reduction.getSchedule())));
-  }
-
-  private boolean adoptSmallerCandidate(Stream<Schedule> candidates) throws InterruptedException {
-    Recording before = reduction.getCurrent();
-    Predicate<Schedule> isSmaller =
-        each -> ScheduleOrder.isSmaller(each.getSteps(), before.schedule().getSteps());
-    var unused =
-        reduction.adoptFirstCandidate(candidates.filter(isSmaller).toList(), Function.identity());
-    // A replay can add a lock wait that the candidate's stale replies did not show.
-    if (isSmaller.test(reduction.getSchedule())) {
-      return true;
+  private static void mergeRuns(Reduction reduction) throws InterruptedException {
+    while (reduction.getSchedule().isShort()
+        && adoptFirst(
+            reduction,
+            Reordering.listRunMerges(reduction.getSchedule()).stream()
+                .map(Reordering::compactSessions)
+                .toList())) {
+      // Each merge removes at least one context switch.
     }
-    reduction.setCurrent(before);
-    return false;
+  }
+
+  private static void unifyFiller(Reduction reduction) throws InterruptedException {
+    Recording current = reduction.getCurrent();
+    if (!current.schedule().isShort()
+        && adoptFirst(
+            reduction,
+            Stream.of(false, true)
+                .map(keepsDeletes -> Renaming.unifyUncitedOperations(current, keepsDeletes))
+                .toList())) {
+      // Few distinct units are left, so each is now tried.
+      UnitRemoval.removeUnits(reduction);
+    }
+  }
+
+  /** Shortens the keys and values on which the failure does not depend. */
+  private static void shortenNames(Reduction reduction) throws InterruptedException {
+    boolean isShort = reduction.getSchedule().isShort();
+    if (!applyRewrite(reduction, schedule -> Renaming.renameKeys(schedule, key -> true))
+        && isShort) {
+      for (String key : Renaming.listKeys(reduction.getSchedule())) {
+        applyRewrite(reduction, schedule -> Renaming.renameKeys(schedule, key::equals));
+      }
+    }
+    if (!applyRewrite(reduction, schedule -> Renaming.renameValues(schedule, write -> true))
+        && isShort) {
+      for (Request write : Renaming.listValueWrites(reduction.getSchedule())) {
+        applyRewrite(reduction, schedule -> Renaming.renameValues(schedule, write::equals));
+      }
+    }
+  }
+
+  /** Keys can select a shard, and long values can fill a buffer, so these are given up first. */
+  private static void shortenAllNames(Reduction reduction) throws InterruptedException {
+    Schedule renumbered = Reordering.renumberSessions(reduction.getSchedule());
+    Schedule withShortValues = Renaming.renameValues(renumbered, write -> true);
+    adoptFirst(
+        reduction,
+        List.of(Renaming.renameKeys(withShortValues, key -> true), withShortValues, renumbered));
   }
 }

@@ -3,6 +3,7 @@ package isofarm.shrinker.reduction;
 import isofarm.shim.Feature;
 import isofarm.shrinker.schedule.FaultEdits;
 import isofarm.shrinker.schedule.Insertions;
+import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Rewrites;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.target.TargetInfo;
@@ -21,42 +22,45 @@ public final class Stabilizer {
   /** The number of a statement's pause points that are tried. */
   private static final int PAUSE_POINT_COUNT = 3;
 
+  /**
+   * The search cannot tell a higher rate from a reliable one, and would remove what it inserted.
+   */
+  public static final double HIGHEST_STABILIZED_RATE = 0.8;
+
   private Stabilizer() {}
 
   /**
-   * Replaces the current recording of {@code reduction} by a reduced one that fails nearly always,
-   * and returns whether it found one.
+   * Returns variants of {@code recording} that may fail nearly always, cheapest first.
    *
    * @param sleepCount how many sleep durations are tried
-   * @param ancestors larger schedules that may be reliable, which are tried first
    */
-  public static boolean stabilizeReduction(
-      Reduction reduction, TargetInfo target, int sleepCount, List<Schedule> ancestors)
-      throws InterruptedException {
-    Schedule schedule = reduction.getSchedule();
-    if (!schedule.isShort() || reduction.getCurrent().isHang()) {
-      return false;
+  public static List<Schedule> listVariants(
+      Recording recording, TargetInfo target, int sleepCount) {
+    Schedule schedule = recording.schedule();
+    if (!schedule.isShort() || recording.isHang() || recording.isRepeated()) {
+      return List.of();
     }
-    List<Schedule> candidates = new ArrayList<>();
+    List<Schedule> variants = new ArrayList<>();
     if (schedule.hasFault()) {
       // Each candidate costs two starts, and the check of 1-minimality removes the needless sleeps.
-      return reduction.adoptReliableCandidate(
-          List.of(
-              FaultEdits.scaleWaits(schedule, 2),
-              FaultEdits.sleepAfterFaults(schedule, SLEEP_MILLIS.get(1))));
+      variants.add(FaultEdits.scaleWaits(schedule, 2));
+      variants.add(FaultEdits.sleepAfterFaults(schedule, SLEEP_MILLIS.get(1)));
+      listRotationEdits(schedule).forEach(edit -> variants.add(edit.apply(schedule)));
+      return sleepCount == 0 ? List.of() : variants;
     }
-    candidates.add(Rewrites.makeAbortsExplicit(schedule));
-    ancestors.stream().filter(Schedule::isShort).forEach(candidates::add);
-    if (target.features().contains(Feature.YIELD)) {
-      candidates.addAll(listPausedVariants(schedule));
-    }
-    listMaintenanceEdits(target).forEach(edit -> candidates.add(edit.apply(schedule)));
-    listSleepEdits(sleepCount).forEach(edit -> candidates.add(edit.apply(schedule)));
-    if (!reduction.adoptReliableCandidate(candidates)) {
-      return false;
-    }
-    DeltaDebugger.removeUncitedUnits(reduction);
-    return true;
+    variants.add(Rewrites.makeAbortsExplicit(schedule));
+    variants.addAll(listPausedVariants(schedule, target));
+    listMaintenanceEdits(target).forEach(edit -> variants.add(edit.apply(schedule)));
+    listRotationEdits(schedule).forEach(edit -> variants.add(edit.apply(schedule)));
+    listSleepEdits(sleepCount).forEach(edit -> variants.add(edit.apply(schedule)));
+    return variants;
+  }
+
+  /**
+   * Returns the edit that tries other placements of keys and sessions, if there are several nodes.
+   */
+  public static List<UnaryOperator<Schedule>> listRotationEdits(Schedule schedule) {
+    return schedule.hasSeveralNodes() ? List.of(FaultEdits::addRotation) : List.of();
   }
 
   /** Returns edits that run maintenance tasks at every context switch, cheapest first. */
@@ -74,7 +78,7 @@ public final class Stabilizer {
     return edits;
   }
 
-  static List<UnaryOperator<Schedule>> listSleepEdits(int sleepCount) {
+  public static List<UnaryOperator<Schedule>> listSleepEdits(int sleepCount) {
     return SLEEP_MILLIS.stream()
         .limit(sleepCount)
         .<UnaryOperator<Schedule>>map(
@@ -82,11 +86,11 @@ public final class Stabilizer {
         .toList();
   }
 
-  private static List<Schedule> listPausedVariants(Schedule schedule) {
+  static List<Schedule> listPausedVariants(Schedule schedule, TargetInfo target) {
     List<Schedule> variants = new ArrayList<>();
     for (int passedCount = 0; passedCount < PAUSE_POINT_COUNT; passedCount++) {
       for (int index = 0; index < schedule.countSteps(); index++) {
-        if (schedule.getStep(index).raced()) {
+        if (schedule.getStep(index).raced() && target.features().contains(Feature.YIELD)) {
           variants.add(Insertions.insertPause(schedule, index, passedCount));
         }
       }

@@ -1,15 +1,12 @@
 package isofarm.shrinker.schedule;
 
-import isofarm.history.finding.FaultContext;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
-import isofarm.history.step.Request;
 import isofarm.history.step.Rotation;
 import isofarm.history.step.Step;
 import isofarm.history.step.StepJson;
 import isofarm.history.step.Verb;
 import java.util.List;
-import java.util.PrimitiveIterator;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -111,34 +108,6 @@ public final class FaultEdits {
       builder.copyStep(index);
     }
     return mergeSleeps(builder.build());
-  }
-
-  /** Long values stay, because they may be part of the trigger. */
-  public static Schedule renameSessionsAndValues(Schedule schedule) {
-    return Renaming.renameValues(
-        Reordering.renumberSessions(schedule),
-        write -> write.second().length() <= FaultContext.LONG_VALUE_SIZE);
-  }
-
-  /** Replaces each delete with a write of a new value. */
-  public static Schedule replaceDeletes(Schedule schedule) {
-    PrimitiveIterator.OfInt numbers = IntStream.range(0, schedule.countSteps()).iterator();
-    return schedule.mapRequests(
-        request ->
-            request.verb() == Verb.DELETE
-                ? new Request(Verb.PUT, request.first(), "d" + numbers.nextInt())
-                : request);
-  }
-
-  /** Replaces each scan that covers exactly one of {@code keys} with a read of that key. */
-  public static Schedule replaceScans(Schedule schedule, List<String> keys) {
-    return schedule.mapRequests(
-        request -> {
-          List<String> covered = keys.stream().filter(request::coversKey).distinct().toList();
-          return request.verb() == Verb.SCAN && covered.size() == 1
-              ? new Request(Verb.GET, covered.get(0), "")
-              : request;
-        });
   }
 
   private static Schedule mapActions(Schedule schedule, UnaryOperator<Action> mapping) {

@@ -1,5 +1,7 @@
 package isofarm.shrinker.schedule;
 
+import static isofarm.shrinker.schedule.ScheduleEditor.createStep;
+
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
@@ -68,7 +70,7 @@ public final class Insertions {
    * Inserts {@code countAtIndex} transactions before each step. Each writes one key that no step of
    * {@code schedule} accesses.
    */
-  static Schedule insertFiller(
+  public static Schedule insertFiller(
       Schedule schedule, IntUnaryOperator countAtIndex, IntFunction<String> formatKeySuffix) {
     Optional<Request> begin = TransactionMode.findDefaultBegin(schedule.getSteps());
     List<String> keys = Renaming.listKeys(schedule);
@@ -112,9 +114,5 @@ public final class Insertions {
       builder.copyStep(index);
     }
     return builder.build();
-  }
-
-  private static Step createStep(int session, Action action) {
-    return new Step(session, action, Reply.OK, 0);
   }
 }

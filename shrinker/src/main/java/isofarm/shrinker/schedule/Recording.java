@@ -2,8 +2,11 @@ package isofarm.shrinker.schedule;
 
 import isofarm.history.finding.Counterexample;
 import isofarm.history.proof.Failure;
+import isofarm.history.proof.Observation;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.Action;
 import isofarm.history.step.RaceBlock;
+import java.util.List;
 
 /** A schedule with the replies of a real run, and a failure that the run showed. */
 public record Recording(Schedule schedule, Failure failure) {
@@ -19,6 +22,19 @@ public record Recording(Schedule schedule, Failure failure) {
 
   public boolean isRepeated() {
     return RaceBlock.isRepeated(schedule.getSteps());
+  }
+
+  /** Returns whether a reproduction costs a start, a timeout or a long sleep, in every mode. */
+  public boolean isCostly() {
+    return TargetFailure.FATAL_NAMES.contains(failure.anomaly())
+        || isRepeated()
+        || schedule.hasFault()
+        || schedule.hasAction(Action.Rotate.class::isInstance)
+        || schedule.hasLongSleep();
+  }
+
+  public List<String> listCitedKeys() {
+    return failure.proof().listEvidence().stream().map(Observation::key).distinct().toList();
   }
 
   /** Returns whether each reproduction costs a whole {@code statement_timeout}. */

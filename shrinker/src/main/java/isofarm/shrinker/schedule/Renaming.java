@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PrimitiveIterator;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -18,7 +19,35 @@ import java.util.stream.IntStream;
 public final class Renaming {
   private static final int ALPHABET_SIZE = 26;
 
+  /** Longer than any number that the workload writes without padding. */
+  private static final int SHORT_VALUE_LENGTH = 12;
+
   private Renaming() {}
+
+  public static boolean hasLongValue(Step step) {
+    return step.isOperation() && hasLongValue(step.request());
+  }
+
+  public static boolean hasLongValue(Request request) {
+    return request.verb().isWrite() && request.second().length() > SHORT_VALUE_LENGTH;
+  }
+
+  /** Gives each write a distinct new value. A value that is empty or long keeps its length. */
+  public static Schedule replaceValues(Schedule schedule) {
+    PrimitiveIterator.OfInt numbers = IntStream.range(0, schedule.countSteps()).iterator();
+    return schedule.mapRequests(
+        old -> {
+          if (!old.verb().isWrite() || old.second().isEmpty()) {
+            return old;
+          }
+          String name = "v" + numbers.nextInt() + "v";
+          String rest =
+              hasLongValue(old)
+                  ? old.second().substring(name.length())
+                  : String.valueOf(Request.ELEMENT_TERMINATOR);
+          return new Request(old.verb(), old.first(), name + rest, old.form());
+        });
+  }
 
   /** Returns the keys and scan bounds in bytewise order. */
   public static List<String> listKeys(Schedule schedule) {
@@ -48,6 +77,20 @@ public final class Renaming {
         names.put(keys.get(index), name);
       }
     }
+    return mapKeys(schedule, names);
+  }
+
+  /** Renames all keys to short ones that start with {@code prefix} and have the same order. */
+  public static Schedule replaceKeys(Schedule schedule, String prefix) {
+    List<String> keys = listKeys(schedule);
+    // Numbers from this power of 16 on have equally many hexadecimal digits.
+    int firstNumber = 1 << (4 * Integer.toHexString(keys.size()).length());
+    Map<String, String> names = new HashMap<>();
+    keys.forEach(key -> names.put(key, prefix + Integer.toHexString(firstNumber + names.size())));
+    return mapKeys(schedule, names);
+  }
+
+  private static Schedule mapKeys(Schedule schedule, Map<String, String> names) {
     return schedule.mapRequests(
         request ->
             !request.verb().isOperation()

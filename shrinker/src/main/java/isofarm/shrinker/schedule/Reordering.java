@@ -103,12 +103,12 @@ public final class Reordering {
     return step.hasVerb(Verb.BEGIN) || step.hasVerb(Verb.MAINTAIN);
   }
 
-  private static Step moveToSession(Step step, int session) {
+  static Step moveToSession(Step step, int session) {
     return new Step(session, step.action(), step.reply(), step.delay(), step.raced(), null);
   }
 
   /** Runs each transaction outside the proof without interruption, at the index of its end. */
-  public static Schedule serializeBystanders(Recording recording) {
+  public static Schedule serializeConcurrentTransactions(Recording recording) {
     Schedule schedule = recording.schedule();
     List<Long> proofTransactions = recording.failure().proof().listTransactions();
     int[] positions = IntStream.range(0, schedule.countSteps()).toArray();

@@ -4,7 +4,6 @@ import isofarm.history.proof.Observation;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
-import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
@@ -14,7 +13,6 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -35,18 +33,6 @@ public final class Rewrites {
         request -> new Request(request.verb(), request.first(), request.second()));
   }
 
-  /** Gives the request at {@code index} the form that {@code mapping} makes of its own. */
-  public static Schedule mapForm(Schedule schedule, int index, IntUnaryOperator mapping) {
-    Request request = schedule.getStep(index).request();
-    return replaceRequest(schedule, index, request.withForm(mapping.applyAsInt(request.form())));
-  }
-
-  /** Gives the BEGIN at {@code index} the run's level, and removes its read-only declaration. */
-  public static Schedule resetMode(Schedule schedule, int index) {
-    return replaceRequest(
-        schedule, index, TransactionMode.findDefaultBegin(schedule.getSteps()).orElseThrow());
-  }
-
   /**
    * Returns the schedule of {@code recording}, in which the reads of cited keys that the proof does
    * not cite read an unused key instead. They then still take a snapshot, but show no other
@@ -58,30 +44,17 @@ public final class Rewrites {
     Transactions transactions = Transactions.splitSteps(schedule.getSteps());
     List<Integer> citedIndexes =
         evidence.stream().map(cited -> transactions.getStatement(cited).stepIndex()).toList();
+    ScheduleEditor editor = new ScheduleEditor(schedule);
     for (int index = 0; index < schedule.countSteps(); index++) {
       if (schedule.getStep(index).action() instanceof Request request
           && request.verb().isRead()
           && !citedIndexes.contains(index)
           && evidence.stream().anyMatch(cited -> request.coversKey(cited.key()))) {
-        schedule =
-            replaceRequest(
-                schedule,
-                index,
-                new Request(
-                    Verb.GET, Collections.max(Renaming.listKeys(recording.schedule())) + "~", ""));
+        editor.setRequest(
+            index, new Request(Verb.GET, Collections.max(Renaming.listKeys(schedule)) + "~", ""));
       }
     }
-    return schedule;
-  }
-
-  private static Schedule replaceRequest(Schedule schedule, int index, Request request) {
-    Schedule.Builder builder = schedule.createBuilder();
-    IntStream.range(0, index).forEach(builder::copyStep);
-    Step old = schedule.getStep(index);
-    builder.replaceStep(
-        index, new Step(old.session(), request, old.reply(), old.delay(), old.raced(), null));
-    IntStream.range(index + 1, schedule.countSteps()).forEach(builder::copyStep);
-    return builder.build();
+    return editor.buildSchedule();
   }
 
   /** Turns pause points off on the {@code isSelected} sessions. */

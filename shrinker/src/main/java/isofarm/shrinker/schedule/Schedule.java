@@ -16,8 +16,10 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Steps with identifiers that survive edits and replays, so that a step can be recognized after the
@@ -37,6 +39,8 @@ public final class Schedule {
 
   /** Exceeds the identifiers of this schedule and of all that it was derived from. */
   private final int nextId;
+
+  private int @Nullable [] controlIndexes;
 
   private Schedule(List<Step> steps, int[] ids, int nextId) {
     this.steps = steps;
@@ -66,15 +70,38 @@ public final class Schedule {
   }
 
   /** Returns whether one replay sleeps as long as a hundred plain ones take. */
-  public boolean hasLongSleep() {
-    return steps.stream()
-        .anyMatch(
-            step ->
-                step.action() instanceof Action.Sleep sleep && sleep.millis() > LONG_SLEEP_MILLIS);
+  boolean hasLongSleep() {
+    return hasAction(
+        action -> action instanceof Action.Sleep sleep && sleep.millis() > LONG_SLEEP_MILLIS);
   }
 
   public boolean hasFault() {
-    return steps.stream().anyMatch(step -> step.action().startsFault());
+    return hasAction(Action::startsFault);
+  }
+
+  public boolean hasSeveralNodes() {
+    return hasAction(action -> !action.equals(action.mapNodes(node -> 1)));
+  }
+
+  /** Returns whether an action other than a request {@code isMatch}. */
+  boolean hasAction(Predicate<Action> isMatch) {
+    return IntStream.of(getControlIndexes())
+        .anyMatch(index -> isMatch.test(steps.get(index).action()));
+  }
+
+  /** Returns the set-up steps and those that are no request, so that a slice reads no others. */
+  private int[] getControlIndexes() {
+    if (controlIndexes == null) {
+      controlIndexes =
+          IntStream.range(0, steps.size())
+              .filter(index -> isControlStep(steps.get(index)))
+              .toArray();
+    }
+    return controlIndexes;
+  }
+
+  private static boolean isControlStep(Step step) {
+    return !step.isRequest() || isSetUp(step);
   }
 
   public int getId(int index) {
@@ -82,7 +109,7 @@ public final class Schedule {
   }
 
   /** Returns the index of the step with identifier {@code id}, or -1. */
-  int findIndex(int id) {
+  public int findIndex(int id) {
     return IntArrayList.wrap(ids).indexOf(id);
   }
 
@@ -124,16 +151,59 @@ public final class Schedule {
     return builder.build();
   }
 
-  /** Removes the steps of {@code units}, and the set-up of each session that is left unused. */
+  /**
+   * Removes the steps of {@code units}, the set-up of each session that is left unused, and the
+   * waits for the recovery from removed faults.
+   */
   public Schedule removeUnits(List<Unit> units) {
-    BitSet kept = new BitSet();
-    kept.set(0, steps.size());
-    units.forEach(unit -> unit.stepIndexes().intStream().forEach(kept::clear));
+    BitSet kept = collectOtherIndexes(units);
+    kept.andNot(findRecoveryWaits());
     return selectWithSetUp(kept);
   }
 
+  /**
+   * Removes {@code fault}, but not the waits for its recovery. They run probe transactions, which
+   * can be all that a failure needs.
+   */
+  public Schedule removeFaultOnly(Unit fault) {
+    return selectWithSetUp(collectOtherIndexes(List.of(fault)));
+  }
+
+  private BitSet collectOtherIndexes(List<Unit> units) {
+    BitSet indexes = new BitSet();
+    indexes.set(0, steps.size());
+    units.forEach(unit -> unit.stepIndexes().intStream().forEach(indexes::clear));
+    return indexes;
+  }
+
+  /** Returns the waits that belong to a fault. Any other wait is a unit of its own. */
+  BitSet findRecoveryWaits() {
+    return findRecoveryWaits(collectOtherIndexes(List.of()));
+  }
+
+  /** Returns the first wait for each node after each fault step among {@code indexes}. */
+  private BitSet findRecoveryWaits(BitSet indexes) {
+    BitSet waits = new BitSet();
+    IntSet awaitedNodes = null;
+    for (int index : getControlIndexes()) {
+      Action action = steps.get(index).action();
+      if (action instanceof Action.AwaitRecovery await) {
+        // After a failed request, the step probes that transaction's keys.
+        boolean followsFailure =
+            index > 0
+                && indexes.get(index - 1)
+                && steps.get(index - 1).reply() instanceof Reply.Failure;
+        waits.set(
+            index, awaitedNodes != null && (awaitedNodes.add(await.node()) || followsFailure));
+      } else if (indexes.get(index) && isFaultStep(steps.get(index))) {
+        awaitedNodes = new IntOpenHashSet();
+      }
+    }
+    return waits;
+  }
+
   /** Returns the steps at {@code indexes}, with the set-up steps of exactly their sessions. */
-  Schedule selectWithSetUp(BitSet indexes) {
+  public Schedule selectWithSetUp(BitSet indexes) {
     int[] keptIndexes = addSetUpIndexes(indexes);
     return hasFault() ? selectKeepingReplyOrder(keptIndexes) : selectSteps(keptIndexes);
   }
@@ -155,7 +225,7 @@ public final class Schedule {
     return builder.build();
   }
 
-  int[] addSetUpIndexes(BitSet indexes) {
+  public int[] addSetUpIndexes(BitSet indexes) {
     IntSet sessions =
         IntOpenHashSet.toSet(
             indexes.stream()
@@ -165,40 +235,29 @@ public final class Schedule {
     boolean hasKill =
         indexes.stream().anyMatch(index -> steps.get(index).action() instanceof Action.Kill);
     int lastIndex = indexes.stream().filter(index -> !isSetUp(steps.get(index))).max().orElse(-1);
-    IntList kept = new IntArrayList();
-    IntSet awaitedNodes = null;
+    BitSet kept = findRecoveryWaits(indexes);
+    kept.or(indexes);
     int leaderIndex = -1;
-    for (int index = 0; index < steps.size(); index++) {
+    for (int index : getControlIndexes()) {
       Step step = steps.get(index);
-      boolean isKept =
-          isSetUp(step)
-              ? sessions.contains(step.session()) || (hasKill && isNodeMarker(step))
-              : indexes.get(index);
-      if (step.action() instanceof Action.Rotate) {
-        isKept = true;
-      } else if (step.action() instanceof Action.AwaitLeader) {
+      if (step.action() instanceof Action.AwaitLeader && index < lastIndex) {
         // Of the leaders between two kept faults, a replay uses only the last.
-        isKept = index < lastIndex;
-        if (isKept) {
-          kept.rem(leaderIndex);
-          leaderIndex = index;
+        if (leaderIndex >= 0) {
+          kept.clear(leaderIndex);
         }
-      } else if (step.action() instanceof Action.AwaitRecovery await) {
-        // After a failed request, the step probes that transaction's keys.
-        boolean followsFailure =
-            index > 0
-                && indexes.get(index - 1)
-                && steps.get(index - 1).reply() instanceof Reply.Failure;
-        isKept = awaitedNodes != null && (awaitedNodes.add(await.node()) || followsFailure);
-      } else if (isKept && !step.action().listNodes().isEmpty()) {
-        awaitedNodes = new IntOpenHashSet();
+        kept.set(index);
+        leaderIndex = index;
+      } else if (isSetUp(step)) {
+        kept.set(
+            index,
+            step.action() instanceof Action.Rotate
+                || (step.action().hasSession() && sessions.contains(step.session()))
+                || (hasKill && isNodeMarker(step)));
+      } else if (kept.get(index) && isFaultStep(step)) {
         leaderIndex = -1;
       }
-      if (isKept) {
-        kept.add(index);
-      }
     }
-    return kept.toIntArray();
+    return kept.stream().toArray();
   }
 
   /**
@@ -211,20 +270,21 @@ public final class Schedule {
         && steps.stream().skip(1).noneMatch(other -> other.session() == step.session());
   }
 
-  /**
-   * Returns whether {@code step} only configures its session or the replay, or awaits the effect of
-   * a fault.
-   */
+  /** Returns whether {@code step} starts or ends a fault. */
+  private static boolean isFaultStep(Step step) {
+    return step.action() instanceof Action.NodeAction || step.action() instanceof Action.LinkAction;
+  }
+
+  /** Returns whether {@code step} only configures its session or the replay. */
   static boolean isSetUp(Step step) {
     return step.hasVerb(Verb.YIELDS)
-        || step.action() instanceof Action.AwaitRecovery
         || step.action() instanceof Action.AwaitLeader
         || step.action() instanceof Action.Rotate
         || step.action() instanceof Action.Connect;
   }
 
   /** Returns the steps at {@code indexes}, in that order. */
-  Schedule selectSteps(int[] indexes) {
+  public Schedule selectSteps(int[] indexes) {
     return new Schedule(
         Arrays.stream(indexes).mapToObj(steps::get).toList(),
         Arrays.stream(indexes).map(index -> ids[index]).toArray(),
@@ -232,8 +292,13 @@ public final class Schedule {
   }
 
   /** Applies {@code mapping} to each step, in release order. */
-  Schedule mapSteps(UnaryOperator<Step> mapping) {
+  public Schedule mapSteps(UnaryOperator<Step> mapping) {
     return new Schedule(steps.stream().map(mapping).toList(), ids, nextId);
+  }
+
+  /** Returns this schedule with {@code newSteps}, which correspond to its steps one to one. */
+  public Schedule withSteps(List<Step> newSteps) {
+    return new Schedule(newSteps, ids, nextId);
   }
 
   Schedule mapRequests(UnaryOperator<Request> mapping) {
@@ -250,36 +315,36 @@ public final class Schedule {
                 : step);
   }
 
-  int findUnusedSession() {
+  public int findUnusedSession() {
     return steps.stream().mapToInt(Step::session).max().orElse(0) + 1;
   }
 
-  Builder createBuilder() {
+  public Builder createBuilder() {
     return new Builder();
   }
 
   /** Assembles a schedule from new steps and steps of the enclosing one. */
-  final class Builder {
+  public final class Builder {
     private final List<Step> newSteps = new ArrayList<>();
     private final IntList newIds = new IntArrayList();
     private int newNextId = nextId;
 
-    void addStep(Step step) {
+    public void addStep(Step step) {
       newSteps.add(step);
       newIds.add(newNextId++);
     }
 
-    void copyStep(int index) {
+    public void copyStep(int index) {
       replaceStep(index, steps.get(index));
     }
 
     /** Appends {@code step} with the identifier of the step at {@code index}. */
-    void replaceStep(int index, Step step) {
+    public void replaceStep(int index, Step step) {
       newSteps.add(step);
       newIds.add(ids[index]);
     }
 
-    Schedule build() {
+    public Schedule build() {
       return new Schedule(Collections.unmodifiableList(newSteps), newIds.toIntArray(), newNextId);
     }
   }

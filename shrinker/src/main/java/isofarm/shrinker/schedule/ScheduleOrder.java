@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 
 /** Defines "smaller": by operations, transactions and other units, and then by readability. */
 public final class ScheduleOrder {
-  private static final Comparator<List<Step>> ORDER =
+  public static final Comparator<List<Step>> ORDER =
       Comparator.comparing(ScheduleOrder::measureSize, Arrays::compare)
           .thenComparing(ScheduleOrder::measureReadability, Arrays::compare)
           .thenComparing(ScheduleOrder::compareActions);

@@ -25,7 +25,7 @@ public final class UnitTree {
   private final Transactions transactions;
   private final BitSet citedIndexes = new BitSet();
 
-  UnitTree(Recording recording) {
+  public UnitTree(Recording recording) {
     schedule = recording.schedule();
     transactions = Transactions.splitSteps(schedule.getSteps());
     Proof proof = recording.failure().proof();
@@ -49,6 +49,30 @@ public final class UnitTree {
     List<Unit> roots = listRoots(recording);
     return Stream.concat(roots.stream(), roots.stream().flatMap(root -> root.children().stream()))
         .toList();
+  }
+
+  /**
+   * Merges the overlapping faults among {@code roots}. A fault without a recovery lasts until the
+   * end.
+   */
+  public static List<Unit> listOutages(Schedule schedule, List<Unit> roots) {
+    List<Unit> outages = new ArrayList<>();
+    int endIndex = -1;
+    for (Unit root : roots) {
+      if (schedule.getStep(root.getFirstIndex()).action().startsFault()) {
+        if (root.getFirstIndex() > endIndex) {
+          outages.add(new Unit(Unit.Kind.FAULT, new IntArrayList(), false, true, false, List.of()));
+        }
+        IntList indexes = outages.get(outages.size() - 1).stepIndexes();
+        indexes.addAll(root.stepIndexes());
+        indexes.sort(null);
+        endIndex =
+            Math.max(
+                endIndex,
+                root.stepIndexes().size() == 1 ? schedule.countSteps() : root.getLastIndex());
+      }
+    }
+    return outages;
   }
 
   private Unit createTransactionUnit(Transaction transaction) {
@@ -96,18 +120,20 @@ public final class UnitTree {
     return true;
   }
 
-  Transactions getTransactions() {
+  public Transactions getTransactions() {
     return transactions;
   }
 
   /** Returns the background steps and faults. */
-  List<Unit> listOtherUnits() {
+  public List<Unit> listOtherUnits() {
     List<Unit> units = new ArrayList<>();
     Map<String, Unit> latestBySubject = new HashMap<>();
+    BitSet recoveryWaits = schedule.findRecoveryWaits();
     for (int index = 0; index < schedule.countSteps(); index++) {
       Step step = schedule.getStep(index);
       if (transactions.findTransactionOfStep(index) != null
           || Schedule.isSetUp(step)
+          || recoveryWaits.get(index)
           || step.action() instanceof Action.Repeat) {
         continue;
       }
@@ -115,6 +141,7 @@ public final class UnitTree {
       if (unit == null) {
         boolean isBackground =
             step.isRequest()
+                || step.action() instanceof Action.AwaitRecovery
                 || step.action() instanceof Action.Sleep
                 || step.action() instanceof Action.Quiesce
                 || step.action() instanceof Action.Clear

@@ -6,6 +6,7 @@ import isofarm.config.ConsistencyModel;
 import isofarm.execution.replay.Replay;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
+import isofarm.history.proof.Observation;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Transactions;
 import isofarm.shrinker.schedule.ProofMapping;
@@ -19,7 +20,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Decides whether a replay reproduces the failure of {@code reference}. */
-public record FailureMatcher(ConsistencyModel model, Recording reference, Criterion criterion) {
+public record FailureMatcher(ConsistencyModel model, Recording reference, Criterion criterion)
+    implements Oracle {
   /** What a replay must have in common with the reference. */
   public enum Criterion {
     /** The signature, on any transactions. This is the definition of "reproduced". */
@@ -29,6 +31,11 @@ public record FailureMatcher(ConsistencyModel model, Recording reference, Criter
      * search by this criterion cannot slip to another failure elsewhere in the schedule.
      */
     OWN_PROOF,
+    /**
+     * Any anomaly for an anomaly, and the same text for an error reply. The text of a crash or a
+     * hang depends on the statement that meets it, so it may differ.
+     */
+    SAME_KIND,
     /** Any failure. This is the criterion of 1-minimality. */
     ANY
   }
@@ -47,14 +54,8 @@ public record FailureMatcher(ConsistencyModel model, Recording reference, Criter
         .orElse(recording);
   }
 
-  /** Returns the recording of {@code replay}, a replay of {@code schedule}, if it matches. */
-  public Optional<Recording> matchReplay(Schedule schedule, Replay replay) {
-    return replay.listTraces().stream()
-        .flatMap(trace -> matchTrace(schedule, trace.replay()).stream())
-        .findFirst();
-  }
-
-  private Optional<Recording> matchTrace(Schedule schedule, Replay replay) {
+  @Override
+  public Optional<Recording> matchTrace(Schedule schedule, Replay replay) {
     Schedule recorded = schedule.mapReplay(replay);
     List<Failure> failures = Failures.listFailures(replay.withSteps(recorded.getSteps()), model);
     Optional<Recording> match = chooseMatch(recorded, failures);
@@ -68,8 +69,11 @@ public record FailureMatcher(ConsistencyModel model, Recording reference, Criter
   }
 
   /** Returns whether {@code failure} is a crash, hang or error reply other than the reference's. */
+  @Override
   public boolean isIncidental(Failure failure) {
-    return failure instanceof TargetFailure && !hasReferenceSignature(failure);
+    return criterion == Criterion.ANY
+        && failure instanceof TargetFailure
+        && !hasReferenceSignature(failure);
   }
 
   private Optional<Recording> chooseMatch(Schedule recorded, List<? extends Failure> failures) {
@@ -95,14 +99,29 @@ public record FailureMatcher(ConsistencyModel model, Recording reference, Criter
       case SIGNATURE -> hasReferenceSignature(failure);
       case OWN_PROOF ->
           failure instanceof Anomaly
-              ? hasOwnProof(recorded, failure)
+              ? hasOwnProof(recorded, failure) || concernsSameKey(failure)
               : hasReferenceSignature(failure);
+      case SAME_KIND ->
+          failure instanceof TargetFailure.ErrorReply
+              ? hasReferenceSignature(failure)
+              : failure.getClass() == reference.failure().getClass();
       case ANY -> true;
     };
   }
 
   private boolean hasReferenceSignature(Failure failure) {
     return failure.signature().equals(reference.failure().signature());
+  }
+
+  /**
+   * Which transactions prove that a fault lost a write depends on the reads that remain, so its key
+   * identifies it.
+   */
+  private boolean concernsSameKey(Failure failure) {
+    return reference.schedule().hasFault()
+        && failure.proof().listEvidence().stream()
+            .map(Observation::key)
+            .anyMatch(reference.listCitedKeys()::contains);
   }
 
   private boolean hasOwnProof(Schedule recorded, Failure failure) {

@@ -30,7 +30,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs trials on a {@link Replayer} and counts their cost. Callbacks run on the caller's thread.
+ * Runs the trials of one job on a {@link Replayer} or from the build's cache, and counts their
+ * cost. Callbacks run on the caller's thread.
  */
 public final class ReplayEvaluator {
   /** A batch is queued at once even on one core, so that its instances can start together. */
@@ -45,6 +46,7 @@ public final class ReplayEvaluator {
   private final Map<ReplayMode, Deque<Long>> waitNanos = new EnumMap<>(ReplayMode.class);
 
   private final Replayer replayer;
+  private ReplayCache cache = new ReplayCache();
   private final Consumer<ReplayCost> costListener;
   private ReplayCost cost = ReplayCost.ZERO;
   private int statementsPerLockWait;
@@ -58,6 +60,11 @@ public final class ReplayEvaluator {
 
   public ReplayEvaluator(Replayer replayer) {
     this(replayer, unusedCost -> {});
+  }
+
+  /** Sets the cache of the trials that {@linkplain Trial#shareEvidence share evidence}. */
+  public void setCache(ReplayCache newCache) {
+    cache = newCache;
   }
 
   public ReplayCost getCost() {
@@ -122,6 +129,14 @@ public final class ReplayEvaluator {
     }
   }
 
+  /** Adds one replay to {@code trial}, whatever its decision, and returns whether it is a hit. */
+  public boolean extendTrial(Trial trial, ReplayMode mode) throws InterruptedException {
+    try (ReplayQueue<Trial> queue = new ReplayQueue<>(mode)) {
+      queue.submitTrial(trial, trial);
+      return trial.addReplay(queue.awaitReplay().getValue()).isPresent();
+    }
+  }
+
   /** Runs {@code trial} to its end, and returns its first hit if it is accepted. */
   public Optional<Recording> runTrial(Trial trial, ReplayMode mode) throws InterruptedException {
     return searchTrials(List.of(trial).iterator(), mode).flatMap(Trial::findAcceptedHit);
@@ -176,7 +191,7 @@ public final class ReplayEvaluator {
             queue.owners.size() < width.getAsLong() ? chooseTrial(pendingCounts, trials) : null;
         if (next != null) {
           pendingCounts.merge(next, 1, Integer::sum);
-          queue.submitReplay(next.getSchedule(), next);
+          queue.submitTrial(next, next);
         } else if (pendingCounts.isEmpty() && !trials.hasNext()) {
           return Optional.empty();
         } else {
@@ -216,10 +231,27 @@ public final class ReplayEvaluator {
   private final class ReplayQueue<T> implements AutoCloseable {
     final IdentityHashMap<CompletableFuture<Replay>, T> owners = new IdentityHashMap<>();
     private final BlockingQueue<CompletableFuture<Replay>> completed = new LinkedBlockingQueue<>();
+    private final IdentityHashMap<CompletableFuture<Replay>, Replay> cachedReplays =
+        new IdentityHashMap<>();
     private final ReplayMode mode;
 
     ReplayQueue(ReplayMode mode) {
       this.mode = mode;
+    }
+
+    void submitTrial(Trial trial, T owner) {
+      Optional<Replay> cached =
+          trial.usesCache()
+              ? cache.findReplay(trial.getSchedule(), mode, trial.countRequest())
+              : Optional.empty();
+      if (cached.isPresent()) {
+        CompletableFuture<Replay> future = CompletableFuture.completedFuture(cached.get());
+        owners.put(future, owner);
+        cachedReplays.put(future, cached.get());
+        completed.add(future);
+      } else {
+        submitReplay(trial.getSchedule(), owner);
+      }
     }
 
     void submitReplay(Schedule schedule, T owner) {
@@ -234,6 +266,10 @@ public final class ReplayEvaluator {
     Map.Entry<T, Replay> awaitReplay() throws InterruptedException {
       long startNanos = replayer.getNanos();
       CompletableFuture<Replay> future = completed.take();
+      T owner = requireNonNull(owners.remove(future));
+      if (cachedReplays.remove(future) != null) {
+        return Map.entry(owner, future.join());
+      }
       getWaitNanos(mode).add(replayer.getNanos() - startNanos);
       if (getWaitNanos(mode).size() > WAIT_SAMPLE_SIZE) {
         getWaitNanos(mode).remove();
@@ -244,9 +280,12 @@ public final class ReplayEvaluator {
       } catch (CompletionException e) {
         throw e.getCause() instanceof RuntimeException cause ? cause : e;
       }
+      if (owner instanceof Trial trial && trial.usesCache()) {
+        cache.addReplay(trial.getSchedule(), mode, replay);
+      }
       cost = cost.addReplay(replay, mode);
       costListener.accept(cost);
-      return Map.entry(requireNonNull(owners.remove(future)), replay);
+      return Map.entry(owner, replay);
     }
 
     @Override

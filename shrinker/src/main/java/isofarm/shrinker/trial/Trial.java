@@ -30,51 +30,86 @@ public final class Trial {
   private static final int INCIDENTAL_STREAK_LENGTH = 3;
 
   private final Schedule schedule;
-  private final FailureMatcher matcher;
+  private final Oracle oracle;
   private final SequentialTest test;
   private final int uncountedRunLimit;
   private final Map<Map<Integer, String>, Integer> disturbanceCounts = new HashMap<>();
   private @Nullable Set<Map<Integer, String>> usualErrors;
-  private @Nullable Recording firstHit;
+  private @Nullable Recording bestHit;
+  private int requestCount;
   private int runCount;
   private int hitCount;
+
+  /** The value of {@code runCount} after a hit that must be repeated. */
+  private int suspectRunCount = -1;
+
   private int undisturbedMissCount;
   private int missCount;
   private int incidentalStreakLength;
 
   /** The trial ends undecided once more than {@code uncountedRunLimit} replays gave no evidence. */
-  public Trial(
-      Schedule schedule, FailureMatcher matcher, SequentialTest test, int uncountedRunLimit) {
+  public Trial(Schedule schedule, Oracle oracle, SequentialTest test, int uncountedRunLimit) {
     this.schedule = schedule;
-    this.matcher = matcher;
+    this.oracle = oracle;
     this.test = test;
     this.uncountedRunLimit = uncountedRunLimit;
   }
 
   /**
-   * Shares {@code errors} with the trials of related schedules: a disturbance that repeated in one
-   * counts at once in all. This suits a search, but not a claim.
+   * Lets this trial use the replays in the build's cache, and shares {@code errors} with the trials
+   * of related schedules: a disturbance that repeated in one counts at once in all. This suits a
+   * search, but not a claim.
    */
-  public void shareUsualErrors(Set<Map<Integer, String>> errors) {
+  public Trial shareEvidence(Set<Map<Integer, String>> errors) {
     usualErrors = errors;
+    return this;
+  }
+
+  boolean usesCache() {
+    return usualErrors != null && schedule.isShort();
+  }
+
+  /** Returns how many replays this trial had requested before. */
+  int countRequest() {
+    return requestCount++;
+  }
+
+  public Oracle getOracle() {
+    return oracle;
   }
 
   /** Counts {@code replay}, and returns its recording if it is a hit. */
   public Optional<Recording> addReplay(Replay replay) {
     runCount++;
-    Optional<Recording> match = matcher.matchReplay(schedule, replay);
-    boolean isIncidental = match.filter(each -> matcher.isIncidental(each.failure())).isPresent();
+    Optional<Recording> match = oracle.matchReplay(schedule, replay);
+    boolean isIncidental = match.filter(each -> oracle.isIncidental(each.failure())).isPresent();
     incidentalStreakLength = isIncidental ? incidentalStreakLength + 1 : 0;
     if (isIncidental && incidentalStreakLength < INCIDENTAL_STREAK_LENGTH) {
       return Optional.empty();
     }
     if (match.isPresent()) {
+      long irregularCount = countIrregularSteps(match.get().schedule());
+      // A random abort or delay must not become part of a schedule, so such a hit is repeated once.
+      boolean isSuspect =
+          bestHit == null
+              && usesCache()
+              && !match.get().isCostly()
+              && irregularCount > countIrregularSteps(schedule);
+      if (bestHit == null || irregularCount < countIrregularSteps(bestHit.schedule())) {
+        bestHit = match.get();
+      }
       hitCount++;
-      firstHit = firstHit == null ? match.get() : firstHit;
+      suspectRunCount = isSuspect ? runCount : suspectRunCount;
     } else {
       countMiss(replay);
     }
     return match;
+  }
+
+  private static long countIrregularSteps(Schedule recorded) {
+    return recorded.getSteps().stream()
+        .filter(step -> step.isBlocked() || step.reply() instanceof Reply.Failure)
+        .count();
   }
 
   private void countMiss(Replay replay) {
@@ -120,9 +155,9 @@ public final class Trial {
     return test.decide(hitCount, missCount);
   }
 
-  /** Returns the first hit, if the decision is {@code HIGH}. */
+  /** Returns the most regular hit, if the decision is {@code HIGH}. */
   public Optional<Recording> findAcceptedHit() {
-    return getDecision() == Decision.HIGH ? Optional.ofNullable(firstHit) : Optional.empty();
+    return getDecision() == Decision.HIGH ? Optional.ofNullable(bestHit) : Optional.empty();
   }
 
   /** Returns the counts of all replays, disturbed ones too. */
@@ -137,6 +172,9 @@ public final class Trial {
 
   /** Returns the replays that a rejection still takes, or 0 if the trial has ended. */
   int countMissingRuns() {
+    if (runCount == suspectRunCount) {
+      return 1;
+    }
     boolean isOpen =
         getDecision() == Decision.UNDECIDED && runCount - hitCount - missCount <= uncountedRunLimit;
     // A disturbed miss usually repeats, and then counts too.

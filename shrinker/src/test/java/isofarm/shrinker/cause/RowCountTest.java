@@ -6,11 +6,11 @@ import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
-import isofarm.shrinker.cause.edit.Grafts;
-import isofarm.shrinker.cause.phenomenon.Occurrence;
-import isofarm.shrinker.cause.phenomenon.Phenomenon;
-import isofarm.shrinker.cause.phenomenon.PhenomenonDetector;
-import isofarm.shrinker.cause.phenomenon.Trace;
+import isofarm.shrinker.phenomenon.Occurrence;
+import isofarm.shrinker.phenomenon.Phenomenon;
+import isofarm.shrinker.phenomenon.PhenomenonDetector;
+import isofarm.shrinker.phenomenon.Trace;
+import isofarm.shrinker.schedule.Schedule;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -33,18 +33,20 @@ class RowCountTest {
     Trace trace = createTrace("r1x w2x c2 w1x c1", 3, Reply.ROW_DELETED);
     Occurrence writes = detector.findOccurrence(Phenomenon.CONCURRENT_WRITES, trace).orElseThrow();
 
-    Grafts.Graft graft = Grafts.findGraft(Phenomenon.CONCURRENT_WRITES, writes).orElseThrow();
+    ScheduleRewrites.ScheduleRewrite rewrite =
+        ScheduleRewrites.findRewrite(Phenomenon.CONCURRENT_WRITES, writes).orElseThrow();
 
-    Trace grafted = answerReads(graft.schedule());
-    assertThat(graft.phenomenon()).isEqualTo(Phenomenon.CYCLE);
-    assertThat(detector.findOccurrence(Phenomenon.CYCLE, grafted)).isPresent();
-    assertThat(detector.findOccurrence(Phenomenon.CONCURRENT_WRITES, grafted)).isEmpty();
+    Trace rewritten = answerReads(rewrite.schedule().getSteps());
+    assertThat(rewrite.phenomenon()).isEqualTo(Phenomenon.CYCLE);
+    assertThat(detector.findOccurrence(Phenomenon.CYCLE, rewritten)).isPresent();
+    assertThat(detector.findOccurrence(Phenomenon.CONCURRENT_WRITES, rewritten)).isEmpty();
   }
 
   /** Returns the steps of {@code notation}, with a DELETE of its key at {@code deleteIndex}. */
   private static Trace createTrace(String notation, int deleteIndex, Reply reply) {
-    Baseline baseline = new Baseline(new Request(Verb.BEGIN, "serializable", ""));
-    List<Step> steps = new ArrayList<>(baseline.buildSchedule(notation, 0));
+    List<Step> steps =
+        new ArrayList<>(
+            BuildProbes.parseNotation(notation, new Request(Verb.BEGIN, "serializable", ""), 0));
     Request delete = new Request(Verb.DELETE, "x0", "");
     steps.set(deleteIndex, new Step(steps.get(deleteIndex).session(), delete, reply, 0));
     return answerReads(steps);
@@ -52,12 +54,13 @@ class RowCountTest {
 
   private static Trace answerReads(List<Step> steps) {
     return new Trace(
-        steps.stream()
-            .map(
-                step ->
-                    step.hasVerb(Verb.GET)
-                        ? new Step(step.session(), step.action(), Reply.NIL, 0)
-                        : step)
-            .toList());
+        Schedule.fromSteps(
+            steps.stream()
+                .map(
+                    step ->
+                        step.hasVerb(Verb.GET)
+                            ? new Step(step.session(), step.action(), Reply.NIL, 0)
+                            : step)
+                .toList()));
   }
 }

@@ -4,7 +4,6 @@ import isofarm.api.campaign.CampaignDefinition;
 import isofarm.config.Campaign;
 import isofarm.execution.doctor.Preflight;
 import isofarm.shrinker.cause.CauseClassifier;
-import isofarm.shrinker.reduction.ReductionCache;
 import isofarm.target.InstancePool;
 import isofarm.target.Target;
 import isofarm.target.TargetInfo;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class Build {
   private final CampaignDefinition definition;
   private final Target target;
-  private final ReductionCache reductions = new ReductionCache();
+
   private volatile @Nullable TargetInfo info;
   private @Nullable CauseClassifier classifier;
   private final ReentrantLock setupLock = new ReentrantLock();
@@ -31,10 +30,6 @@ public final class Build {
 
   CampaignDefinition getDefinition() {
     return definition;
-  }
-
-  public ReductionCache getReductions() {
-    return reductions;
   }
 
   Target getTarget() {

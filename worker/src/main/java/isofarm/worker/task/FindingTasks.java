@@ -32,7 +32,7 @@ record FindingTasks(CoordinatorLink link, SlotInstances instances, Replayer repl
     Counterexample checkpoint = task.hasCheckpoint() ? downloadCheckpoint(task) : null;
     try (CheckpointSender sender = new CheckpointSender(link, task)) {
       Shrinker shrinker = createShrinker(sender);
-      shrinker.shareReductions(instances.getBuild().getReductions());
+
       Optional<ReducedFinding> reduced =
           shrinker.resumeReduction(finding, checkpoint, task.missCount());
       reduced.ifPresent(

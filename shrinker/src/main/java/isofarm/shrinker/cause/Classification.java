@@ -1,0 +1,155 @@
+package isofarm.shrinker.cause;
+
+import isofarm.history.finding.Cause;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.TargetFailure;
+import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
+import isofarm.shrinker.feature.TriggerCondition;
+import isofarm.shrinker.feature.WorkloadFeature;
+import isofarm.shrinker.phenomenon.Phenomenon;
+import isofarm.shrinker.reduction.SearchContext;
+import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.trial.Oracle;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The experiments that find the cause of one reduced finding. */
+record Classification(SearchContext context, SymptomFinder finder, Recording reduced) {
+  /** 40 statements: several times as many as a reduced crash has. */
+  private static final int PLAIN_TRANSACTION_COUNT = 10;
+
+  Cause findCause() throws InterruptedException {
+    Symptom failure = new Symptom(null, reduced);
+    if (failsUnderPlainLoad(failure)) {
+      return formatCause(failure, new Explanation(failure, List.of()));
+    }
+    Symptom first = finder.findSymptom(recordWithoutRandomAborts(failure));
+    if (reduced.isRepeated()) {
+      // Each experiment takes hundreds of repetitions, and the reduction has run those that matter.
+      return CauseFormatter.formatCause(
+          new Explanation(failure, listReducedConditions(failure)),
+          "",
+          finder.listConditionNames(first));
+    }
+    return first.phenomenon() == null ? explainFailure(first) : explainPhenomenon(first);
+  }
+
+  /**
+   * If any statement can crash the target by chance, every removal lowers the rate, and so every
+   * step would seem needed.
+   */
+  private boolean failsUnderPlainLoad(Symptom failure) throws InterruptedException {
+    List<Step> steps =
+        IntStream.range(0, PLAIN_TRANSACTION_COUNT)
+            .boxed()
+            .flatMap(
+                index -> BuildProbes.parseNotation("r1k w1k c1", context.begin(), index).stream())
+            .toList();
+    return reduced.failure() instanceof TargetFailure.Crash
+        && finder.replayOnce(failure, Schedule.fromSteps(steps)).isPresent();
+  }
+
+  /** A random abort can add a phenomenon that the failure does not need. */
+  private Recording recordWithoutRandomAborts(Symptom failure) throws InterruptedException {
+    return reduced.failure() instanceof Anomaly
+            && !reduced.isCostly()
+            && reduced.schedule().getSteps().stream()
+                .anyMatch(step -> step.reply() instanceof Reply.Failure)
+        ? finder.replayOnce(failure, reduced.schedule()).orElse(reduced)
+        : reduced;
+  }
+
+  /** Minimizes a failure without a known phenomenon, which its minimal schedule may then show. */
+  private Cause explainFailure(Symptom failure) throws InterruptedException {
+    Optional<Explanation> result = analyzeSymptom(failure);
+    if (result.isEmpty()) {
+      return reduced.schedule().hasFault()
+          ? formatRareCause(failure)
+          : CauseFormatter.formatProvisionalCause(reduced.failure());
+    }
+    Symptom minimal = finder.findSymptom(result.get().symptom().recording());
+    if (minimal.phenomenon() != null) {
+      return explainPhenomenon(minimal);
+    }
+    Explanation earliest =
+        TargetFailure.FATAL_NAMES.contains(reduced.failure().anomaly())
+            ? result.get()
+            : findEarliestEffect(result.get());
+    return formatCause(earliest.symptom(), generalizeExplanation(earliest));
+  }
+
+  private Cause explainPhenomenon(Symptom first) throws InterruptedException {
+    if (first.phenomenon() == Phenomenon.CYCLE && finder.probes().ignoresAntiDependencies()) {
+      return CauseFormatter.formatUnprotectedReads(
+          CauseFormatter.formatVariant(reduced, first), first);
+    }
+    Optional<Explanation> result = analyzeSymptom(first);
+    return result.isEmpty()
+        ? formatRareCause(first)
+        : formatCause(first, generalizeExplanation(findEarliestEffect(result.get())));
+  }
+
+  /** Returns the explanation of the first incorrect read from which {@code result} follows. */
+  private Explanation findEarliestEffect(Explanation result) throws InterruptedException {
+    Optional<Symptom> read = finder.findFirstIncorrectRead(result.symptom());
+    return read.isEmpty()
+        ? result
+        : analyzeSymptom(read.get()).filter(result::followsFrom).orElse(result);
+  }
+
+  /** Follows the same trigger to ever more basic phenomena. */
+  private Explanation generalizeExplanation(Explanation start) throws InterruptedException {
+    Set<@Nullable Phenomenon> visited = new HashSet<>();
+    Explanation result = start;
+    while (result.symptom().phenomenon() != null && visited.add(result.symptom().phenomenon())) {
+      Symptom basic = finder.generalizeSymptom(result.symptom());
+      if (basic.phenomenon() != null && !visited.contains(basic.phenomenon())) {
+        result = analyzeSymptom(basic).filter(result::sharesTrigger).orElse(result);
+      }
+    }
+    return result;
+  }
+
+  private Optional<Explanation> analyzeSymptom(Symptom symptom) throws InterruptedException {
+    Oracle oracle = finder.createOracle(symptom);
+    ReplayMode mode = context.chooseMode(symptom.recording());
+    Optional<Explanation> result = new Analysis(context, symptom, oracle, mode).explainSymptom();
+    return result.isPresent() || mode == ReplayMode.FRESH
+        ? result
+        : new Analysis(context, symptom, oracle, ReplayMode.FRESH).explainSymptom();
+  }
+
+  /** Returns the conditions whose removal the reduction has rejected, and that set a bug apart. */
+  private List<TriggerCondition> listReducedConditions(Symptom symptom) {
+    return TriggerCondition.listConditions(symptom.locateCore(), context.begin()).stream()
+        .filter(
+            each ->
+                switch (each.feature()) {
+                  case FAULT, UNREACHABLE_NODE, DEADLOCK -> true;
+                  case RACE -> !reduced.schedule().hasFault();
+                  default -> each.feature().isVolume() && !reduced.schedule().isShort();
+                })
+        .toList();
+  }
+
+  private Cause formatRareCause(Symptom symptom) {
+    List<TriggerCondition> conditions = new ArrayList<>(listReducedConditions(symptom));
+    conditions.add(new TriggerCondition(WorkloadFeature.CHANCE));
+    return formatCause(symptom, new Explanation(symptom, conditions));
+  }
+
+  private Cause formatCause(Symptom first, Explanation result) {
+    return CauseFormatter.formatCause(
+        result,
+        CauseFormatter.formatVariant(reduced, first),
+        finder.listConditionNames(result.symptom()));
+  }
+}

@@ -1,5 +1,0 @@
-/** Finds phenomena in recorded steps, without a replay. */
-@NullMarked
-package isofarm.shrinker.cause.phenomenon;
-
-import org.jspecify.annotations.NullMarked;

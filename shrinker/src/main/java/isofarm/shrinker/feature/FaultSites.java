@@ -1,0 +1,58 @@
+package isofarm.shrinker.feature;
+
+import isofarm.history.step.Action;
+import isofarm.history.step.Verb;
+import isofarm.shrinker.schedule.ScheduleEditor;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Detects faults, and how the core depends on them. */
+final class FaultSites {
+  /** No fault is active, so the wait ends by its condition and this timeout is only a bound. */
+  private static final int RECOVERY_TIMEOUT_MILLIS = 60_000;
+
+  private FaultSites() {}
+
+  static boolean makesNodeUnreachable(Site site) {
+    Action action = site.getStep().action();
+    return action instanceof Action.Pause || action instanceof Action.Stall;
+  }
+
+  static boolean isNamedFault(Site site) {
+    return site.getStep().action().startsFault() && !makesNodeUnreachable(site);
+  }
+
+  /** Returns whether the same fault has hit the same node before. */
+  static boolean followsRecovery(Site site) {
+    return isNamedFault(site)
+        && site.getTrace().getSteps().subList(0, site.index()).stream()
+            .anyMatch(step -> step.action().equals(site.getStep().action()));
+  }
+
+  /** Returns whether this is the last access of the core, a read, while a fault is active. */
+  static boolean isReadDuringFault(Site site) {
+    return site.isCore()
+        && site.getStep().request().verb().isRead()
+        && site.occurrence().core().stream().allMatch(access -> access.stepIndex() <= site.index())
+        && !site.getTrace().listActiveFaults(site.index()).isEmpty();
+  }
+
+  /** A lost write is still missing after the recovery, whereas a stale replica has caught up. */
+  static List<Edit> endFaultsBeforeRead(Site site) {
+    int node = site.getTrace().getFaults().getNode(site.getStep().session());
+    int index =
+        site.getTrace().getStep(site.index() - 1).hasVerb(Verb.BEGIN)
+            ? site.index() - 1
+            : site.index();
+    List<Action> recovery =
+        Stream.concat(
+                site.getTrace().listActiveFaults(site.index()).stream()
+                    .map(fault -> ((Action.FaultStart) fault).createEnd()),
+                Stream.of(new Action.AwaitRecovery(node, RECOVERY_TIMEOUT_MILLIS)))
+            .toList();
+    return List.of(
+        editor ->
+            recovery.forEach(
+                action -> editor.insertAfter(index - 1, ScheduleEditor.createStep(0, action))));
+  }
+}

@@ -1,0 +1,168 @@
+package isofarm.shrinker.phenomenon;
+
+import isofarm.history.step.Reply;
+import isofarm.history.step.TransactionMode;
+import isofarm.history.step.Verb;
+import isofarm.shrinker.trial.Oracle;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Finds a {@link Phenomenon} in a trace. */
+public record PhenomenonDetector(SnapshotTime snapshotTime) {
+  /** When a build takes the snapshot of a transaction. The protocol permits each. */
+  public enum SnapshotTime {
+    BEGIN,
+    FIRST_REQUEST,
+    FIRST_REPLY
+  }
+
+  private static final Comparator<Access> GRANT_ORDER =
+      Comparator.comparingInt(Access::replyIndex).thenComparingInt(Access::stepIndex);
+
+  public Oracle createOracle(Phenomenon phenomenon) {
+    return (schedule, replay) ->
+        findOccurrence(phenomenon, new Trace(schedule.mapReplay(replay)))
+            .map(occurrence -> occurrence.toRecording(phenomenon));
+  }
+
+  /** Returns the occurrence of {@code phenomenon} whose accesses complete first. */
+  public Optional<Occurrence> findOccurrence(Phenomenon phenomenon, Trace trace) {
+    return findOccurrence(phenomenon, trace, access -> true);
+  }
+
+  /** Considers only the occurrences in which the last access of the core {@code isRelevant}. */
+  public Optional<Occurrence> findOccurrence(
+      Phenomenon phenomenon, Trace trace, Predicate<Access> isRelevant) {
+    Stream<List<Access>> cores =
+        switch (phenomenon) {
+          case CYCLE -> new ConflictGraph(trace).findShortestCycle().stream();
+          case FRACTURED_READ ->
+              new ConflictGraph(trace)
+                  .findShortestCycle().stream()
+                      .filter(cycle -> ConflictGraph.countAntiDependencies(cycle) < 2);
+          default ->
+              trace.listKeyHistories().stream()
+                  .flatMap(history -> streamPairs(phenomenon, trace, history));
+        };
+    return cores
+        .filter(
+            core ->
+                isRelevant.test(core.get(core.size() - 1)) && !isPermitted(phenomenon, trace, core))
+        .map(core -> new Occurrence(trace, core))
+        .min(Comparator.comparingInt(Occurrence::findEndIndex));
+  }
+
+  /** Of a pair, only the mode of the access that conflicts with the write matters. */
+  private static boolean isPermitted(Phenomenon phenomenon, Trace trace, List<Access> core) {
+    return core.stream()
+        .skip(core.size() == 2 ? 1 : 0)
+        .map(access -> trace.getStep(access.transaction().id()))
+        .filter(TransactionMode::hasOptions)
+        .anyMatch(begin -> phenomenon.isPermittedIn(TransactionMode.fromRequest(begin.request())));
+  }
+
+  /** Returns pairs of a write and the access that conflicts with it. */
+  private Stream<List<Access>> streamPairs(Phenomenon phenomenon, Trace trace, KeyHistory history) {
+    List<Access> reads = history.getReads();
+    List<Access> writes = history.getWrites();
+    return switch (phenomenon) {
+      case UNBLOCKED_OVERWRITE ->
+          joinAccesses(writes, writes, (first, second) -> isUnblocked(trace, first, second));
+      case UNBLOCKED_READ ->
+          joinAccesses(writes, reads, (write, read) -> isUnblocked(trace, write, read));
+      case UNBLOCKED_WRITE ->
+          joinAccesses(writes, reads, (write, read) -> isUnblocked(trace, read, write));
+      case DIRTY_READ ->
+          joinObserved(
+              history,
+              (write, read) ->
+                  !KeyHistory.isVisible(write, read) || history.isIntermediate(write, read));
+      case CONCURRENT_WRITES -> joinAccesses(writes, writes, this::commitsDuring);
+      case CORRUPT_READ -> reads.stream().filter(history::isCorrupt).map(List::of);
+      case MISSED_OWN_WRITE ->
+          joinAccesses(
+              writes,
+              reads,
+              (write, read) ->
+                  write.sharesTransaction(read)
+                      && write.stepIndex() < read.stepIndex()
+                      && history
+                          .streamExplanations(read, write)
+                          .noneMatch(read::sharesTransaction));
+      case STALE_READ ->
+          joinMissed(history, (write, read) -> write.isCommittedBefore(read.transaction().id()));
+      case READ_AFTER_SNAPSHOT -> joinObserved(history, this::commitsDuring);
+      case SNAPSHOT_READ ->
+          joinMissed(
+              history,
+              (write, read) ->
+                  read.isCommitted() && write.isCommittedBefore(read.replyIndex() + 1));
+      case UNVALIDATED_READ_OF_WRITER ->
+          joinMissed(history, (write, read) -> commitsDuring(write, read) && !read.isReadOnly());
+      case UNVALIDATED_READ -> joinMissed(history, this::commitsDuring);
+      case CYCLE, FRACTURED_READ -> Stream.empty();
+    };
+  }
+
+  /**
+   * Returns whether {@code write} committed between the snapshot and the commit of {@code peer}.
+   */
+  private boolean commitsDuring(Access write, Access peer) {
+    return write.isCommitted()
+        && peer.isCommitted()
+        && !write.sharesTransaction(peer)
+        && getSnapshotIndex(peer) < write.transaction().endIndex()
+        && write.transaction().endIndex() <= peer.transaction().endIndex();
+  }
+
+  private int getSnapshotIndex(Access access) {
+    return switch (snapshotTime) {
+      case BEGIN -> access.transaction().id();
+      case FIRST_REQUEST -> access.transaction().operations().get(0).stepIndex();
+      case FIRST_REPLY -> access.firstReplyIndex();
+    };
+  }
+
+  /** A holder that the target aborts may have lost its locks earlier, as under wound-wait. */
+  private static boolean isUnblocked(Trace trace, Access holder, Access requester) {
+    return !holder.sharesTransaction(requester)
+        && GRANT_ORDER.compare(holder, requester) < 0
+        && requester.replyIndex() < holder.commitIndex()
+        && holder
+            .transaction()
+            .stepIndexes()
+            .intStream()
+            .filter(index -> index > requester.replyIndex())
+            .mapToObj(trace::getStep)
+            .anyMatch(
+                step -> !step.hasVerb(Verb.ROLLBACK) && !(step.reply() instanceof Reply.Failure));
+  }
+
+  private static Stream<List<Access>> joinMissed(
+      KeyHistory history, BiPredicate<Access, Access> isMatch) {
+    return joinAccesses(
+        history.getWrites(),
+        history.getReads(),
+        isMatch.and((write, read) -> history.missesWrite(read, write)));
+  }
+
+  private static Stream<List<Access>> joinObserved(
+      KeyHistory history, BiPredicate<Access, Access> isMatch) {
+    return history.getReads().stream()
+        .flatMap(read -> joinAccesses(history.listObservedWrites(read), List.of(read), isMatch));
+  }
+
+  private static Stream<List<Access>> joinAccesses(
+      List<Access> writes, List<Access> peers, BiPredicate<Access, Access> isMatch) {
+    return peers.stream()
+        .flatMap(
+            peer ->
+                writes.stream()
+                    .filter(write -> isMatch.test(write, peer))
+                    .map(write -> List.of(write, peer)));
+  }
+}

@@ -1,2 +1,0 @@
-/** Reduces race blocks, and measures how often they must repeat. */
-package isofarm.shrinker.race;

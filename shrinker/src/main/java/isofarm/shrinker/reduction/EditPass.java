@@ -1,0 +1,70 @@
+package isofarm.shrinker.reduction;
+
+import isofarm.shrinker.feature.Edit;
+import isofarm.shrinker.feature.Site;
+import isofarm.shrinker.feature.WorkloadFeature;
+import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.schedule.ScheduleEditor;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Tries the alternative edits that {@code listEdits} proposes for each step.
+ *
+ * @param combinesSites whether the first edits of all steps can be applied together
+ */
+public record EditPass(Function<Site, List<Edit>> listEdits, boolean combinesSites)
+    implements ReductionPass {
+  /** Where replays are costly, only so many of the alternatives are tried. */
+  private static final int COSTLY_ALTERNATIVE_COUNT = 2;
+
+  /** Creates the pass that removes {@code feature}. */
+  public EditPass(WorkloadFeature feature) {
+    this(feature::listRemovals, true);
+  }
+
+  @Override
+  public void runPass(Reduction reduction) throws InterruptedException {
+    List<Edit> firstEdits =
+        reduction.listSites().stream()
+            .flatMap(site -> listEdits.apply(site).stream().limit(1))
+            .toList();
+    if (combinesSites && firstEdits.size() > 1) {
+      // Most features are not needed at all, which one replay shows.
+      adoptFirstEdit(
+          reduction,
+          List.of(
+              editor -> {
+                for (int index = firstEdits.size() - 1; index >= 0; index--) {
+                  firstEdits.get(index).applyEdit(editor);
+                }
+              }));
+    }
+    int remainingCount =
+        !firstEdits.isEmpty() && reduction.getSchedule().isShort()
+            ? reduction.listSites().size()
+            : 0;
+    while (remainingCount > 0) {
+      List<Edit> edits = listEdits.apply(reduction.listSites().get(remainingCount - 1));
+      adoptFirstEdit(
+          reduction,
+          reduction.getCurrent().isCostly()
+              ? edits.stream().limit(COSTLY_ALTERNATIVE_COUNT).toList()
+              : edits);
+      remainingCount = Math.min(remainingCount - 1, reduction.listSites().size());
+    }
+  }
+
+  private static void adoptFirstEdit(Reduction reduction, List<Edit> edits)
+      throws InterruptedException {
+    Schedule schedule = reduction.getSchedule();
+    var unused =
+        reduction.adoptFirstCandidate(
+            edits,
+            edit -> {
+              ScheduleEditor editor = new ScheduleEditor(schedule);
+              edit.applyEdit(editor);
+              return editor.buildSchedule();
+            });
+  }
+}

@@ -1,0 +1,127 @@
+package isofarm.shrinker.reduction;
+
+import isofarm.history.run.ReplayMode;
+import isofarm.history.step.RaceBlock;
+import isofarm.history.step.Step;
+import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Rewrites;
+import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.schedule.ScheduleEditor;
+import isofarm.shrinker.statistics.SequentialTest;
+import isofarm.shrinker.trial.FailureMatcher;
+import isofarm.shrinker.trial.FailureMatcher.Criterion;
+import isofarm.shrinker.trial.Oracle;
+import isofarm.shrinker.trial.Trial;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** The experiments that find which statements of a race block must overlap, if any. */
+public final class RacePasses {
+  /** Rejects after three misses, because a wrong rejection reports a race that is none. */
+  private static final SequentialTest SERIAL_TEST = SequentialTest.forAbsence(0.9, 0.001);
+
+  private RacePasses() {}
+
+  /** Moves inner statements behind the outer one, and then before it, in chunks of halving size. */
+  static void narrowRace(Reduction reduction) throws InterruptedException {
+    if (!reduction.getCurrent().isRepeated()) {
+      return;
+    }
+    for (boolean movesEnd : List.of(true, false)) {
+      for (int size = countInnerSteps(reduction) / 2;
+          size > 0;
+          size = Math.min(size, countInnerSteps(reduction) / 2)) {
+        Recording previous = reduction.getCurrent();
+        RaceBlock block = RepeatCounts.getBlock(previous);
+        int outerIndex = block.findOuterIndex() + (movesEnd ? 0 : size);
+        int endIndex = block.findRaceEnd() - (movesEnd ? size : 0);
+        Schedule moved =
+            new ScheduleEditor(previous.schedule())
+                .moveStep(block.findOuterIndex(), outerIndex)
+                .buildSchedule();
+        int innerCount = countInnerSteps(reduction);
+        Optional<Recording> hit =
+            reduction.markEdit(List.of(movesEnd, size, innerCount))
+                ? reduction.findHit(
+                    moved.withSteps(RaceBlock.markRace(moved.getSteps(), outerIndex, endIndex)))
+                : Optional.empty();
+        hit.filter(each -> !outlastsRace(each) || outlastsRace(previous))
+            .ifPresent(reduction::setCurrent);
+        if (countInnerSteps(reduction) >= innerCount) {
+          reduction.setCurrent(previous);
+          size /= 2;
+        }
+      }
+    }
+  }
+
+  /**
+   * Such a recording owes its failure to a late thread, which is far rarer than a suspended one.
+   */
+  private static boolean outlastsRace(Recording recording) {
+    List<Step> racing = RepeatCounts.getBlock(recording).listRacingSteps();
+    return !racing.isEmpty() && racing.get(0).delay() >= racing.size();
+  }
+
+  private static int countInnerSteps(Reduction reduction) {
+    return RepeatCounts.getBlock(reduction.getCurrent()).listRacingSteps().size() - 1;
+  }
+
+  /**
+   * Returns a recording without a race that fails like {@code reduced}, a race block. A bug that
+   * depends on chance, a timer or earlier commits also fails in repetitions of a serial order.
+   */
+  public static Optional<Recording> findSerialFailure(SearchContext context, Recording reduced)
+      throws InterruptedException {
+    RaceBlock block = RepeatCounts.getBlock(reduced);
+    if (block.listRacingSteps().isEmpty()) {
+      return Optional.of(new Recording(Schedule.fromSteps(block.steps()), reduced.failure()));
+    }
+    return findFirstFailure(
+        context,
+        reduced,
+        block.listSerialOrders().stream()
+            .map(order -> Schedule.fromSteps(block.withSteps(order).expandSteps())),
+        SERIAL_TEST);
+  }
+
+  /**
+   * Returns a form of the race block {@code finding} that fails in a single run. Most findings of
+   * races show an ordinary bug, for which a timer supplied a task or an abort. And a pause point
+   * inside a race's window makes the race certain.
+   */
+  public static Optional<Recording> findDeterministicForm(SearchContext context, Recording finding)
+      throws InterruptedException {
+    RaceBlock block = RepeatCounts.getBlock(finding);
+    if (block.listRacingSteps().isEmpty()) {
+      return findSerialFailure(context, finding);
+    }
+    List<Schedule> orders = block.listSerialOrders().stream().map(Schedule::fromSteps).toList();
+    List<Schedule> aborting = orders.stream().map(Rewrites::makeAbortsExplicit).toList();
+    List<Schedule> forms = new ArrayList<>(orders);
+    forms.addAll(aborting);
+    Stabilizer.listMaintenanceEdits(context.target())
+        .forEach(edit -> aborting.stream().map(edit).forEach(forms::add));
+    forms.addAll(
+        Stabilizer.listPausedVariants(Schedule.fromSteps(block.steps()), context.target()));
+    return findFirstFailure(context, finding, forms.stream(), Reduction.DETERMINISM_TEST);
+  }
+
+  private static Optional<Recording> findFirstFailure(
+      SearchContext context, Recording reference, Stream<Schedule> schedules, SequentialTest test)
+      throws InterruptedException {
+    Oracle oracle = new FailureMatcher(context.model(), reference, Criterion.SIGNATURE);
+    LongSet hashes = new LongOpenHashSet();
+    Stream<Trial> trials =
+        schedules
+            .filter(schedule -> hashes.add(schedule.hashActions()))
+            .map(schedule -> new Trial(schedule, oracle, test, 1));
+    return context
+        .searchTrials(trials.iterator(), ReplayMode.ACCELERATED)
+        .flatMap(Trial::findAcceptedHit);
+  }
+}

@@ -1,0 +1,235 @@
+package isofarm.shrinker.reduction;
+
+import isofarm.shrinker.schedule.FaultEdits;
+import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.schedule.Unit;
+import isofarm.shrinker.schedule.UnitTree;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Removes the units that the proof does not cite, level by level of the unit tree. Like
+ * counter-based delta debugging (arXiv 2408.04735), it tries each chunk once per size and halves
+ * the size. Sizes are powers of two, so that a bug that depends on a counter's low bits can lose
+ * whole periods of that counter. On a block of identical transactions this bisects their count.
+ */
+public final class UnitRemoval {
+  /** Of many chunks, only an evenly spaced sample of this size is tried. */
+  private static final int SAMPLE_SIZE = 4;
+
+  /** A long schedule that needs each of this many chunks is taken to need a count of units. */
+  private static final int COUNTED_CHUNK_COUNT = 8;
+
+  /**
+   * The proof's transactions lose up to this many operations one at a time. A larger step can jump
+   * from the trigger of a rare bug, such as a write set of six keys, to that of a common one.
+   */
+  private static final int SINGLE_REMOVAL_LIMIT = 64;
+
+  /** So few units are mostly needed, and where replays are costly their chunks do not pay. */
+  private static final int FEW_UNITS = 4;
+
+  private static final Predicate<Unit> IS_CONCURRENT =
+      root -> root.kind() == Unit.Kind.TRANSACTION && !root.isCited();
+
+  private final Reduction reduction;
+
+  private UnitRemoval(Reduction reduction) {
+    this.reduction = reduction;
+  }
+
+  /** Tries the removal of each unit, alone or in a chunk. */
+  public static void removeUnits(Reduction reduction) throws InterruptedException {
+    UnitRemoval removal = new UnitRemoval(reduction);
+    if (reduction.getCurrent().isCostly()) {
+      removal.removeLikelySurplus();
+    }
+    removal.removeUncitedUnits();
+    removal.removeCitedUnit();
+  }
+
+  /** Removes the transactions outside the proof, or either half of them. */
+  public static void removeHalves(Reduction reduction) throws InterruptedException {
+    UnitRemoval removal = new UnitRemoval(reduction);
+    Selector selector = selectRoots(IS_CONCURRENT);
+    int size = (removal.listUnits(selector).size() + 1) / 2;
+    removal.removeAtOnce(selector);
+    removal.removeChunks(selector, Math.max(1, size));
+  }
+
+  /** Most failures need one outage, and no key outside their proof. Few replays show that. */
+  private void removeLikelySurplus() throws InterruptedException {
+    for (int index = 0; index < listOutages().size() && listOutages().size() > 1; ) {
+      index += adoptRemoval(List.of(listOutages().get(index))) ? 0 : 1;
+    }
+    Schedule schedule = reduction.getSchedule();
+    List<String> keys = reduction.getCurrent().listCitedKeys();
+    Predicate<Unit> isUnrelated =
+        operation ->
+            keys.stream()
+                .noneMatch(schedule.getStep(operation.getFirstIndex()).request()::coversKey);
+    if (!keys.isEmpty()) {
+      removeAtOnce(
+          root ->
+              IS_CONCURRENT.test(root) && root.children().stream().allMatch(isUnrelated)
+                  ? Stream.of(root)
+                  : root.children().stream().filter(isUnrelated));
+    }
+  }
+
+  private List<Unit> listOutages() {
+    return UnitTree.listOutages(reduction.getSchedule(), reduction.listRoots());
+  }
+
+  /** Another operation can take the place of a cited one, which the recorded replies then show. */
+  private void removeCitedUnit() throws InterruptedException {
+    Schedule schedule = reduction.getSchedule();
+    for (Unit unit :
+        schedule.isShort() ? UnitTree.listUnits(reduction.getCurrent()) : List.<Unit>of()) {
+      if (unit.isCited()
+          && reduction.isPlausible(schedule.removeUnits(List.of(unit)))
+          && adoptRemoval(List.of(unit))) {
+        return;
+      }
+    }
+  }
+
+  private boolean adoptRemoval(List<Unit> units) throws InterruptedException {
+    return reduction.adoptCandidate(createCandidate(units));
+  }
+
+  /**
+   * Returns the unchanged schedule, which is never adopted, if the removal is not worth a replay.
+   */
+  private Schedule createCandidate(List<Unit> units) {
+    Schedule schedule = reduction.getSchedule();
+    if (!reduction.markEdit(
+        units.stream().map(unit -> schedule.getId(unit.getFirstIndex())).toList())) {
+      return schedule;
+    }
+    return schedule.hasFault()
+        ? FaultEdits.mergeSleeps(schedule.removeUnits(units))
+        : schedule.removeUnits(units);
+  }
+
+  private void removeUncitedUnits() throws InterruptedException {
+
+    removeAtOnce(selectRoots(IS_CONCURRENT.and(root -> !root.changesState())));
+    removeInChunks(selectRoots(root -> root.kind() != Unit.Kind.TRANSACTION));
+    removeInChunks(selectRoots(IS_CONCURRENT));
+    removeAtOnce(selectChildren(IS_CONCURRENT, child -> !child.changesState()));
+    removeAtOnce(
+        root -> IS_CONCURRENT.test(root) ? root.children().stream().skip(1) : Stream.empty());
+    removeAtOnce(selectChildren(IS_CONCURRENT, child -> true));
+    removeInChunks(selectChildren(IS_CONCURRENT, child -> !child.isRepeated()));
+    Selector uncitedOperations = selectChildren(Unit::isCited, child -> !child.isCited());
+    if (listUnits(uncitedOperations).size() > SINGLE_REMOVAL_LIMIT) {
+      removeInChunks(uncitedOperations);
+    } else {
+      removeChunks(uncitedOperations, 1);
+    }
+  }
+
+  /** Selects units from the tree below one root. */
+  private interface Selector extends Function<Unit, Stream<Unit>> {}
+
+  private static Selector selectRoots(Predicate<Unit> isSelected) {
+    return root -> Stream.of(root).filter(isSelected);
+  }
+
+  private static Selector selectChildren(Predicate<Unit> isParent, Predicate<Unit> isSelected) {
+    return root ->
+        isParent.test(root) ? root.children().stream().filter(isSelected) : Stream.empty();
+  }
+
+  private List<Unit> listUnits(Selector selector) {
+    return reduction.listRoots().stream().flatMap(selector).toList();
+  }
+
+  private void removeAtOnce(Selector selector) throws InterruptedException {
+    List<Unit> units = listUnits(selector);
+    if (units.size() > 1) {
+      adoptRemoval(units);
+    }
+  }
+
+  private void removeInChunks(Selector selector) throws InterruptedException {
+    int unitCount = listUnits(selector).size();
+    if (unitCount <= FEW_UNITS && reduction.getCurrent().isCostly()) {
+      removeChunks(selector, 1);
+      return;
+    }
+    for (int size = Integer.highestOneBit(Math.max(0, 2 * unitCount - 1)); size >= 1; size /= 2) {
+      boolean isStuck =
+          !removeChunks(selector, size) && COUNTED_CHUNK_COUNT * size <= listUnits(selector).size();
+      if (isStuck && !reduction.getSchedule().isShort()) {
+        bisectCount(selector, size);
+        return;
+      }
+    }
+  }
+
+  /**
+   * A long schedule that can lose no chunk of {@code failedSize} usually needs a number of units,
+   * whichever they are. The surplus is then removed at one index.
+   */
+  private void bisectCount(Selector selector, int failedSize) throws InterruptedException {
+    Optional<Integer> index = removeChunk(selector, 1, listChunkStarts(selector, 0, 1));
+    for (int size = failedSize / 2; index.isPresent() && size >= 1; size /= 2) {
+      int start = Math.max(0, Math.min(index.get(), listUnits(selector).size() - size));
+      var unused = removeChunk(selector, size, List.of(start));
+    }
+  }
+
+  /** Tries the chunks of {@code size} units, and returns whether one was removed. */
+  private boolean removeChunks(Selector selector, int size) throws InterruptedException {
+    int unitCount = listUnits(selector).size();
+    Optional<Integer> next = Optional.of(0);
+    while (next.isPresent()) {
+      int firstStart = next.get();
+      List<Integer> starts = listChunkStarts(selector, firstStart, size);
+      boolean isSampled = isSampled(starts, size);
+      next = removeChunk(selector, size, starts).map(start -> isSampled ? firstStart : start);
+    }
+    return listUnits(selector).size() < unitCount;
+  }
+
+  /** Removes the chunk at one of {@code starts}, and returns its start. */
+  private Optional<Integer> removeChunk(Selector selector, int size, List<Integer> starts)
+      throws InterruptedException {
+    List<Unit> units = listUnits(selector);
+    return reduction
+        .adoptFirstCandidate(
+            isSampled(starts, size) ? sampleEvenly(starts) : starts,
+            start -> createCandidate(units.subList(start, Math.min(units.size(), start + size))))
+        .filter(start -> listUnits(selector).size() < units.size());
+  }
+
+  private boolean isSampled(List<Integer> starts, int size) {
+    return starts.size() > (size == 1 || reduction.getSchedule().isShort() ? 6 : 1) * SAMPLE_SIZE;
+  }
+
+  /** Omits a chunk that lies in the same block of identical transactions as its predecessor. */
+  private List<Integer> listChunkStarts(Selector selector, int firstStart, int size) {
+    List<Unit> units = listUnits(selector);
+    return IntStream.iterate(firstStart, start -> start < units.size(), start -> start + size)
+        .filter(
+            start ->
+                start == firstStart
+                    || start + size > units.size()
+                    || !units.subList(start - size + 1, start + size).stream()
+                        .allMatch(Unit::isRepeated))
+        .boxed()
+        .toList();
+  }
+
+  private static List<Integer> sampleEvenly(List<Integer> starts) {
+    return IntStream.range(0, SAMPLE_SIZE)
+        .mapToObj(index -> starts.get((int) (index * (starts.size() - 1L) / (SAMPLE_SIZE - 1))))
+        .toList();
+  }
+}

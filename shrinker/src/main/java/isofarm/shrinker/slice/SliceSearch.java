@@ -1,0 +1,261 @@
+package isofarm.shrinker.slice;
+
+import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.TargetFailure;
+import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Action;
+import isofarm.shim.Feature;
+import isofarm.shrinker.reduction.RacePasses;
+import isofarm.shrinker.reduction.RepeatCounts;
+import isofarm.shrinker.reduction.SearchContext;
+import isofarm.shrinker.reduction.Stabilizer;
+import isofarm.shrinker.schedule.Insertions;
+import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.statistics.SequentialTest;
+import isofarm.shrinker.trial.BudgetExceededException;
+import isofarm.shrinker.trial.FailureMatcher;
+import isofarm.shrinker.trial.FailureMatcher.Criterion;
+import isofarm.shrinker.trial.Trial;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Replays ever wider slices of a finding, and yields those that fail. The reduction of a dense
+ * slice takes hundreds of replays, so the sparse slices come first in all modes.
+ */
+public final class SliceSearch {
+  /** At effort 0, a slice has at most this many steps. */
+  private static final long FIRST_STEP_LIMIT = 5000;
+
+  /** At effort 0, a shortened block of filler has this many transactions. */
+  private static final int FIRST_FILLER_LIMIT = 600;
+
+  /** The statements for the sparse slices at effort 0: enough to bisect 300 commits. */
+  private static final long FIRST_SPARSE_BUDGET = 150_000;
+
+  /** The statements for the dense slices at effort 0: enough to reduce a window of 200 steps. */
+  private static final long FIRST_DENSE_BUDGET = 8000;
+
+  /** The reduction of a sparse slice may cost this many replays of its length. */
+  private static final long REPLAYS_PER_REDUCTION = 150;
+
+  /** The accepted probability of missing a slice that fails. A wider one then takes its place. */
+  private static final double MISS_PROBABILITY = 0.05;
+
+  /**
+   * These exceed timers of 100 and 500 ms. The first attempt, which triage makes, gets the former.
+   */
+  private static final int SHORT_SLEEP_MILLIS = 150;
+
+  private static final int LONG_SLEEP_MILLIS = 600;
+
+  /** Continues from a failing slice. If it returns nothing, the search tries the next slice. */
+  public interface Continuation {
+    Optional<Recording> continueFrom(FailingSlice slice) throws InterruptedException;
+  }
+
+  /** Slices that share a mode and a budget, which also pays for their continuation. */
+  private record Stage(
+      ReplayMode mode, Criterion criterion, boolean isDense, List<Supplier<Schedule>> slices) {
+    Stage(ReplayMode mode, boolean isDense, List<Supplier<Schedule>> slices) {
+      this(mode, Criterion.OWN_PROOF, isDense, slices);
+    }
+  }
+
+  private final SearchContext context;
+  private final Recording finding;
+  private final Continuation continuation;
+  private boolean hasHit;
+
+  public SliceSearch(SearchContext context, Recording finding, Continuation continuation) {
+    this.context = context;
+    this.finding = finding;
+    this.continuation = continuation;
+  }
+
+  /** Returns the first result of the continuation. Races and faults choose their own modes. */
+  public Optional<Recording> searchSlices(List<ReplayMode> modes) throws InterruptedException {
+    if (finding.isRepeated()) {
+      return searchRaceBlock();
+    }
+    Optional<Recording> result =
+        finding.schedule().hasFault() ? searchFaultSlices() : runStages(listPlainStages(modes));
+    // A finding counts as reproduced by its signature on any transactions, so that is the last
+    // resort.
+    return result.isPresent() || !context.isLastResort()
+        ? result
+        : runStages(
+            List.of(
+                new Stage(
+                    ReplayMode.FRESH, Criterion.SIGNATURE, false, List.of(finding::schedule))));
+  }
+
+  /** Continues from {@code slice}, which is known to fail, within the budget of a sparse slice. */
+  public Optional<Recording> resumeFrom(FailingSlice slice) throws InterruptedException {
+    startReductionBudget(slice.recording());
+    try {
+      return continuation.continueFrom(slice);
+    } catch (BudgetExceededException e) {
+      return Optional.empty();
+    } finally {
+      context.evaluator().clearBudget();
+    }
+  }
+
+  private Optional<Recording> searchRaceBlock() throws InterruptedException {
+    Optional<Recording> plain = RacePasses.findDeterministicForm(context, finding);
+    if (plain.isPresent()) {
+      return resumeFrom(new FailingSlice(plain.get(), ReplayMode.ACCELERATED, Criterion.OWN_PROOF));
+    }
+    Optional<Recording> block = RepeatCounts.sizeForReduction(context, finding);
+    return block.isPresent() && context.passesOnBaseline(block.get())
+        ? resumeFrom(new FailingSlice(block.get(), ReplayMode.FRESH, Criterion.OWN_PROOF))
+        : Optional.empty();
+  }
+
+  private Optional<Recording> searchFaultSlices() throws InterruptedException {
+    FaultSlices slices = new FaultSlices(finding);
+    List<Stage> reused = new ArrayList<>();
+    if (finding.failure() instanceof Anomaly) {
+      // A frequent bug that needs no fault has sightings next to every fault.
+      reused.add(new Stage(ReplayMode.ACCELERATED, false, List.of(slices::sliceWithoutFaults)));
+    }
+    boolean reusesCluster = context.chooseMode(finding) == ReplayMode.ACCELERATED;
+    if (reusesCluster) {
+      // On a cluster, a dense slice costs as much as the reductions of three other findings.
+      reused.add(new Stage(ReplayMode.ACCELERATED, false, slices.listSlices(-1)));
+    }
+    Optional<Recording> result = runStages(reused);
+    // A slice that failed only once can depend on a role that its own faults move, such as leader.
+    if (result.isPresent() || (reusesCluster && !hasHit)) {
+      return result;
+    }
+    List<Supplier<Schedule>> fresh =
+        slices.listSlices(context.getEffortFactor() * context.getEffortFactor());
+    return runStages(List.of(new Stage(ReplayMode.FRESH, false, fresh)));
+  }
+
+  private List<Stage> listPlainStages(List<ReplayMode> modes) {
+    HistorySlices slices = new HistorySlices(finding);
+    return Stream.concat(
+            modes.stream().map(mode -> new Stage(mode, false, listSparseSlices(slices, mode))),
+            modes.stream().map(mode -> new Stage(mode, true, listDenseSlices(slices, mode))))
+        .toList();
+  }
+
+  /** Inserted background steps can trigger another bug, so they follow slices of similar cost. */
+  private List<Supplier<Schedule>> listSparseSlices(HistorySlices slices, ReplayMode mode) {
+    int fillerLimit = (int) scaleByEffort(FIRST_FILLER_LIMIT);
+    return Stream.of(
+            addBatchedSlices(slices.listSparseSlices(), mode),
+            slices.editShortSlice(Stabilizer.listRotationEdits(finding.schedule())),
+            slices.listFillerSlices(fillerLimit),
+            slices.editShortSlice(Stabilizer.listMaintenanceEdits(context.target())),
+            slices.listVolumeSlices(
+                fillerLimit, context.effort() == 0 ? SHORT_SLEEP_MILLIS : LONG_SLEEP_MILLIS))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private List<Supplier<Schedule>> listDenseSlices(HistorySlices slices, ReplayMode mode) {
+    boolean allowsSleeps = context.effort() > (mode == ReplayMode.FRESH ? 1 : 0);
+    return Stream.of(
+            slices.editShortSlice(
+                Stabilizer.listSleepEdits(allowsSleeps ? context.countSleepDurations() : 0)),
+            addBatchedSlices(slices.listDenseSlices(), mode))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** Fuzzing sends batches. Without a step for them, only accelerated replays that complete do. */
+  private List<Supplier<Schedule>> addBatchedSlices(
+      List<Supplier<Schedule>> plain, ReplayMode mode) {
+    boolean mayDiffer =
+        context.target().features().contains(Feature.BATCH)
+            && (mode == ReplayMode.FRESH || finding.failure() instanceof TargetFailure);
+    Stream<Supplier<Schedule>> batched =
+        plain.stream().map(slice -> () -> Insertions.insertBatchStep(slice.get()));
+    return mayDiffer ? Stream.concat(plain.stream(), batched).toList() : plain;
+  }
+
+  /** Each effort allows eight times more, so that a few efforts span all history lengths. */
+  private long scaleByEffort(long limit) {
+    return limit * (long) Math.pow(context.getEffortFactor(), 3);
+  }
+
+  private Optional<Recording> runStages(List<Stage> stages) throws InterruptedException {
+    Optional<Recording> result = Optional.empty();
+    for (int index = 0; index < stages.size() && result.isEmpty(); index++) {
+      try {
+        result = runStage(stages.get(index));
+      } catch (BudgetExceededException e) {
+        // The next stage or the next effort continues the search.
+      } finally {
+        context.evaluator().clearBudget();
+      }
+    }
+    return result;
+  }
+
+  private Optional<Recording> runStage(Stage stage) throws InterruptedException {
+    context.startBudget(scaleByEffort(stage.isDense ? FIRST_DENSE_BUDGET : FIRST_SPARSE_BUDGET));
+    LongSet triedHashes = new LongOpenHashSet();
+    long stepLimit =
+        stage.criterion == Criterion.SIGNATURE ? Long.MAX_VALUE : scaleByEffort(FIRST_STEP_LIMIT);
+    Iterator<Trial> trials =
+        stage.slices.stream()
+            .map(Supplier::get)
+            .filter(
+                slice -> slice.countSteps() <= stepLimit && triedHashes.add(slice.hashActions()))
+            .map(slice -> createTrial(slice, stage))
+            .iterator();
+    Optional<Recording> result = Optional.empty();
+    while (result.isEmpty() && trials.hasNext()) {
+      Optional<Recording> hit =
+          context.searchTrials(trials, stage.mode).flatMap(Trial::findAcceptedHit);
+      if (hit.isPresent()) {
+        hasHit = true;
+        // To abandon a cheap reduction would cost more, since the next effort repeats it.
+        if (!stage.isDense || hit.get().schedule().isShort()) {
+          startReductionBudget(hit.get());
+        }
+        result =
+            continuation.continueFrom(new FailingSlice(hit.get(), stage.mode, stage.criterion));
+      }
+    }
+    return result;
+  }
+
+  private void startReductionBudget(Recording slice) {
+    context.startBudget(
+        Math.max(
+            scaleByEffort(FIRST_SPARSE_BUDGET),
+            REPLAYS_PER_REDUCTION * slice.schedule().countSteps()));
+  }
+
+  /** A slice that costs a start, a sleep or many statements gets a quarter of the attempts. */
+  private Trial createTrial(Schedule slice, Stage stage) {
+    boolean isCheap =
+        slice.isShort()
+            && stage.mode == ReplayMode.ACCELERATED
+            && !finding.schedule().hasFault()
+            && slice.getSteps().stream().noneMatch(step -> step.action() instanceof Action.Sleep);
+    double attemptCount =
+        context.getEffortFactor() * (isCheap || stage.criterion == Criterion.SIGNATURE ? 2 : 0.5);
+    return new Trial(
+        slice,
+        new FailureMatcher(context.model(), finding, stage.criterion),
+        SequentialTest.forAbsence(
+            1 - Math.pow(MISS_PROBABILITY, 1 / attemptCount), MISS_PROBABILITY),
+        slice.isShort() && !slice.hasFault()
+            ? SearchContext.UNCOUNTED_RUN_LIMIT
+            : context.effort());
+  }
+}

@@ -1,0 +1,76 @@
+package isofarm.shrinker.trial;
+
+import isofarm.execution.replay.Replay;
+import isofarm.history.run.ReplayMode;
+import isofarm.shrinker.schedule.Schedule;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The recent replays of short schedules on one build. It stores replies and no verdicts, so every
+ * oracle can use them, and a search that is abandoned leaves it valid. The sightings of one bug
+ * converge on the same few schedules, whose experiments then cost nothing. No claim uses the cache.
+ * Thread-safe.
+ */
+public final class ReplayCache {
+  /** About 100 bytes each, and the experiments of a few hundred classifications. */
+  private static final int MAXIMUM_STEP_COUNT = 250_000;
+
+  /** Exceeds the sightings that wait in the triage queue of one worker. */
+  private static final int MAXIMUM_FAILING_COUNT = 10_000;
+
+  private record Key(long actionHash, ReplayMode mode) {}
+
+  /** In the order of their last use. */
+  private final Map<Key, List<Replay>> replaysByKey = new LinkedHashMap<>(16, 0.75f, true);
+
+  private final Map<Long, ReplayMode> failingModesByHash = new LinkedHashMap<>();
+  private long stepCount;
+
+  /** Returns the replay of {@code schedule} that has {@code index} earlier ones. */
+  synchronized Optional<Replay> findReplay(Schedule schedule, ReplayMode mode, int index) {
+    List<Replay> replays =
+        replaysByKey.getOrDefault(new Key(schedule.hashActions(), mode), List.of());
+    return index < replays.size() ? Optional.of(replays.get(index)) : Optional.empty();
+  }
+
+  synchronized void addReplay(Schedule schedule, ReplayMode mode, Replay replay) {
+    replaysByKey
+        .computeIfAbsent(new Key(schedule.hashActions(), mode), unused -> new ArrayList<>(1))
+        .add(
+            new Replay(
+                replay.steps(),
+                replay.sourceIndexes(),
+                replay.firstDivergentStep(),
+                replay.failures(),
+                replay.isComplete(),
+                "",
+                replay.repetitions()));
+    stepCount += countSteps(replay);
+    Iterator<List<Replay>> oldestFirst = replaysByKey.values().iterator();
+    while (stepCount > MAXIMUM_STEP_COUNT) {
+      stepCount -= oldestFirst.next().stream().mapToLong(ReplayCache::countSteps).sum();
+      oldestFirst.remove();
+    }
+  }
+
+  private static long countSteps(Replay replay) {
+    return 1 + (long) replay.listTraces().size() * replay.steps().size();
+  }
+
+  /** Records that {@code schedule} fails in {@code mode}, so that a later job can start from it. */
+  public synchronized void putFailingMode(Schedule schedule, ReplayMode mode) {
+    failingModesByHash.put(schedule.hashActions(), mode);
+    if (failingModesByHash.size() > MAXIMUM_FAILING_COUNT) {
+      failingModesByHash.remove(failingModesByHash.keySet().iterator().next());
+    }
+  }
+
+  public synchronized Optional<ReplayMode> findFailingMode(Schedule schedule) {
+    return Optional.ofNullable(failingModesByHash.get(schedule.hashActions()));
+  }
+}
