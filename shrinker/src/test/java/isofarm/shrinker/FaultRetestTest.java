@@ -8,16 +8,20 @@ import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
+import isofarm.history.finding.ReplayCounts;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
+import isofarm.shrinker.retest.ReplayReport;
 import isofarm.shrinker.retest.ReplayReport.Outcome;
 import isofarm.shrinker.retest.ReplaySeries;
 import isofarm.standin.engine.Bug;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +43,13 @@ class FaultRetestTest {
 
   /** In the stored schedule, this build leaves the commit unanswered until the kill. */
   private static Outcome judgeBuild(Reply storedRead, Reply serialRead) throws Exception {
+    return replayBuild(storedRead, serialRead, runIndex -> false).outcome();
+  }
+
+  /** In the {@code isAcknowledged} runs, the commit is acknowledged and survives. */
+  private static ReplayReport replayBuild(
+      Reply storedRead, Reply serialRead, IntPredicate isAcknowledged) throws Exception {
+    AtomicInteger runCount = new AtomicInteger();
     Finding finding =
         new Finding(
             InMemoryBuild.withBugs(Bug.LOST_UPDATE).recordFinding(Scripts.LOST_UPDATE).origin(),
@@ -50,28 +61,39 @@ class FaultRetestTest {
     Replayer build =
         new SynchronousReplayer(
             (schedule, mode) -> {
-              boolean isStored = schedule.equals(LOST_COMMIT);
+              boolean isUnanswered =
+                  schedule.equals(LOST_COMMIT) && !isAcknowledged.test(runCount.getAndIncrement());
               boolean hasKill =
                   schedule.stream().anyMatch(step -> step.action() instanceof Action.Kill);
-              Reply read = isStored ? storedRead : hasKill ? serialRead : WRITTEN;
+              Reply read = isUnanswered ? storedRead : hasKill ? serialRead : WRITTEN;
               List<Step> steps = new ArrayList<>(schedule);
               steps.replaceAll(
                   step ->
                       step.hasVerb(Verb.GET)
                           ? new Step(step.session(), step.action(), read, 0)
                           : step);
-              if (isStored) {
+              if (isUnanswered) {
                 steps.set(COMMIT_INDEX, new Step(1, Request.COMMIT, Reply.CLOSED, 1));
               }
               return new Replay(
                   steps, IntStream.range(0, steps.size()).toArray(), -1, List.of(), true, "");
             });
-    return new ReplaySeries(finding, null, build).replayUntilDecided().outcome();
+    return new ReplaySeries(finding, new ReplayCounts(20, 20), build).replayUntilDecided();
   }
 
   @Test
   void commitThatWaitsUntilTheKillIsAbsence() throws Exception {
     assertThat(judgeBuild(Reply.NIL, WRITTEN)).isEqualTo(Outcome.ABSENT);
+  }
+
+  @Test
+  void unansweredCommitIsNoEvidenceIfOtherRunsAcknowledgeIt() throws Exception {
+    ReplayReport report = replayBuild(Reply.NIL, WRITTEN, runIndex -> runIndex % 4 == 3);
+
+    assertThat(report.outcome()).isEqualTo(Outcome.ABSENT);
+    assertThat(report.runs()).hasSize(80);
+    assertThat(replayBuild(Reply.NIL, WRITTEN, runIndex -> runIndex == 0).doubt())
+        .startsWith("only 1 of 20 runs executed the trigger");
   }
 
   @Test

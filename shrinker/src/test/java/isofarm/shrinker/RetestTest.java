@@ -50,9 +50,16 @@ class RetestTest {
           0,
           "");
 
+  private RetestResult retestCase(Replayer build, Replayer control) throws InterruptedException {
+    return new Retest(storedCase, build)
+        .withControl(control)
+        .withNeighbors(oldBuild.startInstance().getInfo(), null)
+        .decideVerdict();
+  }
+
   @Test
   void unchangedBuildStillFails() throws Exception {
-    RetestResult result = Retest.retestCase(storedCase, oldBuild, oldBuild);
+    RetestResult result = retestCase(oldBuild, oldBuild);
 
     assertThat(result.verdict()).isEqualTo(CaseVerdict.STILL_FAILING);
     assertThat(result.stored()).isEqualTo(new ReplayCounts(1, 1));
@@ -62,14 +69,13 @@ class RetestTest {
   void fixedNeedsAControlThatReproduces() throws Exception {
     Replayer fixed = oldBuild.withoutBugs();
 
-    RetestResult result = Retest.retestCase(storedCase, fixed, oldBuild);
+    RetestResult result = retestCase(fixed, oldBuild);
 
     assertThat(result.verdict()).isEqualTo(CaseVerdict.FIXED);
     assertThat(result.stored()).isEqualTo(new ReplayCounts(20, 0));
     assertThat(result.neighbors().runs()).isPositive();
-    assertThat(Retest.retestCase(storedCase, fixed, null).verdict()).isEqualTo(CaseVerdict.ABSENT);
-    assertThat(Retest.retestCase(storedCase, fixed, fixed).verdict())
-        .isEqualTo(CaseVerdict.INCONCLUSIVE);
+    assertThat(retestCase(fixed, null).verdict()).isEqualTo(CaseVerdict.ABSENT);
+    assertThat(retestCase(fixed, fixed).verdict()).isEqualTo(CaseVerdict.INCONCLUSIVE);
   }
 
   @Test
@@ -77,8 +83,7 @@ class RetestTest {
     for (int seed = 0; seed < 20; seed++) {
       Replayer intermittent = InMemoryBuild.withBugs(Bug.PROCESS_COIN_TOSS).setSeed(seed);
 
-      assertThat(Retest.retestCase(storedCase, intermittent, oldBuild).verdict())
-          .isEqualTo(CaseVerdict.STILL_FAILING);
+      assertThat(retestCase(intermittent, oldBuild).verdict()).isEqualTo(CaseVerdict.STILL_FAILING);
     }
   }
 
@@ -97,7 +102,7 @@ class RetestTest {
                     .replaySchedule(schedule, mode)
                     .join());
 
-    RetestResult result = Retest.retestCase(storedCase, partialFix, oldBuild);
+    RetestResult result = retestCase(partialFix, oldBuild);
 
     assertThat(result.verdict()).isEqualTo(CaseVerdict.STILL_FAILING);
     assertThat(result.stored().hits()).isZero();
@@ -106,16 +111,13 @@ class RetestTest {
 
   @Test
   void divergingBuildIsInconclusive() throws Exception {
-    assertThat(
-            Retest.retestCase(storedCase, SynchronousReplayer.createDiverging(), oldBuild)
-                .verdict())
+    assertThat(retestCase(SynchronousReplayer.createDiverging(), oldBuild).verdict())
         .isEqualTo(CaseVerdict.INCONCLUSIVE);
   }
 
   @Test
   void crashingBuildIsInconclusive() throws Exception {
-    assertThat(
-            Retest.retestCase(storedCase, SynchronousReplayer.createCrashing(), oldBuild).verdict())
+    assertThat(retestCase(SynchronousReplayer.createCrashing(), oldBuild).verdict())
         .isEqualTo(CaseVerdict.INCONCLUSIVE);
   }
 
@@ -161,7 +163,7 @@ class RetestTest {
               return replay.withSteps(replay.steps().stream().map(fault).toList());
             });
 
-    assertThat(Retest.retestCase(storedCase, broken, oldBuild).verdict())
+    assertThat(retestCase(broken, oldBuild).verdict())
         .isIn(CaseVerdict.INCONCLUSIVE, CaseVerdict.STILL_FAILING);
     assertThat(replayOnce(broken).outcome()).as(name).isNotEqualTo(Outcome.ABSENT);
   }
@@ -176,8 +178,7 @@ class RetestTest {
                     .replaySchedule(schedule, mode)
                     .join());
 
-    assertThat(Retest.retestCase(storedCase, build, oldBuild).verdict())
-        .isEqualTo(CaseVerdict.STILL_FAILING);
+    assertThat(retestCase(build, oldBuild).verdict()).isEqualTo(CaseVerdict.STILL_FAILING);
   }
 
   @Test
@@ -192,7 +193,7 @@ class RetestTest {
                     .join());
 
     for (int trial = 0; trial < 20; trial++) {
-      RetestResult result = Retest.retestCase(storedCase, crashing, oldBuild);
+      RetestResult result = retestCase(crashing, oldBuild);
 
       assertThat(result.verdict()).isEqualTo(CaseVerdict.INCONCLUSIVE);
       assertThat(result.reproduction().failure()).isInstanceOf(TargetFailure.Crash.class);
@@ -246,8 +247,7 @@ class RetestTest {
     for (int seed = 0; seed < 20; seed++) {
       Replayer noisy = oldBuild.withoutBugs().setDrift(0.7).setSeed(seed);
 
-      assertThat(Retest.retestCase(storedCase, noisy, oldBuild).verdict())
-          .isEqualTo(CaseVerdict.FIXED);
+      assertThat(retestCase(noisy, oldBuild).verdict()).isEqualTo(CaseVerdict.FIXED);
     }
   }
 
@@ -280,7 +280,7 @@ class RetestTest {
               }
               return replay.withSteps(steps);
             });
-    return new ReplaySeries(stored, null, replayer).replayUntilDecided().outcome();
+    return new ReplaySeries(stored, storedCase.replays(), replayer).replayUntilDecided().outcome();
   }
 
   @Test
@@ -320,6 +320,6 @@ class RetestTest {
   }
 
   private ReplayReport replayOnce(Replayer replayer) throws InterruptedException {
-    return new ReplaySeries(finding, null, replayer).replayRuns(1);
+    return new ReplaySeries(finding, storedCase.replays(), replayer).replayRuns(1);
   }
 }

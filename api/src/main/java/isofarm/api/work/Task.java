@@ -3,6 +3,7 @@ package isofarm.api.work;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import isofarm.history.finding.Cause;
+import isofarm.history.finding.ReplayCounts;
 import isofarm.history.run.RunParameters;
 import java.time.Duration;
 import java.util.List;
@@ -170,6 +171,8 @@ public sealed interface Task {
    * @param retained whether to replay the finding's retained schedule instead of its case
    * @param controlCampaignId the campaign on whose build an absent schedule is replayed too
    * @param uploadsReproduction whether a reproduction is uploaded as a finding of this campaign
+   * @param causeKey the cause that a failing neighbor must have to count, if it is known
+   * @param measuredReplays the hit rate of a pending finding, if an earlier control has measured it
    */
   record Retest(
       long taskId,
@@ -177,7 +180,9 @@ public sealed interface Task {
       String findingId,
       boolean retained,
       @Nullable String controlCampaignId,
-      boolean uploadsReproduction)
+      boolean uploadsReproduction,
+      @Nullable String causeKey,
+      @Nullable ReplayCounts measuredReplays)
       implements FindingTask {
     @Override
     public String getJobId() {
@@ -187,7 +192,14 @@ public sealed interface Task {
     @Override
     public Retest withTaskId(long newTaskId) {
       return new Retest(
-          newTaskId, campaignId, findingId, retained, controlCampaignId, uploadsReproduction);
+          newTaskId,
+          campaignId,
+          findingId,
+          retained,
+          controlCampaignId,
+          uploadsReproduction,
+          causeKey,
+          measuredReplays);
     }
   }
 }

@@ -8,7 +8,11 @@ public enum Verdict {
   REPRODUCED,
   ABSENT,
   OTHER_FAILURE,
-  UNUSABLE;
+  UNUSABLE,
+  /**
+   * No replay failed, but no number of replays can show absence, so the schedule awaits its lapse.
+   */
+  UNDECIDABLE;
 
   @JsonValue
   @Override

@@ -8,8 +8,8 @@ import isofarm.cli.replay.LocalTarget;
 import isofarm.config.CampaignFile;
 import isofarm.config.TargetSpec;
 import isofarm.history.finding.Case;
+import isofarm.history.finding.Counterexample;
 import isofarm.report.table.Formats;
-import isofarm.shrinker.retest.Retest;
 import isofarm.shrinker.retest.RetestResult;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,11 +47,15 @@ public final class BisectCommand implements Callable<Integer> {
       description = "A shell command that builds the target first. Its failure skips the commit.")
   private @Nullable String buildCommand;
 
+  @Mixin private final ControlOption controlOption = new ControlOption();
+
   @Mixin private final SlotsOption slots = new SlotsOption();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     Case stored = caseArgument.loadCase();
+    Counterexample original = caseArgument.loadOriginal();
+    TargetSpec controlSpec = controlOption.readTarget();
     RetestResult result;
     try {
       buildTarget();
@@ -60,8 +64,9 @@ public final class BisectCommand implements Callable<Integer> {
         return reportVerdict("abort", "--campaign " + campaignFile + " does not exist", ABORT);
       }
       TargetSpec spec = CampaignFile.readCampaign(campaignFile).target();
-      try (LocalTarget target = LocalTarget.openTemporary(spec, slots.count, 0)) {
-        result = Retest.retestCase(stored, target.getReplayer(), null);
+      try (LocalTarget target = LocalTarget.openTemporary(spec, slots.count, 0);
+          LocalTarget control = ControlOption.openTarget(controlSpec)) {
+        result = target.retestCase(stored, original, control);
       }
     } catch (InvalidInputException | InconclusiveException e) {
       return reportVerdict("skip", String.valueOf(e.getMessage()), SKIP);

@@ -4,9 +4,11 @@ import isofarm.api.CoordinatorClient;
 import isofarm.api.campaign.CampaignDefinition;
 import isofarm.api.report.CaseSummary;
 import isofarm.base.InputFiles;
+import isofarm.cli.replay.ReportCases;
 import isofarm.config.TargetSpec;
 import isofarm.coordinator.setup.Role;
 import isofarm.history.finding.Case;
+import isofarm.history.finding.Counterexample;
 import isofarm.history.format.CaseFormat;
 import isofarm.history.format.FindingFormat;
 import isofarm.target.bundle.BundleUnpacker;
@@ -14,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
@@ -40,6 +43,19 @@ final class CaseArgument {
     }
     Path file = Path.of(text);
     return InputFiles.readFile(file, () -> decodeFile(Files.readAllBytes(file)));
+  }
+
+  /** Returns the finding that the case was reduced from, if the cluster or its report has it. */
+  @Nullable Counterexample loadOriginal() throws IOException, InterruptedException {
+    if (isId()) {
+      byte[] content =
+          cluster.openClient(Role.READ).downloadFinding(CaseSummary.parseFindingId(text));
+      return FindingFormat.decodeFinding(content).counterexample();
+    }
+    Path file = Path.of(text).toAbsolutePath();
+    return ReportCases.findOriginal(
+        file.resolveSibling(".."),
+        String.valueOf(file.getFileName()).replaceFirst("\\.[^.]*$", ""));
   }
 
   /** Returns the target that was submitted with the id's campaign. */

@@ -17,6 +17,7 @@ import isofarm.history.finding.Finding;
 import isofarm.shrinker.retest.ReplayReport;
 import isofarm.shrinker.retest.ReplayReport.Outcome;
 import isofarm.shrinker.retest.ReplaySeries;
+import isofarm.shrinker.retest.Retest;
 import isofarm.target.Targets;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -56,6 +57,8 @@ public final class ReplayCaseCommand implements Callable<Integer> {
 
   @Option(names = "--json", description = "Print the result as JSON.")
   private boolean isJson;
+
+  @Mixin private final ControlOption controlOption = new ControlOption();
 
   @Mixin private final SlotsOption slots = new SlotsOption();
 
@@ -120,15 +123,19 @@ public final class ReplayCaseCommand implements Callable<Integer> {
     }
   }
 
-  private ReplayReport replayCase(Case stored, LocalTarget target) throws InterruptedException {
+  private ReplayReport replayCase(Case stored, LocalTarget target)
+      throws IOException, InterruptedException {
     Replayer replayer = isStepping ? new SteppingReplayer(target) : target.getReplayer();
-    ReplaySeries series =
-        new ReplaySeries(
-            new Finding(stored.origin(), stored.counterexample()), stored.replays(), replayer);
     if (!isRepeatable()) {
-      return series.replayOnce();
+      Finding finding = new Finding(stored.origin(), stored.counterexample());
+      return new ReplaySeries(finding, null, replayer).replayOnce();
     }
-    return runCount == null ? series.replayUntilDecided() : series.replayRuns(runCount);
+    try (LocalTarget control = ControlOption.openTarget(controlOption.readTarget())) {
+      return new Retest(stored, replayer)
+          .withOriginal(caseArgument.loadOriginal())
+          .withControl(control == null ? null : control.getReplayer())
+          .replayCase(runCount);
+    }
   }
 
   private TargetSpec selectTarget(Case stored, Path bundleDirectory)

@@ -8,7 +8,6 @@ import isofarm.cli.replay.Terminal;
 import isofarm.config.CampaignFile;
 import isofarm.config.TargetSpec;
 import isofarm.history.finding.Case;
-import isofarm.shrinker.retest.Retest;
 import isofarm.shrinker.retest.RetestResult;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,7 +23,7 @@ import picocli.CommandLine.Parameters;
 /** {@code isofarm retest}. */
 @Command(
     description =
-        "Replay a report's cases and pending findings, and their neighbors, on another build.",
+        "Replay a report's cases and pending findings, and their variants, on another build.",
     footer =
         "%nExit codes: 1 a case still fails or shows another failure, 3 a case is inconclusive, otherwise 0.")
 @SuppressWarnings("NullAway.Init")
@@ -39,11 +38,7 @@ public final class RetestCommand implements Callable<Integer> {
       description = "The campaign that names the new build.")
   private Path campaignFile;
 
-  @Option(
-      names = "--control",
-      paramLabel = "CAMPAIGN",
-      description = "The campaign that names the old build. Only with a control is a case fixed.")
-  private @Nullable Path controlFile;
+  @Mixin private final ControlOption controlOption = new ControlOption();
 
   @Option(
       names = {"--yes", "-y"},
@@ -58,8 +53,7 @@ public final class RetestCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     TargetSpec spec = CampaignFile.readCampaign(campaignFile).target();
-    TargetSpec controlSpec =
-        controlFile == null ? null : CampaignFile.readCampaign(controlFile).target();
+    TargetSpec controlSpec = controlOption.readTarget();
     ReportCases.Content report = ReportCases.readDirectory(reportDirectory);
     if (controlSpec == null && usesStoredControl) {
       for (TargetSpec stored :
@@ -88,12 +82,11 @@ public final class RetestCommand implements Callable<Integer> {
   private RetestResult retestCase(
       Case retested, LocalTarget newBuild, @Nullable TargetSpec controlSpec)
       throws InterruptedException {
-    if (controlSpec == null && !usesStoredControl) {
-      return Retest.retestCase(retested, newBuild.getReplayer(), null);
-    }
-    TargetSpec spec = controlSpec == null ? retested.origin().target() : controlSpec;
-    try (LocalTarget control = LocalTarget.openTemporary(spec, 1, 0)) {
-      return Retest.retestCase(retested, newBuild.getReplayer(), control.getReplayer());
+    TargetSpec spec =
+        controlSpec == null && usesStoredControl ? retested.origin().target() : controlSpec;
+    try (LocalTarget control = ControlOption.openTarget(spec)) {
+      return newBuild.retestCase(
+          retested, ReportCases.findOriginal(reportDirectory, retested.id()), control);
     }
   }
 }

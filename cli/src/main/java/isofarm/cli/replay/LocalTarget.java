@@ -3,15 +3,20 @@ package isofarm.cli.replay;
 import isofarm.config.TargetSpec;
 import isofarm.execution.replay.LocalReplayer;
 import isofarm.execution.replay.Replayer;
+import isofarm.history.finding.Case;
+import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.RunOrigin;
 import isofarm.shrinker.ShrinkListener;
 import isofarm.shrinker.Shrinker;
 import isofarm.shrinker.cause.CauseClassifier;
+import isofarm.shrinker.retest.Retest;
+import isofarm.shrinker.retest.RetestResult;
 import isofarm.target.Instance;
 import isofarm.target.InstancePool;
 import isofarm.target.Target;
 import isofarm.target.TargetInfo;
 import isofarm.target.Targets;
+import org.jspecify.annotations.Nullable;
 
 /** A target on this machine with its instance pool and replayer. */
 public final class LocalTarget implements AutoCloseable {
@@ -52,6 +57,16 @@ public final class LocalTarget implements AutoCloseable {
     } finally {
       pool.releaseInstance(instance);
     }
+  }
+
+  public RetestResult retestCase(
+      Case stored, @Nullable Counterexample original, @Nullable LocalTarget control)
+      throws InterruptedException {
+    return new Retest(stored, replayer)
+        .withOriginal(original)
+        .withControl(control == null ? null : control.replayer)
+        .withNeighbors(readInfo(), null)
+        .decideVerdict();
   }
 
   public Shrinker createShrinker(RunOrigin origin, ShrinkListener listener)

@@ -48,6 +48,7 @@ public final class ReplayOutput {
     root.putPOJO("other_anomalies", report.listOtherSignatures());
     root.put("build", build).put("recorded_build", stored.origin().build());
     root.put("doubt", report.doubt());
+    root.put("variant", report.variant());
     root.put("failure_log", report.failureLog());
     root.putPOJO("replays", report.runs());
     return Json.MAPPER.valueToTree(root).toPrettyString() + "\n";
@@ -76,6 +77,9 @@ public final class ReplayOutput {
     if (!report.listOtherSignatures().isEmpty()) {
       text.append("\nOther anomalies occurred: ")
           .append(escapeLine(String.join("; ", report.listOtherSignatures())));
+    }
+    if (report.variant() != null) {
+      text.append("\nThe stored schedule passed, but ").append(report.variant()).append(" fails.");
     }
     if (report.doubt() != null) {
       text.append("\nNot shown absent: ").append(escapeLine(report.doubt()));

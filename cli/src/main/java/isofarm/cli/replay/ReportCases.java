@@ -2,11 +2,13 @@ package isofarm.cli.replay;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import isofarm.api.report.CaseSummary;
 import isofarm.base.InputFiles;
 import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.CaseVerdict;
+import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.format.CaseFormat;
 import isofarm.history.format.FindingFormat;
@@ -16,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the failing cases of a report directory. */
 public final class ReportCases {
@@ -52,6 +55,12 @@ public final class ReportCases {
       }
     }
     return new Content(cases, report.path("pending").size(), skippedCount);
+  }
+
+  /** Returns the history that the report in {@code directory} has for {@code id}, or null. */
+  public static @Nullable Counterexample findOriginal(Path directory, String id) {
+    Path file = directory.resolve(ReportPaths.getHistoryFile(CaseSummary.parseFindingId(id)));
+    return Files.isRegularFile(file) ? FindingFormat.readFinding(file).counterexample() : null;
   }
 
   /** A pending finding without a group forms its own. */

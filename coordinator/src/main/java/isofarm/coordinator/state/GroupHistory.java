@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -22,7 +23,15 @@ import org.jspecify.annotations.Nullable;
 final class GroupHistory {
   /** A group's verdict is the first of these that one of its retests has. */
   private static final List<Verdict> PRECEDENCE =
-      List.of(Verdict.REPRODUCED, Verdict.OTHER_FAILURE, Verdict.UNUSABLE, Verdict.ABSENT);
+      List.of(
+          Verdict.REPRODUCED,
+          Verdict.OTHER_FAILURE,
+          Verdict.UNUSABLE,
+          Verdict.UNDECIDABLE,
+          Verdict.ABSENT);
+
+  /** The rule of three: with this many sightings expected, none occurs with probability 5%. */
+  private static final int LAPSE_SIGHTING_COUNT = 3;
 
   final String id;
 
@@ -103,10 +112,33 @@ final class GroupHistory {
         .anyMatch(column -> column.isFailing() && column.campaign().hasSameBuild(campaign))) {
       return Verdict.REPRODUCED;
     }
-    return getColumn(campaign).retests().stream()
-        .map(matrix::evaluateRetest)
-        .min(Comparator.comparingInt(PRECEDENCE::indexOf))
-        .orElseThrow();
+    List<RetestRecord> retests = getColumn(campaign).retests();
+    Verdict verdict = combineVerdicts(retests.stream()).orElseThrow();
+    // Once its pending findings have lapsed, a group has the verdict of its cases.
+    return verdict == Verdict.UNDECIDABLE && hasLapsed(campaign)
+        ? combineVerdicts(retests.stream().filter(each -> matrix.getRow(each).isCase()))
+            .orElse(verdict)
+        : verdict;
+  }
+
+  private Optional<Verdict> combineVerdicts(Stream<RetestRecord> retests) {
+    return retests.map(matrix::evaluateRetest).min(Comparator.comparingInt(PRECEDENCE::indexOf));
+  }
+
+  /**
+   * Returns whether the fuzzing since the group's latest finding would have shown it again, at the
+   * rate of sightings in that finding's campaign.
+   */
+  boolean hasLapsed(CampaignRecord campaign) {
+    CampaignRecord last =
+        listColumnsBackFrom(campaign).stream()
+            .filter(column -> !column.members().isEmpty())
+            .map(Column::campaign)
+            .findFirst()
+            .orElse(getFirstCampaign());
+    return (double) Math.max(1, matrix.countSightings(this, last))
+            * matrix.countLaterCommits(last, campaign)
+        >= LAPSE_SIGHTING_COUNT * Math.max(1, last.counters.statistics.committedCount());
   }
 
   GroupStatus computeStatus(CampaignRecord campaign) {
@@ -114,7 +146,7 @@ final class GroupHistory {
       case REPRODUCED ->
           listColumnsBackFrom(campaign).stream()
               .skip(1)
-              .filter(column -> column.wasReportedFailing() || isGood(column))
+              .filter(column -> column.wasReportedFailing() || isGood(column) || isLapsed(column))
               .findFirst()
               .map(
                   previous ->
@@ -122,6 +154,7 @@ final class GroupHistory {
               .orElse(GroupStatus.NEW);
       case ABSENT ->
           isConfirmed(getColumn(campaign)) ? GroupStatus.FIXED : GroupStatus.INCONCLUSIVE;
+      case UNDECIDABLE -> hasLapsed(campaign) ? GroupStatus.LAPSED : GroupStatus.INCONCLUSIVE;
       case OTHER_FAILURE, UNUSABLE -> GroupStatus.INCONCLUSIVE;
     };
   }
@@ -172,13 +205,14 @@ final class GroupHistory {
 
   /** A regression needs only an absence before it, with or without a control. */
   private boolean isGood(Column column) {
-    return !column.isFailing()
-        && column.retests().stream()
-            .allMatch(
-                retest ->
-                    retest.getVerdict() == Verdict.ABSENT
-                        || matrix.evaluateRetest(retest) == Verdict.ABSENT)
-        && computeVerdict(column.campaign()) != Verdict.REPRODUCED;
+    Verdict verdict = column.isFailing() ? Verdict.REPRODUCED : computeVerdict(column.campaign());
+    return verdict == Verdict.ABSENT
+        || (verdict != Verdict.REPRODUCED
+            && column.retests().stream().allMatch(retest -> retest.getVerdict() == Verdict.ABSENT));
+  }
+
+  private boolean isLapsed(Column column) {
+    return computeVerdict(column.campaign()) == Verdict.UNDECIDABLE && hasLapsed(column.campaign());
   }
 
   /** Returns whether controls have confirmed the absence of every case, and of some schedule. */

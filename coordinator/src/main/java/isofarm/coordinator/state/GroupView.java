@@ -218,7 +218,7 @@ final class GroupView {
         cases.stream().filter(member -> !member.masked()).map(GroupMember::getId).toList(),
         cases.stream().filter(GroupMember::masked).map(GroupMember::getId).toList(),
         caseRetests,
-        listPendingIds(column),
+        listPendingIds(group),
         pendingRetests);
   }
 
@@ -257,13 +257,18 @@ final class GroupView {
         .orElseThrow();
   }
 
-  /** An earlier pending finding stays pending until it is absent or has a successor. */
-  private List<String> listPendingIds(GroupHistory.Column column) {
+  /** An earlier pending finding stays pending until it is absent, has lapsed or has a successor. */
+  private List<String> listPendingIds(GroupHistory group) {
+    GroupHistory.Column column = group.getColumn(campaign);
     Stream<FindingRecord> carried =
         column.retests().stream()
             .filter(
                 retest ->
                     retest.getVerdict() != Verdict.ABSENT && retest.findSuccessor(state).isEmpty())
+            .filter(
+                retest ->
+                    matrix.evaluateRetest(retest) != Verdict.UNDECIDABLE
+                        || !group.hasLapsed(campaign))
             .map(retest -> state.getFinding(retest.task().findingId()));
     return Stream.concat(carried, column.members().stream().map(GroupMember::finding))
         .filter(finding -> finding.publishedCase == null)
@@ -281,9 +286,11 @@ final class GroupView {
         switch (verdict) {
           case REPRODUCED -> CaseVerdict.STILL_FAILING;
           case ABSENT -> retest.isConfirmedAbsent() ? CaseVerdict.FIXED : CaseVerdict.ABSENT;
-          case OTHER_FAILURE, UNUSABLE -> CaseVerdict.INCONCLUSIVE;
+          case OTHER_FAILURE, UNUSABLE, UNDECIDABLE -> CaseVerdict.INCONCLUSIVE;
         },
-        verdict == result.verdict() ? result.reason() : "the control did not reproduce the failure",
+        result.verdict() == Verdict.ABSENT && verdict != Verdict.ABSENT
+            ? "the control did not reproduce the failure"
+            : result.reason(),
         result.replays(),
         result.controlReplays());
   }

@@ -53,7 +53,7 @@ final class RetentionPolicy {
         .map(campaign -> campaign.getCampaign().name())
         .distinct()
         .flatMap(name -> RetestPolicy.selectRows(state, name, Integer.MAX_VALUE).stream())
-        .filter(row -> row.isCase() ? !row.isFixed() : !row.isAbsent())
+        .filter(row -> row.isCase() ? !row.isFixed() : !row.hasPassed())
         .forEach(
             row ->
                 Collections.addAll(

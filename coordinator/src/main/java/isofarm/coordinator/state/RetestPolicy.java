@@ -26,6 +26,9 @@ final class RetestPolicy {
   /** An absent unreduced finding may have its own cause, but a flood leaves over 100 of one bug. */
   private static final int MAX_EXTRA_ABSENT_COUNT = 8;
 
+  private static final List<Verdict> PASSING_VERDICTS =
+      List.of(Verdict.ABSENT, Verdict.UNDECIDABLE);
+
   private RetestPolicy() {}
 
   static CampaignPlan planCampaign(FarmState state, CampaignRecord campaign) {
@@ -47,8 +50,8 @@ final class RetestPolicy {
 
   /**
    * Returns the schedules that a campaign at {@code campaignIndex} retests: one for each variant of
-   * each group, and every pending one until it is absent or has a successor. Of the absent
-   * unreduced findings, it returns one per group and a limited number of the most recent.
+   * each group, and every pending one until it passes or has a successor. Of the passing unreduced
+   * findings, it returns one per group and verdict, and a limited number of the most recent.
    */
   static List<ScheduleRow> selectRows(FarmState state, String campaignName, int campaignIndex) {
     VerdictMatrix matrix = new VerdictMatrix(state, campaignName);
@@ -61,20 +64,25 @@ final class RetestPolicy {
       }
       rows.removeIf(row -> !row.isCase() && row.hasSuccessor(state));
       rows.sort(REPRESENTATIVE_ORDER);
-      List<ScheduleRow> absentRows =
-          rows.stream()
-              .filter(row -> isUnreducedAndAbsent(matrix, row))
-              .sorted(Comparator.comparing(row -> !row.isFixed()))
-              .toList();
-      absentRows.stream().limit(1).forEach(selected::add);
-      absentRows.stream().skip(1).forEach(extraAbsentRows::add);
-      rows.removeAll(absentRows);
+      for (Verdict verdict : PASSING_VERDICTS) {
+        List<ScheduleRow> passedRows =
+            rows.stream()
+                .filter(row -> row.finding().findLatestCause().isEmpty())
+                .filter(row -> findLastVerdict(matrix, row) == verdict)
+                .sorted(Comparator.comparing(row -> !row.isFixed()))
+                .toList();
+        passedRows.stream().limit(1).forEach(selected::add);
+        passedRows.stream().skip(1).forEach(extraAbsentRows::add);
+        rows.removeAll(passedRows);
+      }
       Set<List<Object>> variantKeys = new HashSet<>();
       Set<List<Object>> reliableKeys = new HashSet<>();
       for (ScheduleRow row : rows) {
         boolean isFirst = variantKeys.add(row.getVariantKey());
         boolean isFirstReliable = row.isReliableCase() && reliableKeys.add(row.getVariantKey());
-        if (isFirst || isFirstReliable || (!row.isCase() && !row.isAbsent())) {
+        if (isFirst
+            || isFirstReliable
+            || (!row.isCase() && !PASSING_VERDICTS.contains(findLastVerdict(matrix, row)))) {
           selected.add(row);
         }
       }
@@ -86,14 +94,13 @@ final class RetestPolicy {
     return selected;
   }
 
-  /** Returns whether {@code row} has no cause, and its last decisive retest counts as absent. */
-  private static boolean isUnreducedAndAbsent(VerdictMatrix matrix, ScheduleRow row) {
-    return row.finding().findLatestCause().isEmpty()
-        && row.retests().stream()
-                .map(matrix::evaluateRetest)
-                .filter(verdict -> verdict == Verdict.ABSENT || verdict == Verdict.REPRODUCED)
-                .reduce(Verdict.UNUSABLE, (earlier, later) -> later)
-            == Verdict.ABSENT;
+  /** Returns the verdict of the last retest that passed or reproduced, or else {@code UNUSABLE}. */
+  private static Verdict findLastVerdict(VerdictMatrix matrix, ScheduleRow row) {
+    return row.retests().stream()
+        .filter(retest -> retest.getVerdict() != Verdict.UNUSABLE)
+        .map(matrix::evaluateRetest)
+        .filter(verdict -> verdict == Verdict.REPRODUCED || PASSING_VERDICTS.contains(verdict))
+        .reduce(Verdict.UNUSABLE, (earlier, later) -> later);
   }
 
   private static Task.Retest createTask(FarmState state, CampaignRecord campaign, ScheduleRow row) {
@@ -112,7 +119,9 @@ final class RetestPolicy {
         row.finding().id,
         row.retained(),
         hasControl ? control.getId() : null,
-        needsCause);
+        needsCause,
+        row.getMember().findRouteKey(state).orElse(null),
+        row.isCase() ? null : row.findControlReplays().orElse(null));
   }
 
   private static int countEarlierFindings(FarmState state, CampaignRecord campaign) {

@@ -16,6 +16,10 @@ record RetestRecord(Task.Retest task, TaskResult.@Nullable Retested result) {
     return result == null ? Verdict.UNUSABLE : result.verdict();
   }
 
+  boolean hasRuns() {
+    return result != null && result.replays().runs() > 0;
+  }
+
   /** Returns whether the schedule was absent, and reproduced on the control. */
   boolean isConfirmedAbsent() {
     return result != null

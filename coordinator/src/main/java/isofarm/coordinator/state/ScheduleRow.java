@@ -2,7 +2,9 @@ package isofarm.coordinator.state;
 
 import isofarm.api.work.Verdict;
 import isofarm.history.finding.Label;
+import isofarm.history.finding.ReplayCounts;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -37,12 +39,31 @@ record ScheduleRow(FindingRecord finding, boolean retained, List<RetestRecord> r
     return index < 0 ? finding.upload.campaignId() : retests.get(index).task().campaignId();
   }
 
-  /** Returns whether the schedule has been absent since it last failed. */
-  boolean isAbsent() {
-    return streamSinceLastFailure().anyMatch(retest -> retest.getVerdict() == Verdict.ABSENT);
+  /** Returns whether any replay has shown the finding. */
+  boolean hasReplayed() {
+    return isCase()
+        || finding.checkpoint != null
+        || finding.reduced != null
+        || findLastReproduction() >= 0
+        || findControlReplays().filter(counts -> counts.hits() > 0).isPresent();
   }
 
-  /** Returns whether a control has confirmed such an absence. */
+  /** Returns the first series on a control, which measured the hit rate of a pending finding. */
+  Optional<ReplayCounts> findControlReplays() {
+    return retests.stream()
+        .flatMap(retest -> Stream.ofNullable(retest.result()))
+        .flatMap(result -> Stream.ofNullable(result.controlReplays()))
+        .findFirst();
+  }
+
+  /** Returns whether a retest since the last failure has found no use for further replays. */
+  boolean hasPassed() {
+    return streamSinceLastFailure()
+        .map(RetestRecord::getVerdict)
+        .anyMatch(verdict -> verdict == Verdict.ABSENT || verdict == Verdict.UNDECIDABLE);
+  }
+
+  /** Returns whether a control has confirmed an absence since the last failure. */
   boolean isFixed() {
     return streamSinceLastFailure().anyMatch(RetestRecord::isConfirmedAbsent);
   }

@@ -87,13 +87,19 @@ final class VerdictMatrix {
 
   /**
    * Returns what a retest is evidence of. A case's absence is none if the bundle that showed the
-   * case does not reproduce it either. A control without a bundle may have been overwritten, and
-   * other schedules have no measured rate, so their controls can only confirm.
+   * case does not reproduce it either. A control without a bundle may have been overwritten, so it
+   * can only confirm.
    */
   Verdict evaluateRetest(RetestRecord retest) {
     if (isOtherAnomaly(retest) && !getRow(retest).isCase()) {
       // A schedule that is not minimal also meets other bugs, which have groups of their own.
-      return Verdict.ABSENT;
+      return Verdict.UNDECIDABLE;
+    }
+    if (retest.getVerdict() == Verdict.UNUSABLE
+        && retest.hasRuns()
+        && !getRow(retest).hasReplayed()) {
+      // Its own build may not execute the trigger of such a schedule either.
+      return Verdict.UNDECIDABLE;
     }
     String controlId = retest.task().controlCampaignId();
     boolean isRefuted =
@@ -103,6 +109,36 @@ final class VerdictMatrix {
             && state.getCampaign(controlId).header.submission().bundleHash() != null
             && getRow(retest).isCase();
     return isRefuted ? Verdict.UNUSABLE : retest.getVerdict();
+  }
+
+  /** Returns the sightings in {@code campaign} that share a fingerprint key with {@code group}. */
+  long countSightings(GroupHistory group, CampaignRecord campaign) {
+    return state.listFindings(campaign.findingIds).stream()
+        .filter(finding -> getGroupId(finding).equals(group.id))
+        .map(finding -> finding.upload.fingerprint().key())
+        .distinct()
+        .mapToLong(campaign.sightings::countSightings)
+        .sum();
+  }
+
+  /**
+   * Returns the commits that were fuzzed after {@code first} and up to {@code last}, with at least
+   * the faults of {@code first}.
+   */
+  long countLaterCommits(CampaignRecord first, CampaignRecord last) {
+    return state.listCampaigns(first.getCampaign().name()).stream()
+        .filter(
+            each ->
+                first.header.index() < each.header.index()
+                    && each.header.index() <= last.header.index())
+        .filter(
+            each ->
+                each.getCampaign()
+                    .target()
+                    .faults()
+                    .containsAll(first.getCampaign().target().faults()))
+        .mapToLong(each -> each.counters.statistics.committedCount())
+        .sum();
   }
 
   private boolean isOtherAnomaly(RetestRecord retest) {

@@ -3,6 +3,7 @@ package isofarm.coordinator.state;
 import static isofarm.api.work.Verdict.ABSENT;
 import static isofarm.api.work.Verdict.OTHER_FAILURE;
 import static isofarm.api.work.Verdict.REPRODUCED;
+import static isofarm.api.work.Verdict.UNDECIDABLE;
 import static isofarm.api.work.Verdict.UNUSABLE;
 import static isofarm.coordinator.state.FarmDriver.createCause;
 import static isofarm.coordinator.state.NightDriver.NO_HIT;
@@ -85,6 +86,35 @@ class VerdictMatrixTest {
 
     assertThat(listStatuses()).containsExactly("g1 inconclusive");
     assertThat(getGroup().verdict()).isEqualTo(UNUSABLE);
+  }
+
+  @Test
+  void findingThatNeverReplayedLapsesAfterThreeTimesItsFuzzing() {
+    startNight();
+    farm.addFinding("c1", "fingerprint");
+    String groupId = getGroup().id();
+    nights.finishNight();
+    for (Verdict verdict : List.of(UNDECIDABLE, UNUSABLE, UNDECIDABLE)) {
+      retestOnNextNight(verdict);
+      assertThat(listStatuses()).containsExactly(groupId + " inconclusive");
+      assertThat(nights.getReport().pending()).hasSize(1);
+      nights.finishNight();
+    }
+
+    assertThat(listStatuses()).containsExactly(groupId + " lapsed");
+    assertThat(nights.getReport().pending()).isEmpty();
+    retestOnNextNight(REPRODUCED);
+    assertThat(listStatuses()).containsExactly(groupId + " regressed");
+    assertThat(getGroup().lastGoodBuild()).isNull();
+  }
+
+  @Test
+  void laterRetestsOfPendingFindingUseTheRateThatItsControlMeasured() {
+    startNight();
+    farm.addFinding("c1", "fingerprint");
+
+    assertThat(retestOnNextNight(ABSENT).get(0).measuredReplays()).isNull();
+    assertThat(retestOnNextNight(ABSENT).get(0).measuredReplays()).isEqualTo(NightDriver.HIT);
   }
 
   @Test

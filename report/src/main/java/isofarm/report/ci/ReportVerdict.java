@@ -72,7 +72,12 @@ public record ReportVerdict(Outcome outcome, String reason) {
             .filter(group -> group.status() == GroupStatus.INCONCLUSIVE)
             .filter(group -> !group.muted() && !group.provisional() && !isUndecided(group))
             .count();
+    long lapsedCount =
+        report.groups().stream()
+            .filter(group -> group.status() == GroupStatus.LAPSED && !group.provisional())
+            .count();
     return (fixedCount == 0 ? "" : " Fixed: " + formatCount(fixedCount, "group") + ".")
+        + (lapsedCount == 0 ? "" : " Lapsed: " + formatCount(lapsedCount, "group") + ".")
         + (absentCount == 0
             ? ""
             : " Absent, with no old build to confirm the fix (target.bundle keeps it): "
@@ -143,12 +148,14 @@ public record ReportVerdict(Outcome outcome, String reason) {
   }
 
   private static Optional<String> findUndecidedFailure(CampaignReport report) {
-    long undecidedCount = report.groups().stream().filter(ReportVerdict::isUndecided).count();
-    if (undecidedCount > 0) {
+    List<GroupSummary> undecided =
+        report.groups().stream().filter(ReportVerdict::isUndecided).toList();
+    if (!undecided.isEmpty()) {
+      String groups = formatCount(undecided.size(), "group");
       return Optional.of(
-          "the retest of "
-              + formatCount(undecidedCount, "group")
-              + " gave no evidence or did not finish");
+          undecided.stream().allMatch(group -> group.verdict() == Verdict.UNDECIDABLE)
+              ? "replay cannot decide " + groups + ", and a lapse needs more fuzzing"
+              : "the retest of " + groups + " gave no evidence or did not finish");
     }
     long sightingCount = report.summary().totals().lostSightingCount();
     if (sightingCount > 0) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param doubt why the failure is not shown absent, if no run failed
  * @param failureLog the end of the target's log from the first run with a crash, hang or error
  *     reply
+ * @param variant the schedule that gave {@code reproduction}, if the stored one passed
  */
 public record ReplayReport(
     Outcome outcome,
@@ -22,12 +23,13 @@ public record ReplayReport(
     @Nullable Counterexample reproduction,
     List<Counterexample> otherFailures,
     @Nullable String doubt,
-    @Nullable String failureLog) {
+    @Nullable String failureLog,
+    @Nullable String variant) {
   /** What one run, or all runs together, showed. */
   public enum Outcome {
     /** The signature occurred, whatever else differed. */
     REPRODUCED,
-    /** No failure occurred, and the target settled each statement. */
+    /** No failure occurred, and the trigger was executed. */
     ABSENT,
     /** The signature did not occur, but another failure did, or evidence is missing. */
     DIVERGED;

@@ -1,38 +1,36 @@
 package isofarm.shrinker.retest;
 
-import static isofarm.shrinker.retest.SerialRun.isSettled;
+import static isofarm.history.finding.AbsenceRule.MAXIMUM_RUN_COUNT;
+import static isofarm.history.finding.AbsenceRule.MINIMUM_RUN_COUNT;
 
 import isofarm.config.ConsistencyModel;
 import isofarm.execution.replay.Repetitions;
 import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
+import isofarm.history.finding.AbsenceRule;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Step;
-import isofarm.history.step.Transaction;
-import isofarm.history.step.Transactions;
 import isofarm.shrinker.retest.ReplayReport.Divergence;
 import isofarm.shrinker.retest.ReplayReport.Outcome;
 import isofarm.shrinker.retest.ReplayReport.Run;
+import isofarm.shrinker.retest.TriggerCheck.Status;
 import isofarm.shrinker.schedule.Insertions;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
-import isofarm.shrinker.schedule.Unit;
-import isofarm.shrinker.schedule.UnitTree;
-import isofarm.shrinker.statistics.SequentialTest;
-import isofarm.shrinker.statistics.SequentialTest.Decision;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.shrinker.trial.Failures;
 import isofarm.shrinker.trial.ReplayEvaluator;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -40,73 +38,40 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Replays a stored schedule on fresh instances. Its failure is absent only on positive evidence:
- * enough runs in which the target settled every statement and showed no failure of any type, and a
- * {@link SerialRun} that passes.
+ * the {@link SerialRun} passes, and as many runs as {@link AbsenceRule} requires for the measured
+ * hit rate {@linkplain TriggerCheck executed the trigger} and showed no failure of any type.
  */
 public final class ReplaySeries {
-  private static final double ERROR_PROBABILITY = 1e-6;
-
-  /** Detects a reliable bug that has become a coin toss, in 20 replays. */
-  private static final double HIGHEST_FLOOR = 0.5;
-
-  /** Takes 270 replays. */
-  private static final double LOWEST_FLOOR = 0.05;
-
-  /** The floor is at most this share of the stored rate, which is only an estimate. */
-  private static final double RATE_MARGIN = 0.75;
-
-  /** Gives up on a transaction that has not committed in 20 serial runs. */
-  private static final SequentialTest SERIAL_TEST =
-      SequentialTest.forAbsence(HIGHEST_FLOOR, ERROR_PROBABILITY);
+  /** With fewer hits, a failure in a tenth of the runs would too often seem reliable. */
+  private static final int MEASURED_HIT_COUNT = 3;
 
   private final ConsistencyModel model;
   private final Recording stored;
-  private final SequentialTest absenceTest;
-  private final ReplayEvaluator runner;
-  private final BitSet decisiveIndexes;
+  private final ReplayEvaluator evaluator;
+  private final TriggerCheck triggerCheck;
+  private final SerialRun serial;
   private final List<Run> runs = new ArrayList<>();
+  private final List<TriggerCheck.Result> triggerResults = new ArrayList<>();
   private final SortedMap<String, Counterexample> otherFailures = new TreeMap<>();
+  private ReplayCounts measuredCounts;
   private @Nullable Counterexample reproduction;
   private @Nullable String failureLog;
-  private @Nullable String unsettledStatement;
 
-  /** {@code storedSeries} holds the schedule's earlier reproduction rate, if one is known. */
+  /** The first failure of the stored type, and the number of replays with one. */
+  private @Nullable Counterexample ownFailure;
+
+  private int hitCount;
+
+  /**
+   * {@code storedSeries} holds the schedule's earlier hit rate, without which it is never absent.
+   */
   public ReplaySeries(Finding finding, @Nullable ReplayCounts storedSeries, Replayer replayer) {
     model = finding.origin().model();
     stored = Recording.fromCounterexample(finding.counterexample());
-    runner = new ReplayEvaluator(replayer);
-    decisiveIndexes = findDecisiveSteps(stored);
-    double rate =
-        storedSeries == null || storedSeries.runs() == 0
-            ? 1
-            : (double) storedSeries.hits() / storedSeries.runs();
-    absenceTest =
-        SequentialTest.forAbsence(
-            Math.max(LOWEST_FLOOR, Math.min(HIGHEST_FLOOR, RATE_MARGIN * rate)), ERROR_PROBABILITY);
-  }
-
-  /**
-   * Returns the steps that the target must settle. In a long history, only the proof's transactions
-   * count, or the one in which the target failed, since chance leaves some other statement
-   * unsettled in every run.
-   */
-  private static BitSet findDecisiveSteps(Recording stored) {
-    List<Unit> roots = UnitTree.listRoots(stored);
-    boolean hasProof = stored.failure() instanceof Anomaly;
-    boolean isRecordingValid =
-        hasProof || roots.stream().anyMatch(root -> root.kind() == Unit.Kind.FAULT);
-    int lastIndex = stored.schedule().getSteps().size() - 1;
-    BitSet indexes = new BitSet();
-    roots.stream()
-        .filter(
-            root ->
-                root.isCited()
-                    || (!hasProof && root.stepIndexes().contains(lastIndex))
-                    || stored.schedule().isShort())
-        .flatMapToInt(root -> root.stepIndexes().intStream())
-        .filter(index -> !isRecordingValid || isSettled(stored.schedule().getStep(index).reply()))
-        .forEach(indexes::set);
-    return indexes;
+    evaluator = new ReplayEvaluator(replayer);
+    triggerCheck = new TriggerCheck(stored);
+    serial = new SerialRun(stored);
+    measuredCounts = storedSeries == null ? new ReplayCounts(0, 0) : storedSeries;
   }
 
   /** Replays once, which can show a failure but not its absence. */
@@ -115,9 +80,9 @@ public final class ReplaySeries {
     return createReport(1, "one run cannot show absence");
   }
 
-  /** Replays until a run fails or the failure is shown absent. */
+  /** Replays until a run fails, the failure is shown absent, or further runs cannot show that. */
   public ReplayReport replayUntilDecided() throws InterruptedException {
-    String doubt = findDoubt(1);
+    String doubt = findDoubt();
     return createReport(runs.size(), doubt);
   }
 
@@ -125,90 +90,163 @@ public final class ReplaySeries {
    * Reports {@code runCount} runs. The further runs that absence needs are reported if one fails.
    */
   public ReplayReport replayRuns(int runCount) throws InterruptedException {
-    String doubt = findDoubt(runCount);
+    addRuns(runCount - runs.size());
+    String doubt = findDoubt();
     return createReport(hasFailed() ? runs.size() : runCount, doubt);
   }
 
-  SequentialTest getAbsenceTest() {
-    return absenceTest;
+  /** Replays on a control until it has confirmed a known hit rate, or measured an unknown one. */
+  ReplayCounts measureHits() throws InterruptedException {
+    int requiredHitCount = measuredCounts.runs() == 0 ? MEASURED_HIT_COUNT : 1;
+    int runLimit = countRequiredRuns().orElse(MINIMUM_RUN_COUNT);
+    while (hitCount < requiredHitCount && runs.size() < runLimit) {
+      addRuns(1);
+    }
+    return getCounts();
   }
 
-  /** Returns why the runs are no evidence of absence although none failed, or else null. */
-  private @Nullable String findDoubt(int firstRunCount) throws InterruptedException {
-    addRuns(firstRunCount);
-    String doubt = addAbsentRuns(1);
-    if (doubt == null && !hasFailed() && !stored.isRepeated() && !stored.schedule().hasFault()) {
-      // Fuzzing sends batches, so its history may fail only with them.
-      Schedule batched = Insertions.insertBatchStep(stored.schedule());
-      recordFailures(batched, runner.collectFreshReplays(batched, 1).get(0));
-    }
-    SerialRun serial = new SerialRun(stored.schedule());
-    for (int attemptCount = 1; doubt == null && !hasFailed(); attemptCount++) {
-      Replay replay = runner.collectFreshReplays(serial.getSchedule(), 1).get(0);
-      recordFailures(serial.getSchedule(), replay);
-      String serialDoubt = serial.addReplay(replay);
-      if (serial.hasMissedCommit()) {
-        return serialDoubt;
-      }
-      if (serialDoubt == null) {
-        // One serial run of a long schedule already checks many commits.
-        return stored.schedule().isShort() ? repeatRuns(serial, attemptCount) : null;
-      }
-      doubt = SERIAL_TEST.decide(0, attemptCount) == Decision.LOW ? serialDoubt : null;
-    }
-    return doubt;
+  void setMeasuredCounts(ReplayCounts counts) {
+    measuredCounts = counts;
+  }
+
+  ReplayCounts getCounts() {
+    return new ReplayCounts(runs.size(), Math.min(hitCount, runs.size()));
+  }
+
+  @Nullable Counterexample getOwnFailure() {
+    return reproduction == null ? ownFailure : reproduction;
   }
 
   /**
-   * Repeats {@code serial} to detect intermittently dropped commits; returns any doubt. Random
-   * aborts that made {@code attemptCount} serial runs necessary also hide a failure in as many
-   * runs, so it multiplies the run counts of both schedules.
+   * Returns the lowest hit rate to expect. A build's random aborts hide the failure in some runs.
    */
-  private @Nullable String repeatRuns(SerialRun serial, int attemptCount)
-      throws InterruptedException {
-    String doubt = addAbsentRuns(attemptCount);
-    if (doubt != null || hasFailed()) {
-      return doubt;
-    }
-    int runCount = attemptCount * (SERIAL_TEST.countMissesToLow(0, 0) - 1);
-    for (Replay replay : runner.collectFreshReplays(serial.getSchedule(), runCount)) {
-      recordFailures(serial.getSchedule(), replay);
-      serial.addReplay(replay);
-    }
-    return serial.hasMissedCommit() ? SerialRun.MISSED_COMMIT : null;
+  double getFloor() {
+    return Math.min(
+        AbsenceRule.computeFloor(measuredCounts),
+        AbsenceRule.HIGHEST_FLOOR * serial.computeCommitProbability());
   }
 
-  /** Replays until {@code factor} times the absent runs that the test needs; returns any doubt. */
-  private @Nullable String addAbsentRuns(int factor) throws InterruptedException {
-    int requiredCount = factor * absenceTest.countMissesToLow(0, 0);
-    while (!hasFailed() && countAbsentRuns() < requiredCount) {
-      if (runs.size() - countAbsentRuns() >= requiredCount) {
-        return "most runs diverged: " + unsettledStatement;
-      }
-      addRuns(
-          Math.min(
-              requiredCount - countAbsentRuns(), Math.max(runs.size(), runner.getParallelism())));
+  /** Returns whether the build works, but no number of runs can show the failure absent. */
+  boolean isUndecidable() {
+    if (hasFailed() || serial.findDoubt() != null) {
+      return false;
     }
-    return null;
+    return countRuns(Status.OTHER_PAUSE_POINT) > countEvidenceRuns()
+        || (countEvidenceRuns() > 0 && !canReachRequiredRuns());
+  }
+
+  /** Returns why the runs are no evidence of absence although none failed, or else null. */
+  private @Nullable String findDoubt() throws InterruptedException {
+    while (!hasFailed() && runs.size() < MINIMUM_RUN_COUNT) {
+      addBatch(MINIMUM_RUN_COUNT - runs.size());
+    }
+    addRequiredRuns();
+    if (!hasFailed() && serial.getRunCount() == 0 && countRuns(Status.NOT_EXECUTED) < runs.size()) {
+      replayBatched();
+      replaySerially();
+      // Random aborts in the serial runs have lowered the floor.
+      addRequiredRuns();
+    }
+    return canShowAbsence() ? null : describeDoubt();
+  }
+
+  private void addRequiredRuns() throws InterruptedException {
+    while (canShowAbsence() && countEvidenceRuns() < countRequiredRuns().orElseThrow()) {
+      addBatch(countRequiredRuns().orElseThrow() - countEvidenceRuns());
+    }
+  }
+
+  private boolean canShowAbsence() {
+    return !hasFailed() && serial.findDoubt() == null && canReachRequiredRuns();
+  }
+
+  private String describeDoubt() {
+    Optional<TriggerCheck.Result> obstacle =
+        triggerResults.stream().filter(result -> result.status() != Status.EXECUTED).findFirst();
+    String serialDoubt = serial.findDoubt();
+    if (serialDoubt != null) {
+      return serialDoubt;
+    } else if (obstacle.isPresent()
+        && (countEvidenceRuns() == 0 || countRequiredRuns().isPresent())) {
+      return "only %d of %d runs executed the trigger: %s"
+          .formatted(countEvidenceRuns(), runs.size(), obstacle.get().reason());
+    } else if (measuredCounts.runs() == 0) {
+      return "the hit rate of this finding is unknown; a control build can measure it";
+    }
+    return "the failure is too rare for replay: it had %d hits in %d runs, and %.0f%% of this build's runs commit its transactions"
+        .formatted(
+            measuredCounts.hits(), measuredCounts.runs(), 100 * serial.computeCommitProbability());
+  }
+
+  /** Fuzzing sends batches, so its history may fail only with them. */
+  private void replayBatched() throws InterruptedException {
+    if (!stored.isRepeated() && !stored.schedule().hasFault()) {
+      Schedule batched = Insertions.insertBatchStep(stored.schedule());
+      recordFailures(batched, evaluator.runReplay(batched, ReplayMode.FRESH));
+    }
+  }
+
+  /** One serial run of a long schedule already checks many commits. */
+  private void replaySerially() throws InterruptedException {
+    int count = stored.schedule().isShort() ? MINIMUM_RUN_COUNT : 1;
+    while (!hasFailed()
+        && !serial.hasMissedCommit()
+        && serial.getRunCount() < MINIMUM_RUN_COUNT
+        && (serial.getRunCount() == 0 || serial.findDoubt() != null)) {
+      evaluator.consumeFreshReplays(
+          serial.getSchedule(),
+          count,
+          replay -> {
+            recordFailures(serial.getSchedule(), replay);
+            serial.addReplay(replay);
+            return !hasFailed() && !serial.hasMissedCommit();
+          });
+    }
+  }
+
+  private OptionalInt countRequiredRuns() {
+    return AbsenceRule.countRequiredRuns(getFloor());
+  }
+
+  /** Extrapolates the share of runs that were evidence so far. */
+  private boolean canReachRequiredRuns() {
+    return countRequiredRuns().stream()
+        .anyMatch(required -> countEvidenceRuns() * MAXIMUM_RUN_COUNT >= required * runs.size());
+  }
+
+  /** The fix of a lost commit may be that the commit now always waits until the fault ends it. */
+  private int countEvidenceRuns() {
+    int executedCount = countRuns(Status.EXECUTED);
+    return executedCount > 0 ? executedCount : countRuns(Status.ENDED_BY_FAULT);
+  }
+
+  private int countRuns(Status status) {
+    return (int) triggerResults.stream().filter(result -> result.status() == status).count();
   }
 
   private boolean hasFailed() {
     return reproduction != null || !otherFailures.isEmpty();
   }
 
-  private int countAbsentRuns() {
-    return (int) runs.stream().filter(run -> run.outcome() == Outcome.ABSENT).count();
+  /** Batches start with one run and then grow, since a failure wastes the rest of its batch. */
+  private void addBatch(int missingCount) throws InterruptedException {
+    addRuns(
+        runs.isEmpty()
+            ? 1
+            : Math.min(missingCount, Math.max(runs.size(), evaluator.getParallelism())));
   }
 
   private void addRuns(int count) throws InterruptedException {
-    for (Replay replay : runner.collectFreshReplays(stored.schedule(), count)) {
+    for (Replay replay : evaluator.collectFreshReplays(stored.schedule(), count)) {
       Outcome outcome = recordFailures(stored.schedule(), replay);
+      if (outcome == Outcome.ABSENT) {
+        TriggerCheck.Result result = triggerCheck.checkReplay(replay);
+        triggerResults.add(result);
+        boolean canBeEvidence = result.status().compareTo(Status.ENDED_BY_FAULT) <= 0;
+        outcome = canBeEvidence ? Outcome.ABSENT : Outcome.DIVERGED;
+      }
       TargetFailure failure = replay.failure();
-      runs.add(
-          new Run(
-              outcome == Outcome.ABSENT && !recordSettlement(replay) ? Outcome.DIVERGED : outcome,
-              findDivergence(replay),
-              failure == null ? null : failure.cause()));
+      runs.add(new Run(outcome, findDivergence(replay), failure == null ? null : failure.cause()));
     }
   }
 
@@ -223,53 +261,32 @@ public final class ReplaySeries {
         new FailureMatcher(model, stored, Criterion.SIGNATURE).matchReplay(schedule, replay);
     if (match.isPresent()) {
       reproduction = reproduction == null ? match.get().toCounterexample() : reproduction;
+      hitCount++;
       return Outcome.REPRODUCED;
     }
-    Outcome outcome = Outcome.ABSENT;
+    List<Counterexample> failures = new ArrayList<>();
     for (Repetitions.Trace trace : replay.listTraces()) {
       List<Step> steps = schedule.mapReplay(trace.replay()).getSteps();
       for (Failure failure : Failures.listFailures(trace.replay().withSteps(steps), model)) {
-        otherFailures.putIfAbsent(failure.signature(), new Counterexample(steps, failure));
-        outcome = Outcome.DIVERGED;
+        failures.add(new Counterexample(steps, failure));
       }
     }
-    return outcome;
+    failures.forEach(each -> otherFailures.putIfAbsent(each.failure().signature(), each));
+    Optional<Counterexample> own =
+        failures.stream()
+            .filter(each -> haveSameType(each.failure(), stored.failure()))
+            .findFirst();
+    if (own.isPresent()) {
+      ownFailure = ownFailure == null ? own.get() : ownFailure;
+      hitCount++;
+    }
+    return failures.isEmpty() ? Outcome.ABSENT : Outcome.DIVERGED;
   }
 
-  /** Returns whether each decisive step succeeded, was aborted, or overlapped a fault. */
-  private boolean recordSettlement(Replay replay) {
-    if (replay.lacksSuspensions()) {
-      unsettledStatement =
-          "the case suspends a thread of the target, and this system refuses ptrace";
-      return false;
-    }
-    Transactions transactions = Transactions.splitSteps(replay.steps());
-    for (int index = 0; index < replay.steps().size(); index++) {
-      int sourceIndex = replay.sourceIndexes()[index];
-      Step step = replay.steps().get(index);
-      if (sourceIndex >= 0
-          && decisiveIndexes.get(sourceIndex)
-          && !isSettled(step.reply())
-          && !overlapsFault(transactions, index, step)) {
-        unsettledStatement = SerialRun.describeFailedStep(step);
-        return false;
-      }
-    }
-    return true;
-  }
-
-  /** The fix of a lost commit may be that the commit now waits until the fault ends it. */
-  private static boolean overlapsFault(Transactions transactions, int index, Step step) {
-    Transaction transaction = transactions.findTransactionOfStep(index);
-    long beginIndex =
-        transaction == null ? transactions.getStatementStart(index) : transaction.id();
-    return transactions
-        .getFaults()
-        .getEndIndexesByFault()
-        .headMap(index + step.delay(), true)
-        .values()
-        .stream()
-        .anyMatch(endIndex -> endIndex > beginIndex);
+  static boolean haveSameType(Failure first, Failure second) {
+    return first instanceof Anomaly
+        ? first.anomaly().equals(second.anomaly())
+        : first.signature().equals(second.signature());
   }
 
   private @Nullable Divergence findDivergence(Replay replay) {
@@ -294,6 +311,7 @@ public final class ReplaySeries {
         reproduction,
         List.copyOf(otherFailures.values()),
         hasFailed() ? null : doubt,
-        failureLog);
+        failureLog,
+        null);
   }
 }

@@ -2,162 +2,245 @@ package isofarm.shrinker.retest;
 
 import isofarm.base.InconclusiveException;
 import isofarm.execution.replay.Replayer;
+import isofarm.history.finding.AbsenceRule;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.CaseVerdict;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.ReplayCounts;
-import isofarm.history.proof.Anomaly;
-import isofarm.history.proof.Failure;
-import isofarm.history.run.ReplayMode;
-import isofarm.shrinker.schedule.Recording;
-import isofarm.shrinker.schedule.Reordering;
-import isofarm.shrinker.schedule.Schedule;
-import isofarm.shrinker.statistics.SequentialTest;
-import isofarm.shrinker.trial.FailureMatcher;
-import isofarm.shrinker.trial.FailureMatcher.Criterion;
-import isofarm.shrinker.trial.ReplayEvaluator;
-import isofarm.shrinker.trial.Trial;
+import isofarm.history.finding.RunOrigin;
+import isofarm.shrinker.ShrinkListener;
+import isofarm.shrinker.Shrinker;
+import isofarm.shrinker.cause.CauseClassifier;
+import isofarm.shrinker.retest.VariantSearch.Variant;
+import isofarm.target.TargetInfo;
+import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether a new build fixes a case. A build that only moved a snapshot or a lock wait can
- * pass the stored schedule and still fail its neighbors, the schedules that differ from it at one
- * context switch.
+ * Decides whether a build still has the bug of a case: the stored schedule gets a {@link
+ * ReplaySeries}, and its variants a {@link VariantSearch}. Each instance decides once.
  */
 public final class Retest {
-  private static final int MAXIMUM_NEIGHBOR_COUNT = 32;
+  private final Case storedCase;
+  private final Replayer build;
+  private final ReplaySeries series;
+  private ReplayCounts measuredCounts;
+  private @Nullable Replayer control;
+  private @Nullable Counterexample original;
+  private @Nullable TargetInfo target;
+  private @Nullable String causeKey;
+
+  private ReplayCounts variantCounts = new ReplayCounts(0, 0);
+  private @Nullable ReplayCounts controlCounts;
+  private @Nullable String controlError;
+  private @Nullable Variant failingVariant;
+  private @Nullable Counterexample reproduction;
+
+  public Retest(Case storedCase, Replayer build) {
+    this.storedCase = storedCase;
+    this.build = build;
+    measuredCounts = storedCase.replays();
+    series = createSeries(build);
+  }
+
+  /** Adds the build that showed the case. It confirms a fix, and measures a finding's hit rate. */
+  public Retest withControl(@Nullable Replayer controlBuild) {
+    control = controlBuild;
+    return this;
+  }
+
+  /** Sets the hit rate of a pending finding, which an earlier control has measured. */
+  public Retest withMeasuredCounts(@Nullable ReplayCounts counts) {
+    measuredCounts = counts == null ? measuredCounts : counts;
+    series.setMeasuredCounts(measuredCounts);
+    return this;
+  }
+
+  /** Adds the finding from which the case was reduced. */
+  public Retest withOriginal(@Nullable Counterexample finding) {
+    original = finding;
+    return this;
+  }
 
   /**
-   * The accepted probability of missing one neighbor that fails at the floor of the absence test.
+   * Adds the neighbors of the case. A failing neighbor or original finding is then classified, and
+   * counts only if it has the case's cause.
+   *
+   * @param storedCauseKey null to classify the case on the control; without one, every cause counts
    */
-  private static final double NEIGHBOR_MISS_PROBABILITY = 0.5;
-
-  private final Case storedCase;
-  private final Recording stored;
-  private ReplayCounts storedCounts = new ReplayCounts(0, 0);
-  private ReplayCounts neighborCounts = new ReplayCounts(0, 0);
-  private @Nullable ReplayCounts controlCounts;
-
-  private Retest(Case storedCase) {
-    this.storedCase = storedCase;
-    stored = Recording.fromCounterexample(storedCase.counterexample());
+  public Retest withNeighbors(TargetInfo buildInfo, @Nullable String storedCauseKey) {
+    target = buildInfo;
+    causeKey = storedCauseKey;
+    return this;
   }
 
-  /** Replays {@code storedCase} and its neighbors on {@code newBuild}, then on {@code control}. */
-  public static RetestResult retestCase(
-      Case storedCase, Replayer newBuild, @Nullable Replayer control) throws InterruptedException {
-    return new Retest(storedCase).decideVerdict(newBuild, control);
+  public RetestResult decideVerdict() throws InterruptedException {
+    return judgeReport(replayStored(null));
   }
 
-  private RetestResult decideVerdict(Replayer newBuild, @Nullable Replayer control)
-      throws InterruptedException {
-    ReplaySeries series = createSeries(newBuild);
-    ReplayReport report = series.replayUntilDecided();
-    storedCounts = countReplays(report);
-    Optional<Counterexample> reproduction = findOwnFailure(report);
-    if (reproduction.isPresent()) {
-      return createResult(
-          CaseVerdict.STILL_FAILING, "the stored schedule gives the anomaly", reproduction.get());
-    }
-    if (!report.otherFailures().isEmpty()) {
-      Counterexample other = report.otherFailures().get(0);
-      return createResult(
-          CaseVerdict.INCONCLUSIVE,
-          "the new build shows another failure: " + other.failure().signature(),
-          other);
-    }
-    if (report.doubt() != null) {
-      return createResult(CaseVerdict.INCONCLUSIVE, report.doubt(), null);
-    }
-    Optional<Recording> neighbor =
-        findFailingNeighbor(new ReplayEvaluator(newBuild), series.getAbsenceTest().highRate());
-    if (neighbor.isPresent()) {
-      return createResult(
-          CaseVerdict.STILL_FAILING,
-          "a neighbor of the stored schedule gives the anomaly",
-          neighbor.get().toCounterexample());
-    }
-    return control == null
-        ? createResult(CaseVerdict.ABSENT, "absent on the new build; no control was replayed", null)
-        : replayControl(control);
+  /**
+   * Like {@link #decideVerdict}, but returns the runs.
+   *
+   * @param runCount as for {@link ReplaySeries#replayRuns}; null to stop at the first failure
+   */
+  public ReplayReport replayCase(@Nullable Integer runCount) throws InterruptedException {
+    ReplayReport report = judgeReport(replayStored(runCount)).report();
+    return failingVariant == null
+        ? report
+        : new ReplayReport(
+            ReplayReport.Outcome.REPRODUCED,
+            report.runs(),
+            reproduction,
+            List.of(),
+            null,
+            null,
+            failingVariant.name());
   }
 
-  private RetestResult replayControl(Replayer control) throws InterruptedException {
-    try {
-      controlCounts = countReplays(createSeries(control).replayUntilDecided());
-    } catch (InconclusiveException e) {
+  /** The control is started only if the tested build has not failed. */
+  private ReplayReport replayStored(@Nullable Integer runCount) throws InterruptedException {
+    ReplayReport report =
+        runCount == null ? series.replayUntilDecided() : series.replayRuns(runCount);
+    if (series.isUndecidable() && measuredCounts.runs() == 0) {
+      replayControl();
+      return controlCounts == null
+          ? report
+          : withMeasuredCounts(controlCounts).replayStored(runCount);
+    }
+    return report;
+  }
+
+  private RetestResult judgeReport(ReplayReport report) throws InterruptedException {
+    Optional<RetestResult> failure = judgeFailure(report);
+    if (failure.isPresent()) {
+      return failure.get();
+    }
+    VariantSearch search =
+        new VariantSearch(
+            storedCase,
+            build,
+            report.doubt() == null ? series.getFloor() : AbsenceRule.HIGHEST_FLOOR);
+    failingVariant = findFailingVariant(search).orElse(null);
+    variantCounts = search.getCounts();
+    if (failingVariant != null) {
       return createResult(
-          CaseVerdict.INCONCLUSIVE, "the control did not start: " + e.getMessage(), null);
+          CaseVerdict.STILL_FAILING, failingVariant.name() + " gives the anomaly", report);
+    } else if (report.doubt() != null) {
+      return createResult(CaseVerdict.INCONCLUSIVE, report.doubt(), report);
+    } else if (control == null) {
+      return createResult(
+          CaseVerdict.ABSENT, "absent on the new build; no control was replayed", report);
+    }
+    replayControl();
+    if (controlCounts == null) {
+      return createResult(
+          CaseVerdict.INCONCLUSIVE, "the control did not start: " + controlError, report);
     }
     return controlCounts.hits() == 0
-        ? createResult(CaseVerdict.INCONCLUSIVE, "the control did not reproduce the anomaly", null)
+        ? createResult(
+            CaseVerdict.INCONCLUSIVE, "the control did not reproduce the anomaly", report)
         : createResult(
-            CaseVerdict.FIXED, "absent on the new build and reproduced on the control", null);
+            CaseVerdict.FIXED, "absent on the new build and reproduced on the control", report);
+  }
+
+  private Optional<RetestResult> judgeFailure(ReplayReport report) {
+    reproduction = series.getOwnFailure();
+    if (reproduction != null) {
+      return Optional.of(
+          createResult(CaseVerdict.STILL_FAILING, "the stored schedule gives the anomaly", report));
+    } else if (report.otherFailures().isEmpty()) {
+      return Optional.empty();
+    }
+    reproduction = report.otherFailures().get(0);
+    return Optional.of(
+        createResult(
+            CaseVerdict.INCONCLUSIVE,
+            "the new build shows another failure: " + reproduction.failure().signature(),
+            report));
+  }
+
+  /** Leaves the failure of the returned variant in {@link #reproduction}, or else another bug's. */
+  private Optional<Variant> findFailingVariant(VariantSearch search) throws InterruptedException {
+    for (Variant variant : search.listEquivalentVariants()) {
+      reproduction = search.findFailure(variant).orElse(null);
+      if (reproduction != null) {
+        return Optional.of(variant);
+      }
+    }
+    for (Variant variant : search.listRelatedVariants(original, target != null)) {
+      Optional<Counterexample> failure = search.findFailure(variant);
+      if (failure.isPresent()) {
+        reproduction = failure.get();
+        if (!isOtherBug(failure.get())) {
+          return Optional.of(variant);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Compares the causes if both can be found, and otherwise the types of the failures. */
+  private boolean isOtherBug(Counterexample failure) throws InterruptedException {
+    replayControl();
+    if (causeKey == null && control != null && controlCounts != null) {
+      causeKey = findCauseKey(storedCase.counterexample(), control);
+    }
+    String otherKey = causeKey == null ? null : findCauseKey(failure, build);
+    return otherKey == null
+        ? !ReplaySeries.haveSameType(failure.failure(), storedCase.counterexample().failure())
+        : !otherKey.equals(causeKey);
+  }
+
+  private @Nullable String findCauseKey(Counterexample failure, Replayer replayer)
+      throws InterruptedException {
+    if (target == null) {
+      return null;
+    }
+    RunOrigin origin = storedCase.origin();
+    CauseClassifier classifier = new CauseClassifier(origin.model(), origin.isolation(), target);
+    return new Shrinker(origin.model(), target, classifier, replayer, ShrinkListener.NONE)
+        .reduceFinding(failure, 0)
+        .filter(
+            reduced ->
+                !reduced.cause().equals(CauseClassifier.guessCause(reduced.counterexample())))
+        .map(reduced -> reduced.cause().key())
+        .orElse(null);
+  }
+
+  /** Sets {@link #controlCounts} or {@link #controlError}, if there is a control. */
+  private void replayControl() throws InterruptedException {
+    if (control != null && controlCounts == null && controlError == null) {
+      try {
+        controlCounts = createSeries(control).measureHits();
+      } catch (InconclusiveException e) {
+        controlError = String.valueOf(e.getMessage());
+      }
+    }
   }
 
   private ReplaySeries createSeries(Replayer replayer) {
     return new ReplaySeries(
-        new Finding(storedCase.origin(), storedCase.counterexample()),
-        storedCase.replays(),
-        replayer);
+        new Finding(storedCase.origin(), storedCase.counterexample()), measuredCounts, replayer);
   }
 
-  private Optional<Counterexample> findOwnFailure(ReplayReport report) {
-    return Stream.concat(Stream.ofNullable(report.reproduction()), report.otherFailures().stream())
-        .filter(each -> hasOwnType(each.failure()))
-        .findFirst();
-  }
-
-  private boolean hasOwnType(Failure failure) {
-    return failure instanceof Anomaly
-        ? failure.anomaly().equals(stored.failure().anomaly())
-        : failure.equals(stored.failure());
-  }
-
-  private ReplayCounts countReplays(ReplayReport report) {
-    int hitCount = report.countRuns(ReplayReport.Outcome.REPRODUCED);
-    return new ReplayCounts(
-        report.runs().size(), findOwnFailure(report).isPresent() ? Math.max(1, hitCount) : 0);
-  }
-
-  /** Searches with accelerated replays; only a hit on a fresh instance counts. */
-  private Optional<Recording> findFailingNeighbor(ReplayEvaluator runner, double floor)
-      throws InterruptedException {
-    SequentialTest test = SequentialTest.forAbsence(floor, NEIGHBOR_MISS_PROBABILITY);
-    Optional<Recording> failing = Optional.empty();
-    // The context switches of an unreduced history mostly have nothing to do with its failure.
-    boolean isReduced = stored.schedule().isShort() || storedCase.minimality() != null;
-    // The repetitions of a race block already vary its timing.
-    for (Schedule neighbor :
-        Reordering.listNeighbors(
-            stored.schedule(), isReduced && !stored.isRepeated() ? MAXIMUM_NEIGHBOR_COUNT : 0)) {
-      // A long case needs accumulated state, which a reset may not clear.
-      if (failing.isEmpty()
-          && (!neighbor.isShort()
-              || testNeighbor(runner, neighbor, test, ReplayMode.ACCELERATED).isPresent())) {
-        failing = testNeighbor(runner, neighbor, test, ReplayMode.FRESH);
-      }
-    }
-    neighborCounts =
-        new ReplayCounts((int) runner.getCost().replayCount(), failing.isPresent() ? 1 : 0);
-    return failing;
-  }
-
-  private Optional<Recording> testNeighbor(
-      ReplayEvaluator runner, Schedule neighbor, SequentialTest test, ReplayMode mode)
-      throws InterruptedException {
-    FailureMatcher matcher = new FailureMatcher(storedCase.origin().model(), stored, Criterion.ANY);
-    return runner
-        .runTrial(new Trial(neighbor, matcher, test, test.countMissesToLow(0, 0)), mode)
-        .filter(hit -> hasOwnType(hit.failure()));
-  }
-
-  private RetestResult createResult(
-      CaseVerdict verdict, String reason, @Nullable Counterexample reproduction) {
+  private RetestResult createResult(CaseVerdict verdict, String reason, ReplayReport report) {
+    boolean isInconclusive = verdict == CaseVerdict.INCONCLUSIVE;
+    String otherBug =
+        reproduction != null
+                && verdict != CaseVerdict.STILL_FAILING
+                && report.otherFailures().isEmpty()
+            ? "; a related schedule shows another bug: " + reproduction.failure().signature()
+            : "";
     return new RetestResult(
-        verdict, reason, storedCounts, neighborCounts, controlCounts, reproduction);
+        verdict,
+        reason + otherBug,
+        series.getCounts(),
+        variantCounts,
+        controlCounts,
+        reproduction,
+        isInconclusive && series.isUndecidable(),
+        report);
   }
 }

@@ -1,5 +1,6 @@
 package isofarm.shrinker.retest;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import isofarm.history.finding.CaseVerdict;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.ReplayCounts;
@@ -10,9 +11,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param reason one sentence that justifies {@code verdict}
  * @param stored the replays of the stored schedule on the new build
- * @param neighbors the replays of its neighbors on the new build
+ * @param neighbors the replays of its variants on the new build
  * @param control the replays of the stored schedule on the old build; null if there were none
  * @param reproduction the new build's recording, if it still fails or shows another failure
+ * @param undecidable whether no number of replays can decide, so that only fuzzing can
+ * @param report the runs of the stored schedule on the new build
  */
 public record RetestResult(
     CaseVerdict verdict,
@@ -20,4 +23,6 @@ public record RetestResult(
     ReplayCounts stored,
     ReplayCounts neighbors,
     @Nullable ReplayCounts control,
-    @Nullable Counterexample reproduction) {}
+    @Nullable Counterexample reproduction,
+    boolean undecidable,
+    @JsonIgnore ReplayReport report) {}

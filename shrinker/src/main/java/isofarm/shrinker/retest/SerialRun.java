@@ -12,10 +12,15 @@ import isofarm.history.step.Transaction;
 import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
+import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,19 +29,51 @@ import org.jspecify.annotations.Nullable;
  * by aborting or ignoring every write does not pass it.
  */
 final class SerialRun {
-  static final String MISSED_COMMIT = "without concurrency, a read missed an earlier commit";
+  private static final String MISSED_COMMIT =
+      "without concurrency, a read missed an earlier commit";
 
   private static final int SESSION = 1;
 
   /** The final transaction reads no more keys than this, so that chance seldom aborts it. */
   private static final int FINAL_READ_LIMIT = 8;
 
+  /**
+   * Written first and read last. The schedule's own keys can all end up deleted, and a build that
+   * loses everything would then give the expected reads.
+   */
+  private static final Request MARKER = new Request(Verb.PUT, "marker", "1");
+
   private final Schedule serial;
-  private final BitSet committedIds = new BitSet();
+
+  /** The transactions of {@link #serial} that stand for those of the failure. */
+  private final int[] citedIds;
+
+  /** By transaction id, the number of replays in which it committed. */
+  private final Int2IntOpenHashMap commitCounts = new Int2IntOpenHashMap();
+
+  private final Map<Integer, String> errors = new TreeMap<>();
+  private int runCount;
+  private int correctRunCount;
   private boolean hasMissedCommit;
 
-  SerialRun(Schedule schedule) {
-    serial = createSchedule(schedule);
+  SerialRun(Recording stored) {
+    serial = createSchedule(stored.schedule());
+    List<Transaction> transactions =
+        Transactions.splitSteps(stored.schedule().getSteps()).listTransactions();
+    List<Transaction> serialTransactions =
+        Transactions.splitSteps(serial.getSteps()).listTransactions();
+    Set<Long> storedIds = Set.copyOf(stored.failure().proof().listCoreTransactions());
+    citedIds =
+        IntStream.range(0, transactions.size())
+            .filter(
+                index ->
+                    storedIds.isEmpty()
+                        ? index == transactions.size() - 1
+                        : storedIds.contains((long) transactions.get(index).id()))
+            // The marker's transaction comes first.
+            .filter(index -> index + 1 < serialTransactions.size())
+            .map(index -> serialTransactions.get(index + 1).id())
+            .toArray();
   }
 
   Schedule getSchedule() {
@@ -46,7 +83,7 @@ final class SerialRun {
   /** Every transaction commits, and a last one reads the written keys after the faults, if any. */
   private static Schedule createSchedule(Schedule schedule) {
     List<Step> steps = schedule.getSteps();
-    List<List<Request>> bodies = new ArrayList<>();
+    List<List<Request>> bodies = new ArrayList<>(List.of(List.of(MARKER)));
     for (Transaction transaction : Transactions.splitSteps(steps).listTransactions()) {
       bodies.add(transaction.operations().stream().map(Statement::request).toList());
     }
@@ -94,32 +131,52 @@ final class SerialRun {
     return actions.stream().map(action -> new Step(0, action, Reply.OK, 0)).toList();
   }
 
-  /**
-   * Adds a replay of {@link #getSchedule}. Returns null once each transaction has committed in a
-   * replay with correct reads, and otherwise what is missing.
-   */
-  @Nullable String addReplay(Replay replay) {
+  /** Adds a replay of {@link #getSchedule}. */
+  void addReplay(Replay replay) {
+    runCount++;
     Schedule recorded = serial.mapReplay(replay);
     if (!Checker.checkSteps(recorded.getSteps(), ConsistencyModel.STRICT_SERIALIZABLE)
         .anomalies()
         .isEmpty()) {
       hasMissedCommit |= recorded.getSteps().stream().allMatch(step -> isSettled(step.reply()));
-      return MISSED_COMMIT;
+      return;
     }
-    String doubt = null;
+    correctRunCount++;
     for (Transaction transaction :
         Transactions.splitSteps(recorded.getSteps()).listTransactions()) {
       int id = recorded.getId(transaction.id());
-      if (transaction.isCommitted()) {
-        committedIds.set(id);
-      }
+      commitCounts.addTo(id, transaction.isCommitted() ? 1 : 0);
       for (int index : transaction.stepIndexes()) {
-        if (!committedIds.get(id) && recorded.getStep(index).reply() instanceof Reply.Failure) {
-          doubt = "without concurrency, " + describeFailedStep(recorded.getStep(index));
+        if (recorded.getStep(index).reply() instanceof Reply.Failure) {
+          errors.put(id, "without concurrency, " + describeFailedStep(recorded.getStep(index)));
         }
       }
     }
-    return doubt;
+  }
+
+  int getRunCount() {
+    return runCount;
+  }
+
+  /** Returns null if each transaction has committed in a replay with correct reads, or none ran. */
+  @Nullable String findDoubt() {
+    if (hasMissedCommit || (runCount > 0 && correctRunCount == 0)) {
+      return MISSED_COMMIT;
+    }
+    return errors.entrySet().stream()
+        .filter(error -> commitCounts.get(error.getKey().intValue()) == 0)
+        .map(Map.Entry::getValue)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Estimates the probability that chance aborts none of the failure's transactions in a run. */
+  double computeCommitProbability() {
+    return correctRunCount == 0
+        ? 1
+        : IntStream.of(citedIds)
+            .mapToDouble(id -> (double) commitCounts.get(id) / correctRunCount)
+            .reduce(1, (product, rate) -> product * rate);
   }
 
   /** Returns whether any replay without an unknown outcome had an incorrect read. */

@@ -38,16 +38,23 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
       return new TaskResult.Retested(
           Verdict.UNUSABLE, problem.get(), new ReplayCounts(0, 0), null, null);
     }
+    byte[] original = runner.link().awaitCall(api -> api.downloadFinding(task.findingId()));
     RetestResult result;
     String controlId = task.controlCampaignId();
     try (SpreadReplayer control =
         controlId == null ? null : runner.openOtherBuild(controlId, held)) {
-      result = Retest.retestCase(stored, replayer, control);
+      result =
+          new Retest(stored, replayer)
+              .withControl(control)
+              .withMeasuredCounts(task.measuredReplays())
+              .withOriginal(FindingFormat.decodeFinding(original).counterexample())
+              .withNeighbors(instances.fetchTargetInfo(), task.causeKey())
+              .decideVerdict();
     }
     Verdict verdict = convertVerdict(result);
     Counterexample reproduction = result.reproduction();
     String findingId =
-        reproduction != null && (verdict == Verdict.OTHER_FAILURE || task.uploadsReproduction())
+        reproduction != null && (verdict != Verdict.REPRODUCED || task.uploadsReproduction())
             ? uploadReproduction(stored.origin(), reproduction)
             : null;
     return new TaskResult.Retested(
@@ -60,10 +67,14 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
       case STILL_FAILING -> Verdict.REPRODUCED;
       case FIXED, ABSENT -> Verdict.ABSENT;
       case INCONCLUSIVE -> {
-        if (result.reproduction() != null) {
+        if (!result.report().otherFailures().isEmpty()) {
           yield Verdict.OTHER_FAILURE;
+        } else if (result.undecidable()) {
+          yield Verdict.UNDECIDABLE;
         }
-        yield result.control() == null ? Verdict.UNUSABLE : Verdict.ABSENT;
+        yield result.report().doubt() != null || result.control() == null
+            ? Verdict.UNUSABLE
+            : Verdict.ABSENT;
       }
     };
   }

@@ -1,0 +1,113 @@
+package isofarm.shrinker.retest;
+
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import isofarm.shrinker.schedule.FaultEdits;
+import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.schedule.Unit;
+import isofarm.shrinker.schedule.UnitTree;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+
+/**
+ * Multiplies the counts in a reduced schedule. Reduction stops exactly at a bug's threshold, so a
+ * build that only raises the threshold passes the case. The units that the proof does not cite are
+ * the ones that supply such a count.
+ */
+final class Amplification {
+  /** Covers a threshold that was rounded up to a power of two, and then doubled. */
+  static final int FACTOR = 4;
+
+  private Amplification() {}
+
+  /** Returns a schedule for each kind of count: keys, transactions and time. */
+  static List<Schedule> listSchedules(Recording reduced) {
+    Schedule schedule = reduced.schedule();
+    List<Unit> uncited =
+        UnitTree.listUnits(reduced).stream().filter(unit -> !unit.isCited()).toList();
+    boolean sleeps =
+        schedule.getSteps().stream().anyMatch(step -> step.action() instanceof Action.Sleep);
+    return Stream.of(
+            insertCopies(
+                schedule,
+                uncited.stream().filter(unit -> isKeyOperation(schedule, unit)).toList(),
+                Amplification::changeKey),
+            insertCopies(
+                schedule,
+                uncited.stream().filter(unit -> isUninterrupted(schedule, unit)).toList(),
+                Amplification::changeValue),
+            sleeps ? FaultEdits.scaleWaits(schedule, FACTOR) : schedule)
+        .filter(amplified -> amplified.hashActions() != schedule.hashActions())
+        .toList();
+  }
+
+  private static boolean isKeyOperation(Schedule schedule, Unit unit) {
+    return unit.kind() == Unit.Kind.OPERATION
+        && !schedule.getStep(unit.getFirstIndex()).hasVerb(Verb.SCAN);
+  }
+
+  private static boolean isUninterrupted(Schedule schedule, Unit unit) {
+    Step last = schedule.getStep(unit.getLastIndex());
+    return unit.kind() == Unit.Kind.TRANSACTION
+        && unit.getLastIndex() - unit.getFirstIndex() < unit.stepIndexes().size()
+        && (last.hasVerb(Verb.COMMIT) || last.hasVerb(Verb.ROLLBACK));
+  }
+
+  /** The new key sorts next to the old one, so that the same scans cover it. */
+  private static Request changeKey(Request request, int copyNumber) {
+    return new Request(
+        request.verb(), request.first() + "_" + copyNumber, request.second(), request.form());
+  }
+
+  /** The checker identifies a write by its value. */
+  private static Request changeValue(Request request, int copyNumber) {
+    return request.verb().isWrite() && !request.second().isEmpty()
+        ? new Request(
+            request.verb(), request.first(), copyNumber + "_" + request.second(), request.form())
+        : request;
+  }
+
+  /** Inserts the copies of each unit before it. Each reply stays after the same step as before. */
+  private static Schedule insertCopies(
+      Schedule schedule, List<Unit> units, BiFunction<Request, Integer, Request> copyRequest) {
+    Map<Integer, Unit> unitsByIndex = new HashMap<>();
+    units.forEach(unit -> unitsByIndex.put(unit.getFirstIndex(), unit));
+    List<Step> steps = new ArrayList<>();
+    int[] newIndexes = new int[schedule.countSteps()];
+    for (int index = 0; index < newIndexes.length; index++) {
+      Unit unit = unitsByIndex.get(index);
+      for (int copyNumber = 1; unit != null && copyNumber < FACTOR; copyNumber++) {
+        for (int sourceIndex : unit.stepIndexes()) {
+          Step source = schedule.getStep(sourceIndex);
+          if (source.isRequest() && !source.hasVerb(Verb.RESUME)) {
+            steps.add(
+                new Step(
+                    source.session(),
+                    copyRequest.apply(source.request(), copyNumber),
+                    Reply.OK,
+                    0));
+          }
+        }
+      }
+      newIndexes[index] = steps.size();
+      steps.add(schedule.getStep(index));
+    }
+    for (int index = 0; index < newIndexes.length; index++) {
+      Step step = schedule.getStep(index);
+      int delay =
+          newIndexes[Math.min(index + step.delay(), newIndexes.length - 1)] - newIndexes[index];
+      steps.set(
+          newIndexes[index],
+          new Step(step.session(), step.action(), step.reply(), delay, step.raced(), null));
+    }
+    return Schedule.fromSteps(steps);
+  }
+}

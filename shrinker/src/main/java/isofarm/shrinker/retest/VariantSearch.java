@@ -1,0 +1,147 @@
+package isofarm.shrinker.retest;
+
+import static isofarm.history.step.NodePermutation.createRotation;
+import static isofarm.history.step.NodePermutation.renumberNodes;
+
+import isofarm.base.InvalidInputException;
+import isofarm.execution.replay.Replayer;
+import isofarm.history.finding.Case;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.ReplayCounts;
+import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Step;
+import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Reordering;
+import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.statistics.SequentialTest;
+import isofarm.shrinker.trial.FailureMatcher;
+import isofarm.shrinker.trial.FailureMatcher.Criterion;
+import isofarm.shrinker.trial.ReplayEvaluator;
+import isofarm.shrinker.trial.Trial;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Replays the schedules that can still show a bug which the stored schedule no longer shows. */
+final class VariantSearch {
+  /** For one variant that fails at the floor rate. A variant of a reliable case gets one run. */
+  private static final double MISS_PROBABILITY = 0.5;
+
+  /** Covers the last eight context switches, each of which has up to four neighbors. */
+  private static final int MAXIMUM_NEIGHBOR_COUNT = 32;
+
+  /** {@code name} is a noun phrase for messages. */
+  record Variant(String name, Schedule schedule, FailureMatcher matcher) {}
+
+  private final Case storedCase;
+  private final Recording stored;
+  private final ReplayEvaluator evaluator;
+  private final SequentialTest test;
+  private int hitCount;
+
+  VariantSearch(Case storedCase, Replayer build, double floor) {
+    this.storedCase = storedCase;
+    stored = Recording.fromCounterexample(storedCase.counterexample());
+    evaluator = new ReplayEvaluator(build);
+    test = SequentialTest.forAbsence(floor, MISS_PROBABILITY);
+  }
+
+  /** Returns the variants that have the stored trigger: on other nodes, and with larger counts. */
+  List<Variant> listEquivalentVariants() {
+    List<Variant> variants =
+        createVariants("the schedule with permuted nodes", listNodePermutations());
+    if (isWorthEditing()) {
+      variants.addAll(
+          createVariants(
+              "the schedule with " + Amplification.FACTOR + " times its counts",
+              Amplification.listSchedules(stored)));
+    }
+    return variants;
+  }
+
+  /**
+   * Returns the variants that can also reach other bugs. A build that only moved a snapshot or a
+   * lock wait still fails a neighbor, which differs from the stored schedule at one context switch.
+   */
+  List<Variant> listRelatedVariants(@Nullable Counterexample original, boolean includesNeighbors) {
+    boolean hasNeighbors = includesNeighbors && isWorthEditing();
+    List<Variant> variants =
+        createVariants(
+            "a neighbor of the stored schedule",
+            Reordering.listNeighbors(stored.schedule(), hasNeighbors ? MAXIMUM_NEIGHBOR_COUNT : 0));
+    if (original != null && !original.equals(storedCase.counterexample())) {
+      Recording finding = Recording.fromCounterexample(original);
+      variants.add(
+          new Variant(
+              "the original finding",
+              finding.schedule(),
+              new FailureMatcher(storedCase.origin().model(), finding, Criterion.OWN_PROOF)));
+    }
+    return variants;
+  }
+
+  /**
+   * Returns the other rotations of the nodes, and their reflections. These are all permutations of
+   * three nodes, and put each of any number of nodes into each role.
+   */
+  private List<Schedule> listNodePermutations() {
+    int count = storedCase.origin().target().nodes();
+    List<Step> steps = stored.schedule().getSteps();
+    List<Step> reflected = renumberNodes(steps, node -> count + 1 - node);
+    return IntStream.range(1, count > 2 ? 2 * count : count)
+        .mapToObj(
+            offset ->
+                renumberNodes(offset < count ? steps : reflected, createRotation(offset, count)))
+        .map(Schedule::fromSteps)
+        .toList();
+  }
+
+  /**
+   * Most steps of an unreduced history have nothing to do with its failure, and the repetitions of
+   * a race block already vary its timing and multiply its counts.
+   */
+  private boolean isWorthEditing() {
+    return (stored.schedule().isShort() || storedCase.replays().runs() > 0) && !stored.isRepeated();
+  }
+
+  private List<Variant> createVariants(String name, List<Schedule> schedules) {
+    FailureMatcher matcher = new FailureMatcher(storedCase.origin().model(), stored, Criterion.ANY);
+    return new ArrayList<>(
+        schedules.stream().map(schedule -> new Variant(name, schedule, matcher)).toList());
+  }
+
+  /** Returns a failure of the expected type. Only a hit on a fresh instance counts. */
+  Optional<Counterexample> findFailure(Variant variant) throws InterruptedException {
+    // A long schedule needs accumulated state, which a reset may not clear.
+    boolean canReuseProcess = variant.schedule().isShort() && !variant.schedule().hasFault();
+    try {
+      Optional<Counterexample> failure =
+          canReuseProcess && runTrial(variant, ReplayMode.ACCELERATED).isEmpty()
+              ? Optional.empty()
+              : runTrial(variant, ReplayMode.FRESH);
+      hitCount += failure.isPresent() ? 1 : 0;
+      return failure;
+    } catch (InvalidInputException e) {
+      // The original finding can have a fault that the case does not need, and this target lacks.
+      return Optional.empty();
+    }
+  }
+
+  private Optional<Counterexample> runTrial(Variant variant, ReplayMode mode)
+      throws InterruptedException {
+    return evaluator
+        .runTrial(
+            new Trial(variant.schedule(), variant.matcher(), test, test.countMissesToLow(0, 0)),
+            mode)
+        .filter(
+            hit ->
+                ReplaySeries.haveSameType(hit.failure(), variant.matcher().reference().failure()))
+        .map(Recording::toCounterexample);
+  }
+
+  ReplayCounts getCounts() {
+    return new ReplayCounts((int) evaluator.getCost().replayCount(), hitCount);
+  }
+}
