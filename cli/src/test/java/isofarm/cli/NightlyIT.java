@@ -161,6 +161,7 @@ class NightlyIT {
 
     String lastNight = runNight(1, "--bug lost-update");
     assertThat(listStatuses()).containsExactly("g4 regressed", "g5 fixed", keptGroup + " fixed");
+    assertThat(findGroup("g4").introduced()).isTrue();
     runCommand(0, "group", "mute", "g4");
     runCommand(3, "submit", "--attach", lastNight, "--out", "out");
     assertThat(findGroup("g4").muted()).isTrue();
@@ -197,6 +198,36 @@ class NightlyIT {
         .contains("this machine does not have", "--config");
     assertThat(runCommand(1, "replay", caseId, "--config", "isofarm-cluster/read"))
         .contains("reproduced");
+  }
+
+  @Test
+  void baselineSeparatesAnAddedBugFromAnOldOneWithoutEarlierCampaign() throws Exception {
+    hasBundle = false;
+    Path baseline = writeCampaign("main", "--bug lost-update", "");
+    Files.move(directory.resolve("dist"), directory.resolve("main"));
+    Files.writeString(baseline, Files.readString(baseline).replace("./dist", "./main"));
+    String id =
+        runCommand(
+            0,
+            "submit",
+            writeCampaign(
+                "branch", "--bug lost-update,read-skew", "duration: 0s\nbaseline: main.yaml"));
+    uploadFinding(id, "lost update", LOST_UPDATE);
+    uploadFinding(id, "read skew", READ_SKEW);
+    startWorker();
+
+    assertThat(runCommand(1, "submit", "--attach", id, "--out", "out", "--fail-on", "introduced"))
+        .contains(
+            "First difference: step",
+            "On the baseline: nil",
+            "Anomalies found: 1 introduced group.");
+    assertThat(readReport().get("groups"))
+        .extracting(group -> group.get("anomaly").asText() + " " + group.get("introduced"))
+        .containsExactly("read-skew true", "lost-update false");
+    await().atMost(TIMEOUT).until(() -> webhookBodies.size() == 2);
+    runCommand(0, "group", "mute", readReport().at("/groups/0/id").asText());
+    assertThat(runCommand(3, "report", id, "--out", "out", "--fail-on", "introduced"))
+        .contains("no seed completed");
   }
 
   @Test

@@ -19,40 +19,60 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.awaitility.core.ThrowingRunnable;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Cookie;
 import org.openqa.selenium.WebDriverException;
 import org.openqa.selenium.chrome.ChromeDriver;
 
-/** Uses the dashboard of three replicas in Chromium, over TLS. */
+/**
+ * Uses the dashboard of three replicas in Chromium, over TLS. Each test has its own campaign name.
+ */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class DashboardBrowserTest {
-  private static final String CAMPAIGN_PATH = "campaigns/release%2Fc++%20branch";
+  private static TestCluster cluster;
+  private static ChromeDriver browser;
+  private static int testCount;
 
-  private TestCluster cluster;
-  private ChromeDriver browser;
+  private String campaignPath;
   private String campaignId;
   private String leaderId;
   private String followerId;
 
-  @BeforeEach
-  void startCluster(@TempDir Path directory) throws Exception {
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws Exception {
     browser = Browsers.startBrowser();
     cluster = new TestCluster(directory, 3, /* usesTls= */ true);
-    campaignId = submitCampaign();
-    leaderId = cluster.findLeaderId();
-    followerId = leaderId.equals("r1") ? "r2" : "r1";
   }
 
-  @AfterEach
-  void stopCluster() {
+  @AfterAll
+  static void stopCluster() {
     if (browser != null) {
       browser.quit();
       cluster.close();
     }
+  }
+
+  @BeforeEach
+  void startCampaign() throws Exception {
+    browser.executeCdpCommand("Network.clearBrowserCookies", Map.of());
+    browser.get("about:blank");
+    if (testCount++ > 0) {
+      cluster.admin.cancelCampaign(cluster.admin.listCampaigns().get(0).id());
+    }
+    campaignPath = "campaigns/release%2Fc++%20branch" + testCount;
+    campaignId = submitCampaign();
+    leaderId = cluster.findLeaderId();
+    followerId = leaderId.equals("r1") ? "r2" : "r1";
   }
 
   @Test
@@ -60,8 +80,9 @@ class DashboardBrowserTest {
     String firstCase = cluster.publishCase(campaignId);
     String secondCase = uploadVariant();
     publishVariant();
-    logIn(Role.TRIAGE, CAMPAIGN_PATH + "/");
-    browser.findElement(By.linkText("g1")).click();
+    logIn(Role.TRIAGE, campaignPath + "/");
+    String groupId = listGroups().get(0).id();
+    browser.findElement(By.linkText(groupId)).click();
 
     browser.findElement(cssSelector("input[value=" + secondCase + "]")).click();
     submitForm("split");
@@ -71,14 +92,18 @@ class DashboardBrowserTest {
 
     browser.findElement(By.id("note")).sendKeys("<b>see</b> https://tracker.example/42.\nsecond");
     submitForm("annotate");
-    browser.findElement(cssSelector("option[value=g1]")).click();
+    browser.findElement(cssSelector("option[value=" + groupId + "]")).click();
+    browser.findElement(cssSelector("button[value=merge]")).click();
+    browser.switchTo().alert().dismiss();
+    assertThat(listGroups()).hasSize(2);
+    String splitPage = getGroupPage(1);
     submitForm("merge");
-    openPage(followerId, CAMPAIGN_PATH + "/groups/g2.html");
-    assertThat(browser.getCurrentUrl()).endsWith("/groups/g1.html");
+    openPage(followerId, splitPage);
+    assertThat(browser.getCurrentUrl()).endsWith("/groups/" + groupId + ".html");
     submitForm("mute");
     assertThat(listGroups()).singleElement().matches(GroupSummary::muted);
 
-    browser.findElement(By.linkText("release/c++ branch")).click();
+    browser.findElement(By.linkText("release/c++ branch" + testCount)).click();
     waitUntil(
         () -> {
           assertThat(getTexts(".detail .note"))
@@ -87,14 +112,14 @@ class DashboardBrowserTest {
           assertThat(link.getDomAttribute("href")).isEqualTo("https://tracker.example/42");
           assertThat(link.getRect().x + link.getRect().width).isLessThan(640);
         });
-    openPage(followerId, CAMPAIGN_PATH + "/pages/" + firstCase + ".html");
+    openPage(followerId, campaignPath + "/pages/" + firstCase + ".html");
     assertThat(getTexts(".case .badge")).contains("muted");
   }
 
   @Test
   void readLoginOtherOriginAndLogoutCannotEdit() throws Exception {
     cluster.publishCase(campaignId);
-    String groupPage = CAMPAIGN_PATH + "/groups/g1.html";
+    String groupPage = getGroupPage(0);
     logIn(Role.READ, groupPage);
     assertThat(getTexts("main button")).isEmpty();
     postMute(browser.getCurrentUrl());
@@ -113,7 +138,9 @@ class DashboardBrowserTest {
     assertThat(listGroups()).singleElement().matches(group -> !group.muted());
   }
 
+  /** Runs last, because it leaves the cluster without a quorum. */
   @Test
+  @Order(Integer.MAX_VALUE)
   void pagesFollowTheClusterAndStateTheirAge() throws Exception {
     logIn(Role.READ, "");
     String states = "table[aria-label=Replicas] .badge";
@@ -128,30 +155,108 @@ class DashboardBrowserTest {
   }
 
   @Test
-  void updateKeepsAnUnsavedNote() throws Exception {
+  void cookieIsRefusedByEveryReplicaAfterItsLogout() throws Exception {
     cluster.publishCase(campaignId);
-    logIn(Role.TRIAGE, CAMPAIGN_PATH + "/groups/g1.html");
+    logIn(Role.TRIAGE, getGroupPage(0));
+    Cookie cookie = browser.manage().getCookieNamed("isofarm_session");
+    clickAndAwaitPage("button[value=logout]");
+    browser.manage().addCookie(cookie);
+
+    for (String replicaId : List.of(followerId, leaderId)) {
+      openPage(replicaId, getGroupPage(0));
+      assertThat(browser.manage().getCookies()).containsExactly(cookie);
+      assertThat(browser.findElements(By.id("token"))).hasSize(1);
+      postMute(browser.getCurrentUrl());
+      waitUntil(() -> assertThat(getTexts("[role=alert]").get(0)).contains("triage token"));
+    }
+    assertThat(listGroups()).noneMatch(GroupSummary::muted);
+  }
+
+  @Test
+  void unsavedNoteSurvivesMutingAnOutageAndAnotherUsersNote() throws Exception {
+    cluster.publishCase(campaignId);
+    logIn(Role.TRIAGE, getGroupPage(0));
     browser.findElement(By.id("note")).sendKeys("draft");
-
-    cluster.admin.editGroup("g1", new GroupEdit.Annotate("other"));
-
+    submitForm("mute");
+    cluster.stopReplica(followerId);
+    browser.findElement(cssSelector("button[value=annotate]")).click();
+    waitUntil(() -> assertThat(getTexts("[role=alert]").get(0)).contains("does not answer"));
+    cluster.startReplica(followerId);
+    cluster.awaitOpenReplicas();
+    cluster.admin.editGroup(listGroups().get(0).id(), new GroupEdit.Annotate("other"));
     waitUntil(() -> assertThat(getTexts(".note")).containsExactly("other"));
-    assertThat(browser.findElement(By.id("note")).getDomProperty("value")).isEqualTo("draft");
+
+    submitForm("annotate");
+    waitUntil(() -> assertThat(getTexts("[role=alert]").get(0)).contains("another user"));
+    assertThat(listGroups().get(0).note()).isEqualTo("other");
+    submitForm("annotate");
+    assertThat(listGroups().get(0))
+        .matches(GroupSummary::muted)
+        .extracting(GroupSummary::note)
+        .isEqualTo("draft");
+  }
+
+  @Test
+  void pageOfAProvisionalGroupFollowsItsFindingWithNoteAndMuting() throws Exception {
+    uploadVariant();
+    logIn(Role.TRIAGE, getGroupPage(0));
+    browser.findElement(By.id("note")).sendKeys("ticket 42");
+    submitForm("annotate");
+    submitForm("mute");
+    publishVariant();
+
+    waitUntil(
+        () -> {
+          assertThat(browser.getCurrentUrl()).containsPattern("/groups/g\\d+.html");
+          assertThat(getTexts(".note, .badge")).containsExactly("muted", "ticket 42");
+        });
+  }
+
+  @Test
+  void updateKeepsScrollingFocusAndOpenSectionsAndExtendsTheCharts() throws Exception {
+    cluster.publishCase(campaignId);
+    logIn(Role.READ, campaignPath + "/");
+    browser.executeScript(
+        """
+        const table = document.querySelector("#groups .scroll");
+        table.style.width = "200px";
+        table.querySelector("a").focus();
+        table.scrollLeft = 50;
+        document.querySelector(".glossary").open = true;
+        """);
+    uploadVariant();
+    waitUntil(() -> assertThat(getTexts("h2")).contains("Pending findings (1)"));
+    publishVariant();
+    waitUntil(
+        () ->
+            assertThat(getTexts("figcaption"))
+                .containsExactly("Cases published\n2", "Groups with a case\n1"));
+
+    assertThat(
+            browser.executeScript(
+                """
+        const table = document.querySelector("#groups .scroll");
+        return [table.scrollLeft, table.contains(document.activeElement), document.querySelector(".glossary").open];
+        """))
+        .isEqualTo(List.of(50L, true, true));
+    // One of the two cases is at half of the chart's height.
+    assertThat(browser.findElement(cssSelector("polyline")).getDomAttribute("points"))
+        .contains(",50.00");
   }
 
   @Test
   void linksSurvivePublicationTheNextNightAndConcurrentRequests() throws Exception {
     String id = uploadVariant();
-    logIn(Role.READ, CAMPAIGN_PATH + "/pending/" + id + ".html");
+    logIn(Role.READ, campaignPath + "/pending/" + id + ".html");
     publishVariant();
     waitUntil(() -> assertThat(getTexts(".case .badge")).contains("confirmed"));
 
     cluster.admin.cancelCampaign(campaignId);
     String nextId = submitCampaign();
-    openPage(followerId, CAMPAIGN_PATH + "/pages/" + id + ".html");
+    openPage(followerId, campaignPath + "/pages/" + id + ".html");
     assertThat(browser.findElements(By.id(id))).hasSize(1);
 
-    openPage(followerId, CAMPAIGN_PATH);
+    openPage(followerId, campaignPath);
     assertThat(browser.getCurrentUrl()).endsWith("/campaigns/" + nextId + "/");
     assertThat(cluster.requestPagesConcurrently(browser.getCurrentUrl(), 24))
         .isEqualTo(Collections.nCopies(24, 200));
@@ -163,7 +268,8 @@ class DashboardBrowserTest {
   private String submitCampaign() throws Exception {
     ObjectNode campaign = Json.MAPPER.valueToTree(Samples.createCampaign(Duration.ofHours(1)));
     return cluster.submitCampaign(
-        Json.MAPPER.treeToValue(campaign.put("name", "release/c++ branch"), Campaign.class));
+        Json.MAPPER.treeToValue(
+            campaign.put("name", "release/c++ branch" + testCount), Campaign.class));
   }
 
   private String uploadVariant() throws InterruptedException {
@@ -184,6 +290,10 @@ class DashboardBrowserTest {
     String token = ClusterDirectory.readToken(cluster.directory.getTokenFile(role));
     browser.findElement(By.id("token")).sendKeys(token);
     clickAndAwaitPage("main button");
+  }
+
+  private String getGroupPage(int index) throws InterruptedException {
+    return campaignPath + "/groups/" + listGroups().get(index).id() + ".html";
   }
 
   private void openPage(String replicaId, String path) throws Exception {

@@ -110,8 +110,7 @@ class ReleasedDataTest {
               (isUnfinished && VOLATILE_PATH.matcher(path).matches())
                   || (isFormat1 && path.endsWith("/skipped_sighting_count"));
       CampaignReport report = client.getReport(campaignId);
-      assertReply(
-          expected, campaignId + "-report", isFormat1 ? removePendingGroups(report) : report);
+      assertReply(expected, campaignId + "-report", removeAddedGroups(report, isFormat1));
       assertReply(expected, campaignId + "-seeds", client.getSeeds(campaignId));
       assertReply(expected, campaignId + "-findings", client.listFindings(campaignId));
       for (FindingSummary finding : client.listFindings(campaignId)) {
@@ -140,11 +139,15 @@ class ReleasedDataTest {
     }
   }
 
-  /** Format 1 gave pending findings no group. */
-  private static CampaignReport removePendingGroups(CampaignReport report) {
+  /** Format 1 gave pending findings no group, and format 2 gave masked cases none. */
+  private static CampaignReport removeAddedGroups(CampaignReport report, boolean isFormat1) {
     List<GroupSummary> groups =
         report.groups().stream()
-            .filter(group -> !group.caseIds().isEmpty() || !group.retests().isEmpty())
+            .filter(
+                group ->
+                    !group.caseIds().isEmpty()
+                        || !group.retests().isEmpty()
+                        || (!isFormat1 && group.maskedCaseIds().isEmpty()))
             .toList();
     return new CampaignReport(
         report.summary(),

@@ -16,6 +16,7 @@ import java.net.URLDecoder;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Serves the cluster's page at {@code index.html} and each campaign's report files under {@code
@@ -89,7 +90,9 @@ public final class Dashboard {
       }
     }
     for (GroupSummary group : report.groups()) {
-      if (group.formerIds().stream().map(ReportPaths::getGroupPage).anyMatch(path::equals)) {
+      if (Stream.concat(group.formerIds().stream(), group.emptiedIds().stream())
+          .map(ReportPaths::getGroupPage)
+          .anyMatch(path::equals)) {
         return redirectTo(campaignId, ReportPaths.getGroupPage(group.id()));
       }
     }

@@ -123,7 +123,7 @@ final class ReportFiles {
               version,
               () -> format.exportCase(fetcher.renderContent())));
     }
-    addHistory(CaseSummary.parseFindingId(id));
+    addHistory(id);
     files.add(
         ReportFile.ofText(
             ReportPaths.getCasePage(id),
@@ -172,13 +172,13 @@ final class ReportFiles {
                         context.schedules().findShortSchedule(finding).orElse(null)))));
   }
 
-  private void addHistory(String findingId) {
+  private void addHistory(String id) {
     if (includesHistories) {
       files.add(
           new ReportFile(
-              ReportPaths.getHistoryFile(findingId),
-              findingId,
-              () -> source.downloadFinding(findingId)));
+              ReportPaths.getHistoryFile(id),
+              CaseSummary.parseFindingId(id),
+              () -> source.downloadFinding(id)));
     }
   }
 

@@ -81,7 +81,7 @@ final class ReportJson {
   }
 
   private ObjectNode convertGroup(GroupRow row) {
-    ObjectNode node = convertRecord(row.group());
+    ObjectNode node = convertRecord(row.group()).without("emptied_ids");
     ArrayNode retests = node.putArray("retests");
     for (RetestSummary retest : row.group().retests()) {
       retests

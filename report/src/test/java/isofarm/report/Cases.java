@@ -55,7 +55,11 @@ public final class Cases {
   }
 
   public static Case createCase(String id, List<Step> steps, Protocol protocol, String targetText) {
-    ConsistencyModel model = ConsistencyModel.SERIALIZABLE;
+    return createCase(id, steps, protocol, targetText, ConsistencyModel.SERIALIZABLE);
+  }
+
+  public static Case createCase(
+      String id, List<Step> steps, Protocol protocol, String targetText, ConsistencyModel model) {
     ObjectNode target =
         Json.MAPPER.valueToTree(TargetSpec.forCommand(List.of("./server", "{port}")));
     RunOrigin origin =

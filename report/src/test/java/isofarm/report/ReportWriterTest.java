@@ -157,6 +157,40 @@ class ReportWriterTest {
   }
 
   @Test
+  void maskedCaseIsInEveryOutputButNotAmongTheMinimalCases() throws Exception {
+    source.publishCase(Cases.createCase("a-masked", Cases.LOST_UPDATE), GroupStatus.NEW, false);
+    JsonNode report = updateReport();
+
+    assertThat(report.get("cases")).isEmpty();
+    assertContainsFields(
+        report.at("/masked_cases/0"),
+        "{'id': 'a-masked', 'file': 'retained/a.json', 'minimal': false, 'masked_by': ['g1']}");
+    assertContainsFields(
+        report.at("/groups/0"),
+        "{'case_ids': [], 'masked_case_ids': ['a-masked'], 'introduced': null}");
+    assertThat(CaseFormat.readCase(directory.resolve("retained/a.json")).id())
+        .isEqualTo("a-masked");
+    assertThat(List.of("pages/a-masked.html", "index.html", "junit.xml", "summary.md"))
+        .allSatisfy(
+            path ->
+                assertThat(directory.resolve(path))
+                    .content()
+                    .contains("shows the bug of group g1"));
+  }
+
+  @Test
+  void reusedDirectoryLosesOnlyThePagesThatLeftTheReport() throws Exception {
+    source.publishCase(lostUpdate, GroupStatus.NEW, false);
+    updateReport();
+    Path outdated = Files.writeString(directory.resolve("pages/c1-0123456789ab.html"), "new");
+    Path foreign = Files.writeString(directory.resolve("pages/notes.html"), "notes");
+    updateReport();
+
+    assertThat(outdated).doesNotExist();
+    assertThat(List.of(foreign, directory.resolve("pages/a.html"))).allMatch(Files::exists);
+  }
+
+  @Test
   void identifierCannotLeaveDirectory() {
     source.publishCase(Cases.createCase("../../a", Cases.LOST_UPDATE), GroupStatus.NEW, false);
     assertThatThrownBy(this::updateReport).isInstanceOf(InconclusiveException.class);

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param formerIds the groups that were merged into this one, and the provisional ones that it
  *     replaced
+ * @param emptiedIds the groups that held one of its findings earlier in the campaign, and now have
+ *     none. Links to them lead to this group
  * @param provisional whether it only collects the unreduced findings of one type of failure
  * @param title the failure and what it needs
  * @param verdict the evidence of all the group's findings and retests on this campaign's build. It
@@ -30,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public record GroupSummary(
     String id,
     List<String> formerIds,
+    List<String> emptiedIds,
     boolean provisional,
     String anomaly,
     String title,
@@ -49,4 +52,54 @@ public record GroupSummary(
     List<String> maskedCaseIds,
     List<RetestSummary> retests,
     List<String> pendingIds,
-    Map<String, RetestSummary.Result> pendingRetests) {}
+    Map<String, RetestSummary.Result> pendingRetests) {
+  /** Creates a summary without {@code emptiedIds}. */
+  public GroupSummary(
+      String id,
+      List<String> formerIds,
+      boolean provisional,
+      String anomaly,
+      String title,
+      String description,
+      GroupStatus status,
+      Verdict verdict,
+      @Nullable Boolean introduced,
+      boolean muted,
+      String note,
+      String firstCampaignId,
+      @Nullable BuildSummary lastGoodBuild,
+      BuildSummary firstBadBuild,
+      @Nullable BuildSummary fixedBuild,
+      boolean fixedEarlier,
+      long sightingCount,
+      List<String> caseIds,
+      List<String> maskedCaseIds,
+      List<RetestSummary> retests,
+      List<String> pendingIds,
+      Map<String, RetestSummary.Result> pendingRetests) {
+    this(
+        id,
+        formerIds,
+        List.of(),
+        provisional,
+        anomaly,
+        title,
+        description,
+        status,
+        verdict,
+        introduced,
+        muted,
+        note,
+        firstCampaignId,
+        lastGoodBuild,
+        firstBadBuild,
+        fixedBuild,
+        fixedEarlier,
+        sightingCount,
+        caseIds,
+        maskedCaseIds,
+        retests,
+        pendingIds,
+        pendingRetests);
+  }
+}

@@ -1,6 +1,8 @@
 package isofarm.coordinator.state;
 
 import isofarm.api.report.ProgressSample;
+import isofarm.coordinator.command.Command;
+import isofarm.coordinator.command.LogEntry;
 import isofarm.coordinator.command.Outcome;
 import isofarm.history.run.RunStatistics;
 import java.util.ArrayList;
@@ -48,8 +50,18 @@ final class CampaignCounters {
     targetFailureCount += outcome.endedByFailure() ? 1 : 0;
   }
 
+  /** Format 2 took no samples, and its log must give the same state as its snapshots. */
+  static void sampleProgress(FarmState state, LogEntry entry) {
+    if (entry.format() > 2 && entry.command() instanceof Command.Tick) {
+      for (CampaignRecord campaign : state.listActiveCampaigns()) {
+        campaign.counters.addSample(
+            campaign.getElapsedSeconds(state.getNow()), campaign.caseIds.size());
+      }
+    }
+  }
+
   /** Appends a sample if one is due. A full series halves its resolution. */
-  void sampleProgress(double elapsedSeconds, int caseCount) {
+  private void addSample(double elapsedSeconds, int caseCount) {
     double lastSeconds = samples.isEmpty() ? 0 : samples.get(samples.size() - 1).elapsedSeconds();
     if (elapsedSeconds - lastSeconds < sampleIntervalSeconds) {
       return;

@@ -53,13 +53,19 @@ final class GroupView {
     backdating = new Backdating(state, campaign);
     findSuccessors();
     findEditedPredecessors();
-    for (GroupMember member : GroupMember.listMembers(state, campaign.findingIds)) {
-      String key = member.finding().upload.fingerprint().key();
+    Map<String, Double> maskedCounts = new HashMap<>();
+    for (FindingRecord finding : state.listFindings(campaign.findingIds)) {
+      String key = finding.upload.fingerprint().key();
       double share =
           (double) campaign.sightings.countSightings(key)
               / campaign.sightings.storedCounts.getOrDefault(key, 1);
-      sightingCounts.merge(matrix.getGroupId(member), share, Double::sum);
+      sightingCounts.merge(matrix.getGroupId(finding), share, Double::sum);
+      if (finding.retained != null) {
+        maskedCounts.merge(matrix.getGroupId(new GroupMember(finding, true)), share, Double::sum);
+      }
     }
+    // A finding counts for the group of its masked case only if that group has no other.
+    maskedCounts.forEach(sightingCounts::putIfAbsent);
   }
 
   /** Returns the campaign's cases or its masked cases, in order of publication. */
@@ -151,7 +157,13 @@ final class GroupView {
     GroupMember example = selectExample(group, cases);
     Cause cause =
         example.findCause().orElseGet(() -> describeUnclassifiedFinding(example.finding()));
+    boolean isProvisional = GroupRules.isProvisional(group.id) && example.findCause().isEmpty();
     GroupStatus status = group.computeStatus(campaign);
+    if (isProvisional
+        && status == GroupStatus.NEW
+        && wasReportedOnSameBuild(example.getAnomaly())) {
+      status = GroupStatus.STILL_FAILING;
+    }
     Boolean isIntroduced =
         status.isFailing() ? backdating.decideIntroduced(column.listFailingCases(state)) : null;
     List<CampaignRecord> goodCampaigns =
@@ -175,19 +187,16 @@ final class GroupView {
         pendingRetests.put(member.getId(), result);
       }
     }
-    List<String> bestIds =
-        sortCases(
-                column.retests().stream()
-                    .map(retest -> GroupMember.fromRetest(state, retest))
-                    .toList())
-            .stream()
-            .map(GroupMember::getId)
-            .toList();
-    caseRetests.sort(Comparator.comparingInt(each -> bestIds.indexOf(each.retestedCase().id())));
+    caseRetests.sort(
+        Comparator.comparingDouble(each -> each.retestedCase().publishedAfterSeconds()));
     return new GroupSummary(
         group.id,
         listFormerIds(group),
-        GroupRules.isProvisional(group.id) && example.findCause().isEmpty(),
+        successorIds.keySet().stream()
+            .filter(id -> group.id.equals(successorIds.get(id)))
+            .sorted()
+            .toList(),
+        isProvisional,
         example.getAnomaly(),
         cause.title(),
         cause.description(),
@@ -222,15 +231,27 @@ final class GroupView {
         pendingRetests);
   }
 
+  /** Whether a night leaves some finding of a known type unreduced is a matter of chance. */
+  private boolean wasReportedOnSameBuild(String anomaly) {
+    return state.listCampaigns(campaign.getCampaign().name()).stream()
+        .filter(
+            earlier ->
+                earlier.header.index() < campaign.header.index()
+                    && earlier.state == CampaignState.FINISHED
+                    && earlier.hasSameBuild(campaign))
+        .flatMap(earlier -> state.listFindings(earlier.findingIds).stream())
+        .anyMatch(finding -> finding.upload.anomaly().equals(anomaly));
+  }
+
   private List<String> listFormerIds(GroupHistory group) {
     Stream<String> mergedIds =
         state.groups.values().stream()
             .filter(other -> other.mergedInto != null)
             .map(other -> other.id)
             .filter(id -> GroupRules.resolveMerges(state, id).equals(group.id));
-    Stream<String> emptiedIds =
-        successorIds.keySet().stream().filter(id -> group.id.equals(successorIds.get(id)));
-    return Stream.of(mergedIds, emptiedIds, group.formerIds.stream())
+    Stream<String> editedIds =
+        editedPredecessors.getOrDefault(group.id, Set.of()).stream().map(edited -> edited.id);
+    return Stream.of(mergedIds, editedIds, group.formerIds.stream())
         .flatMap(ids -> ids)
         .distinct()
         .sorted()

@@ -65,6 +65,7 @@ public final class StateMachine implements Application {
   public synchronized CommandResult<Object> applyEntry(LogEntry entry) {
     migrateState();
     state.clock.advanceClock(entry);
+    CampaignCounters.sampleProgress(state, entry);
     try {
       return new CommandResult<>(dispatchCommand(entry.command()), null);
     } catch (ApiException e) {
@@ -181,8 +182,6 @@ public final class StateMachine implements Application {
     for (CampaignRecord campaign : state.listActiveCampaigns()) {
       int patternCount = tick.patternCounts().getOrDefault(campaign.getId(), 0);
       campaign.counters.patternCount = Math.max(campaign.counters.patternCount, patternCount);
-      campaign.counters.sampleProgress(
-          campaign.getElapsedSeconds(state.getNow()), campaign.caseIds.size());
     }
   }
 

@@ -129,8 +129,8 @@ class FindingRulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, QUEUED", "false, DUPLICATE"})
-  void caseOfAnotherCauseServesTheFindingsOwnOnlyWithoutARetainedSchedule(
+  @CsvSource({"true, DUPLICATE", "false, QUEUED"})
+  void caseOfAnotherCauseServesTheFindingsOwnOnlyWithAMaskedCase(
       boolean isRetained, FindingState expected) {
     farm.addReducedFinding(campaignId, "v", "rare");
     farm.addReducedFinding(campaignId, "v", "rare");
@@ -152,12 +152,9 @@ class FindingRulesTest {
     farm.anomaly = "aborted-read";
     String expectedId = farm.addReducedFinding(campaignId, "v", "rare");
     CaseRef shrunk = farm.createCase(4, Label.CONFIRMED, CAUSE).shrunkCase();
-    CaseRef retained = farm.createCase(9, Label.CONFIRMED, CAUSE).shrunkCase();
 
     farm.reportOutcome(
-        "a",
-        farm.leaseTask("a"),
-        new Outcome.Shrunk(shrunk, "signature", CAUSE, null, retained, null));
+        "a", farm.leaseTask("a"), new Outcome.Shrunk(shrunk, "signature", CAUSE, null, null, null));
 
     assertThat(((Task.Publish) farm.leaseTask("a")).findingId()).isEqualTo(expectedId);
   }

@@ -134,6 +134,16 @@ class IntroducedGroupTest {
   }
 
   @Test
+  void unreducedFindingOfAKnownTypeIsNotNewOnAnUnchangedBuild() {
+    startChangedNight();
+    publishCase("x", KEY);
+    nights.startNight(bundleHash);
+    farm.addFinding("c2", "unseen fingerprint");
+
+    assertThat(listGroups()).hasSize(2).allMatch(group -> group.endsWith(" still-failing false"));
+  }
+
+  @Test
   void caseWithoutEvidenceLeavesItsGroupUnknown() {
     startChangedNight();
     startChangedNight();

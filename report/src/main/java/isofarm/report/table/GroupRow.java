@@ -10,6 +10,7 @@ import isofarm.api.report.GroupStatus;
 import isofarm.api.report.GroupSummary;
 import isofarm.api.report.RetestSummary;
 import isofarm.history.finding.CaseVerdict;
+import isofarm.history.finding.Label;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -141,7 +142,13 @@ public record GroupRow(GroupSummary group, List<CaseSummary> cases) {
   }
 
   private static Stream<RetestSummary> sortRetests(GroupSummary group) {
-    return group.retests().stream().sorted(Comparator.comparingInt(GroupRow::rankRetest));
+    return group.retests().stream()
+        .sorted(
+            Comparator.comparingInt(GroupRow::rankRetest)
+                .thenComparing(RetestSummary::retained)
+                .thenComparing(retest -> retest.retestedCase().label() == Label.FLAKY)
+                .thenComparing(retest -> retest.retestedCase().label())
+                .thenComparing(retest -> retest.retestedCase().size()));
   }
 
   private static int rankRetest(RetestSummary retest) {

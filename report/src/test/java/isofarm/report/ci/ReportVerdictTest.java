@@ -6,8 +6,10 @@ import isofarm.api.campaign.CampaignState;
 import isofarm.api.report.GroupStatus;
 import isofarm.api.report.RetestSummary;
 import isofarm.api.report.SeedCounts;
+import isofarm.api.work.BaselineResult;
 import isofarm.api.work.FailureKind;
 import isofarm.api.work.TaskResult;
+import isofarm.api.work.Verdict;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.CaseVerdict;
 import isofarm.history.finding.ReplayCounts;
@@ -44,6 +46,29 @@ class ReportVerdictTest {
   void campaignThatReachedNoneOfItsFaultsIsInconclusive() {
     source.faultCounts = Map.of();
     assertVerdict(FailOn.ANY, 3, "no run reached a fault");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ABSENT,false,1,1 introduced group",
+    "REPRODUCED,false,0,1 new group",
+    ",false,3,no replay on a baseline",
+    ",true,0,muted"
+  })
+  void failOnIntroducedNeedsEvidenceFromTheBaseline(
+      Verdict verdict, boolean isMuted, int expectedExitCode, String expectedReason) {
+    source.baseline = verdict == null ? null : new BaselineResult("main", verdict, "", null);
+    source.publishCase(writeSkew, GroupStatus.NEW, isMuted);
+    assertVerdict(FailOn.INTRODUCED, expectedExitCode, expectedReason);
+  }
+
+  @Test
+  void unreducedFindingsFailANightButAreNotCountedAsGroups() {
+    source.isProvisional = true;
+    source.addPendingGroup(Cases.createCase("b", Cases.LOST_UPDATE), GroupStatus.NEW, false);
+    assertVerdict(FailOn.NEW, 1, "Anomalies found: unreduced findings of 1 new type.");
+    source.publishCase(writeSkew, GroupStatus.NEW, false);
+    assertVerdict(FailOn.NEW, 1, "1 new group, and unreduced findings of 1 new type.");
   }
 
   @Test

@@ -6,7 +6,14 @@ import static org.openqa.selenium.By.cssSelector;
 
 import isofarm.api.report.GroupStatus;
 import isofarm.api.report.TargetFailureSummary;
+import isofarm.api.work.BaselineResult;
+import isofarm.api.work.Verdict;
+import isofarm.config.ConsistencyModel;
 import isofarm.config.Protocol;
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
 import isofarm.report.Browsers;
 import isofarm.report.Cases;
 import isofarm.report.FakeSource;
@@ -15,6 +22,7 @@ import isofarm.report.ci.FailOn;
 import isofarm.report.table.ReplayCommand;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -47,8 +55,11 @@ class BrowserTest {
   }
 
   @Test
-  void everyStepOfAMutedCaseFitsANarrowScreen() throws Exception {
-    source.publishCase(Cases.createCase("a", Cases.LOST_UPDATE), GroupStatus.NEW, true);
+  void everyStepOfAMutedCaseFitsANarrowScreenAndNamesItsNode() throws Exception {
+    List<Step> steps = new ArrayList<>(Cases.parseSteps(Cases.LOST_UPDATE));
+    steps.add(0, new Step(1, new Action.Connect(3), Reply.OK, 0));
+    source.publishCase(
+        Cases.createCase("a", steps, Protocol.RESP, "build-1"), GroupStatus.NEW, true);
     openReport();
     browser.findElement(By.linkText("a")).click();
     ChromiumDriver chromium = (ChromiumDriver) browser;
@@ -57,6 +68,11 @@ class BrowserTest {
         Map.of("width", 390, "height", 800, "deviceScaleFactor", 1, "mobile", false));
     try {
       assertThat(getTexts(".case .badge")).contains("muted");
+      assertThat(
+              browser.executeScript(
+                  "return getComputedStyle(document.querySelector('.event'), '::before').content"))
+          .asString()
+          .contains("S1, node 3");
       assertThat(browser.findElements(cssSelector(".event")))
           .hasSize(9)
           .allSatisfy(
@@ -96,6 +112,68 @@ class BrowserTest {
         .untilAsserted(
             () -> assertThat(getTexts(".event.active code")).containsExactly("GET x", "PUT x 2"));
     assertThat(getTexts("li.active")).hasSize(1);
+  }
+
+  @Test
+  void realTimeEdgeHighlightsTheCommitAndTheLaterBegin() throws Exception {
+    String staleRead =
+        """
+        1 BEGIN serializable
+        1 PUT x 1
+        1 COMMIT
+        2 BEGIN serializable
+        2 GET x -> nil
+        2 COMMIT
+        """;
+    source.publishCase(
+        Cases.createCase(
+            "a",
+            Cases.parseSteps(staleRead),
+            Protocol.RESP,
+            "build-1",
+            ConsistencyModel.STRICT_SERIALIZABLE),
+        GroupStatus.NEW,
+        false);
+    openReport();
+    browser.findElement(cssSelector("li[data-edge='0']")).click();
+
+    await()
+        .untilAsserted(
+            () -> assertThat(getTexts(".event.active code")).containsExactly("COMMIT", "BEGIN"));
+    browser.findElement(cssSelector(".glossary summary")).click();
+    assertThat(getTexts(".glossary dt")).contains("kill, start", "stall, heal, reset");
+  }
+
+  @Test
+  void introducedGroupIsFirstAndShowsBothReplies() throws Exception {
+    source.publishCase(Cases.createCase("a", Cases.LOST_UPDATE), GroupStatus.NEW, false);
+    Step aborted = new Step(2, Request.COMMIT, new Reply.Failure("ABORTED conflict"), 0);
+    source.baseline =
+        new BaselineResult(
+            "main", Verdict.ABSENT, "none failed", new BaselineResult.Difference(7, aborted));
+    source.publishCase(Cases.createCase("b", Cases.WRITE_SKEW), GroupStatus.REGRESSED, false);
+    openReport();
+
+    assertThat(getTexts("#groups tr:not(.detail) td:first-child"))
+        .containsExactly("introduced, regressed", "new");
+    assertThat(getTexts("#b .remarks dd")).endsWith("step 8: COMMIT", "OK", "ABORTED conflict");
+  }
+
+  @Test
+  void unreducedFindingsAndEarlierFixesAreNotListedAsGroups() throws Exception {
+    source.isProvisional = true;
+    source.isFixedEarlier = true;
+    source.publishCase(Cases.createCase("a", Cases.LOST_UPDATE), GroupStatus.NEW, false);
+    source.addPendingGroup(Cases.createCase("b", Cases.WRITE_SKEW), GroupStatus.NEW, false);
+    source.addRetest(Cases.createCase("c", Cases.WRITE_SKEW), GroupStatus.FIXED, null);
+    openReport();
+    browser.findElement(cssSelector("#fixed-earlier summary")).click();
+
+    assertThat(getTexts("h2")).startsWith("Groups (1)", "Pending findings (1)");
+    assertThat(getTexts(".tiles dd")).startsWith("1", "1");
+    assertThat(getTexts("#pending a")).containsExactly("group-b", "b");
+    assertThat(getTexts("#fixed-earlier .note")).contains("fixed in build-2 (c2)");
+    assertThat(getTexts(".verdict").get(0)).doesNotContain("Fixed");
   }
 
   @Test

@@ -10,16 +10,10 @@ import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Case;
-import isofarm.history.finding.Finding;
-import isofarm.history.finding.Label;
-import isofarm.history.proof.Anomaly;
-import isofarm.history.proof.Failure;
-import isofarm.shrinker.retest.ReplayReport;
-import isofarm.shrinker.retest.ReplaySeries;
+import isofarm.shrinker.retest.BuildComparison;
 import isofarm.worker.replay.SpreadReplayer;
 import java.io.IOException;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 
 /**
  * Replays a case on the baseline, and finds the first build that shows it. It goes back one build
@@ -28,15 +22,6 @@ import org.jspecify.annotations.Nullable;
  * @param ownBuild replays on the build of the task's campaign
  */
 record BackdateTask(TaskRunner runner, Task.Backdate task, Replayer ownBuild) {
-  /**
-   * If both builds fail at one rate and have equal run counts, all of this many hits fall on the
-   * tested build with probability 2^-20, whatever that rate is.
-   */
-  private static final int REQUIRED_HIT_COUNT = 20;
-
-  /** A round gives about 14 hits at the lowest rate that its absence test assumes. */
-  private static final int MAX_ROUND_COUNT = 4;
-
   /** The difference becomes part of the replicated state, so a reply of many rows is left out. */
   private static final int MAX_DIFFERENCE_LENGTH = 32_768;
 
@@ -64,92 +49,32 @@ record BackdateTask(TaskRunner runner, Task.Backdate task, Replayer ownBuild) {
       throws IOException, InterruptedException {
     try (SpreadReplayer otherBuild = runner.openOtherBuild(definitionId, held)) {
       String build = runner.builds().getInstances(definitionId).fetchTargetInfo().build();
-      return compareBuilds(stored, ownBuild, otherBuild, build);
+      return convertComparison(build, BuildComparison.compareBuilds(stored, ownBuild, otherBuild));
     } catch (InconclusiveException | InvalidInputException | ApiException e) {
       String cause = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
       return new BaselineResult("", Verdict.UNUSABLE, cause, null);
     }
   }
 
-  /**
-   * Decides on the stored schedule alone, because its neighbors would meet the other build's old
-   * bugs. The label of a flaky case can overstate its rate, so its absence is compared with new
-   * replays on {@code ownBuild}.
-   */
-  static BaselineResult compareBuilds(
-      Case stored, Replayer ownBuild, Replayer otherBuild, String otherName)
-      throws InterruptedException {
-    int runCount = 0;
-    int hitCount = 0;
-    for (int round = 0; round < MAX_ROUND_COUNT && (round == 0 || hitCount > 0); round++) {
-      ReplayReport report = createSeries(stored, otherBuild).replayUntilDecided();
-      if (report.outcome() != ReplayReport.Outcome.ABSENT) {
-        return describeFailure(stored, report, otherName);
-      }
-      runCount += report.runs().size();
-      boolean isReliable =
-          round == 0
-              && stored.label() != Label.FLAKY
-              && createSeries(stored, ownBuild).replayOnce().reproduction() != null;
-      if (!isReliable) {
-        hitCount +=
-            createSeries(stored, ownBuild)
-                .replayRuns(report.runs().size())
-                .countRuns(ReplayReport.Outcome.REPRODUCED);
-      }
-      if (isReliable || hitCount >= REQUIRED_HIT_COUNT) {
-        return new BaselineResult(
-            otherName,
-            Verdict.ABSENT,
-            "none of " + runCount + " replays failed",
-            findDifference(report));
-      }
-    }
-    return new BaselineResult(
-        otherName,
-        Verdict.UNUSABLE,
-        "the case failed in only "
-            + hitCount
-            + " of "
-            + runCount
-            + " replays on the tested build, which is too rare for a comparison",
-        null);
-  }
-
-  private static BaselineResult describeFailure(Case stored, ReplayReport report, String build) {
-    if (report.reproduction() != null) {
-      return new BaselineResult(build, Verdict.REPRODUCED, "a replay gave the same failure", null);
-    } else if (report.otherFailures().isEmpty()) {
-      return new BaselineResult(build, Verdict.UNUSABLE, String.valueOf(report.doubt()), null);
-    }
-    // One bug gives anomalies of several names. A failure of the serial run is not one of the case.
-    Failure other = report.otherFailures().get(0).failure();
-    boolean failsOnBoth =
-        other instanceof Anomaly
-            && stored.counterexample().failure() instanceof Anomaly
-            && report.countRuns(ReplayReport.Outcome.DIVERGED) > 0;
+  private static BaselineResult convertComparison(String build, BuildComparison comparison) {
+    Verdict verdict =
+        switch (comparison.outcome()) {
+          case REPRODUCED -> Verdict.REPRODUCED;
+          case ABSENT -> Verdict.ABSENT;
+          case DIVERGED -> Verdict.UNUSABLE;
+        };
     return new BaselineResult(
         build,
-        failsOnBoth ? Verdict.REPRODUCED : Verdict.OTHER_FAILURE,
-        "a replay gave " + other.anomaly(),
-        null);
-  }
-
-  private static BaselineResult.@Nullable Difference findDifference(ReplayReport report) {
-    return report.runs().stream()
-        .filter(run -> run.outcome() == ReplayReport.Outcome.ABSENT)
-        .map(ReplayReport.Run::firstDivergence)
-        .filter(Objects::nonNull)
-        .findFirst()
-        .map(divergence -> new BaselineResult.Difference(divergence.index(), divergence.actual()))
-        .filter(
-            difference ->
-                Json.MAPPER.valueToTree(difference).toString().length() <= MAX_DIFFERENCE_LENGTH)
-        .orElse(null);
-  }
-
-  private static ReplaySeries createSeries(Case stored, Replayer build) {
-    return new ReplaySeries(
-        new Finding(stored.origin(), stored.counterexample()), stored.replays(), build);
+        verdict,
+        comparison.reason(),
+        Optional.ofNullable(comparison.firstDifference())
+            .map(
+                divergence ->
+                    new BaselineResult.Difference(divergence.index(), divergence.actual()))
+            .filter(
+                difference ->
+                    Json.MAPPER.valueToTree(difference).toString().length()
+                        <= MAX_DIFFERENCE_LENGTH)
+            .orElse(null));
   }
 }

@@ -1,0 +1,94 @@
+package isofarm.shrinker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.execution.replay.Replay;
+import isofarm.execution.replay.Replayer;
+import isofarm.history.finding.Case;
+import isofarm.history.finding.Finding;
+import isofarm.history.finding.Label;
+import isofarm.history.finding.ReplayCounts;
+import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
+import isofarm.shrinker.retest.BuildComparison;
+import isofarm.shrinker.retest.ReplayReport.Outcome;
+import isofarm.standin.engine.Bug;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class BuildComparisonTest {
+  private final InMemoryBuild ownBuild = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
+  private final Finding finding = ownBuild.recordFinding(Scripts.LOST_UPDATE);
+
+  @Test
+  void absentCaseNamesTheFirstDifferingReply() throws Exception {
+    BuildComparison result =
+        BuildComparison.compareBuilds(
+            createCase(Label.CONFIRMED, 20), ownBuild, ownBuild.withoutBugs());
+
+    assertThat(result.outcome()).isEqualTo(Outcome.ABSENT);
+    assertThat(result.firstDifference().expected().reply()).isEqualTo(Reply.OK);
+    assertThat(result.firstDifference().actual().reply()).isInstanceOf(Reply.Failure.class);
+  }
+
+  @Test
+  void absenceIsNoEvidenceIfTheOwnBuildPassesToo() throws Exception {
+    assertThat(
+            BuildComparison.compareBuilds(
+                    createCase(Label.CONFIRMED, 20), ownBuild.withoutBugs(), ownBuild.withoutBugs())
+                .outcome())
+        .isEqualTo(Outcome.DIVERGED);
+  }
+
+  @Test
+  void addedFlakyBugIsAbsentOnTheOlderBuild() throws Exception {
+    assertThat(
+            BuildComparison.compareBuilds(
+                    createCase(Label.FLAKY, 10), createFlakyBuild(0.5), ownBuild.withoutBugs())
+                .outcome())
+        .isEqualTo(Outcome.ABSENT);
+  }
+
+  /** The absence test alone passes in about one of five of these comparisons. */
+  @Test
+  void flakyBugWithAnOverstatedRateIsNeverAbsentOnAnEqualBuild() throws Exception {
+    Replayer build = createFlakyBuild(0.05);
+    for (int index = 0; index < 50; index++) {
+      assertThat(BuildComparison.compareBuilds(createCase(Label.FLAKY, 10), build, build).outcome())
+          .isNotEqualTo(Outcome.ABSENT);
+    }
+  }
+
+  private Replayer createFlakyBuild(double failureRate) {
+    Random random = new Random(1);
+    Replayer correctBuild = ownBuild.withoutBugs();
+    return new Replayer() {
+      @Override
+      public CompletableFuture<Replay> replaySchedule(List<Step> schedule, ReplayMode mode) {
+        return (random.nextDouble() < failureRate ? ownBuild : correctBuild)
+            .replaySchedule(schedule, mode);
+      }
+
+      @Override
+      public int getParallelism() {
+        return 1;
+      }
+    };
+  }
+
+  private Case createCase(Label label, int hitCount) {
+    return new Case(
+        "c1",
+        "g1",
+        finding.origin(),
+        finding.counterexample(),
+        label,
+        new ReplayCounts(20, hitCount),
+        null,
+        0,
+        "");
+  }
+}
