@@ -8,16 +8,13 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>isofarm-yardstick</artifactId>
-  <description>Engines with known bugs, and a runner that scores an isofarm binary on them. It uses no isofarm code.</description>
+  <description>Engines with known bugs, and a runner that scores an isofarm binary on them.</description>
 
   <dependencies>
+    <!-- The servers' libraries come first, because a JVM opens the jars in this order. -->
     <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-databind</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
+      <groupId>isofarm</groupId>
+      <artifactId>isofarm-standin</artifactId>
     </dependency>
     <dependency>
       <groupId>org.ow2.asm</groupId>
@@ -34,6 +31,18 @@
       <groupId>com.sleepycat</groupId>
       <artifactId>je</artifactId>
       <version>18.3.12</version>
+    </dependency>
+    <dependency>
+      <groupId>isofarm</groupId>
+      <artifactId>isofarm-checker</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>isofarm</groupId>
+      <artifactId>isofarm-execution</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
     </dependency>
   </dependencies>
 

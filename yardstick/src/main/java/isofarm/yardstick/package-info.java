@@ -1,4 +1,4 @@
-/** The catalog of bugs and builds, and the runner that scores an isofarm binary on them. */
+/** The command line, and the drawing of jobs by seed. docs/yardstick.md is the manual. */
 @NullMarked
 package isofarm.yardstick;
 

@@ -3,6 +3,7 @@ package isofarm.yardstick.engine;
 import isofarm.yardstick.server.ServerOptions;
 import java.util.EnumSet;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** The enabled bugs of one engine, and the commit count that activates the late ones. */
 final class BugSwitches {
@@ -27,6 +28,10 @@ final class BugSwitches {
 
   boolean isEnabled(InjectedBug bug) {
     return enabledBugs.contains(bug);
+  }
+
+  boolean isEnabledByCoinToss(InjectedBug bug) {
+    return isEnabled(bug) && ThreadLocalRandom.current().nextBoolean();
   }
 
   boolean isEnabledAfterThreshold(InjectedBug bug) {

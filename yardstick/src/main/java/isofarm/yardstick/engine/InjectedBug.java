@@ -22,6 +22,8 @@ public enum InjectedBug {
   LSM_DOUBLE_TOMBSTONE_CRASH,
   /** A second append to a key that is absent from the snapshot returns an error. */
   LSM_MERGE_ERROR,
+  /** Half of the commits do not validate their point reads, which permits write skew. */
+  LSM_COIN_TOSS_VALIDATION,
 
   /** A scan does not roll forward the secondary locks of committed transactions. */
   SHARDED_SCAN_SKIPS_LOCKS,
@@ -43,6 +45,8 @@ public enum InjectedBug {
   SHARDED_MISSING_PRIMARY_CRASH,
   /** A second locking read of one key returns an error. */
   SHARDED_RELOCK_ERROR,
+  /** Half of the commits do not check their primary key for conflicts. */
+  SHARDED_COIN_TOSS_PRIMARY_CHECK,
 
   /** An upgrade to an exclusive lock does not wait for other readers. */
   LOCKING_UPGRADE_IGNORES_READERS,

@@ -19,9 +19,14 @@ final class LockTable {
 
   /** The lock state of one transaction. */
   static final class Owner {
+    private final long sessionId;
     private final Set<RowLock> heldLocks = new LinkedHashSet<>();
     private @Nullable RowLock awaitedLock;
     private Mode requestedMode = Mode.SHARED;
+
+    Owner(long sessionId) {
+      this.sessionId = sessionId;
+    }
   }
 
   private static final class RowLock {
@@ -97,6 +102,19 @@ final class LockTable {
         }
       }
     }
+  }
+
+  /** Returns session identifiers in the order waiter, blocker, waiter, blocker. */
+  List<Long> listWaits() {
+    var waits = new ArrayList<Long>();
+    for (RowLock lock : locks.values()) {
+      for (Owner waiter : lock.waiters) {
+        for (Owner blocker : listBlockers(waiter)) {
+          waits.addAll(List.of(waiter.sessionId, blocker.sessionId));
+        }
+      }
+    }
+    return waits;
   }
 
   private void grantWaiters(RowLock lock) {

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Strict two-phase locking with in-place updates and an undo log. It has no optional feature. */
 public final class LockingEngine implements Engine {
+  /** This system property adds RESET and WAITS, which speed up scoring. Campaigns lack it. */
+  public static final String SCORING_PROPERTY = "yardstick.scoring";
+
   private record UndoRecord(String key, @Nullable String oldValue) {}
 
   private final BugSwitches bugs;
@@ -27,17 +30,32 @@ public final class LockingEngine implements Engine {
 
   @Override
   public List<String> listFeatures() {
-    return List.of();
+    return Boolean.getBoolean(SCORING_PROPERTY) ? List.of("reset", "waits") : List.of();
+  }
+
+  @Override
+  public List<Long> listWaits() {
+    return lockTable.listWaits();
+  }
+
+  @Override
+  public void removeAllKeys() {
+    rows.clear();
+    bugs.resetCommitCount();
   }
 
   @Override
   public Transaction beginTransaction(long sessionId) {
-    return new LockingTransaction();
+    return new LockingTransaction(sessionId);
   }
 
   private final class LockingTransaction implements Transaction {
-    private final LockTable.Owner owner = new LockTable.Owner();
+    private final LockTable.Owner owner;
     private final Deque<UndoRecord> undoLog = new ArrayDeque<>();
+
+    LockingTransaction(long sessionId) {
+      owner = new LockTable.Owner(sessionId);
+    }
 
     @Override
     public @Nullable String getValue(String key) throws InterruptedException {

@@ -162,6 +162,9 @@ public final class LsmEngine implements Engine {
     }
 
     private void validateKeys() {
+      if (bugs.isEnabledByCoinToss(InjectedBug.LSM_COIN_TOSS_VALIDATION)) {
+        readKeys.clear();
+      }
       readKeys.addAll(writes.keySet());
       for (KeyRange range : readRanges) {
         readKeys.addAll(tree.listKeys(range.start(), range.end()));

@@ -190,7 +190,9 @@ public final class ShardedEngine implements Engine {
           isOnePhase && bugs.isEnabled(InjectedBug.SHARDED_ONE_PHASE_CHECKS_PRIMARY);
       for (int index = 0; index < keys.size(); index++) {
         String key = keys.get(index);
-        if ((index == 0 || !checksPrimaryOnly) && findShard(key).hasConflict(key, snapshot)) {
+        boolean skipsCheck =
+            index == 0 ? bugs.isEnabledByCoinToss(InjectedBug.SHARDED_COIN_TOSS_PRIMARY_CHECK) : checksPrimaryOnly;
+        if (!skipsCheck && findShard(key).hasConflict(key, snapshot)) {
           removeLocks(keys.subList(0, index), computeShardIndex(key));
           throw new AbortedException("conflict");
         }

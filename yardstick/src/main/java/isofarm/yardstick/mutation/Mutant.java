@@ -45,13 +45,16 @@ public record Mutant(String className, int line, Operator operator, int index) {
     if (!match.matches()) {
       return Optional.empty();
     }
-    String rootPackage = match.group(1).equals("h2") ? "org.h2." : "com.sleepycat.je.";
     return Optional.of(
         new Mutant(
-            rootPackage + match.group(2).replace('_', '$'),
+            getRootPackage(match.group(1)) + match.group(2).replace('_', '$'),
             Integer.parseInt(match.group(3)),
             Operator.valueOf(match.group(4).toUpperCase(Locale.ROOT)),
             Integer.parseInt(match.group(5))));
+  }
+
+  static String getRootPackage(String engine) {
+    return engine.equals("h2") ? "org.h2." : "com.sleepycat.je.";
   }
 
   Site findSite(ClassNode classNode) {
