@@ -10,6 +10,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -58,7 +59,9 @@ public final class RunCommand implements Callable<Integer> {
     var scores = new ArrayList<Score>();
     for (int index : shard.selectItems(IntStream.range(0, jobs.size()).boxed().toList())) {
       List<Build> builds = Stream.of(jobs.get(index).split(",")).map(Build::parseName).toList();
-      Path directory = Files.createDirectory(outputDirectory.resolve("job-%03d".formatted(index)));
+      // The random suffix keeps jobs apart when the scores of several runs are merged.
+      String name = "%s-%02d-%.4s".formatted(builds.get(0).engine(), index, UUID.randomUUID());
+      Path directory = Files.createDirectory(outputDirectory.resolve(name));
       var job = new Job(new Isofarm(launcher), campaignOptions, directory, diagnosisTimeout);
       for (int night = 1; night <= builds.size(); night++) {
         Build build = builds.get(night - 1);

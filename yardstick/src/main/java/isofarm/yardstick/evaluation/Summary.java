@@ -51,13 +51,12 @@ public final class Summary {
   }
 
   private void addNights() {
-    addHeader("job", "night", "engine", "added bugs", "with a case", "with a best case", "groups", "new", "introduced",
+    addHeader("job", "night", "added bugs", "with a case", "with a best case", "groups", "new", "introduced",
         "sightings", "examined", "statements/s", "labels", "first finding s", "first case s", "drain s");
     for (Score score : scores) {
       addRow(
           score.job(),
           score.night(),
-          score.build().engine(),
           score.addedBugNames().size(),
           score.listAddedBugs(Score.Group::hasCaseOf).size(),
           score.listAddedBugs(Score.Group::hasBestCaseOf).size(),
