@@ -10,11 +10,8 @@ import isofarm.benchmarks.execution.OneCoreBenchmark;
 import isofarm.benchmarks.fault.CheckRecordCommand;
 import isofarm.benchmarks.fault.ObserveCommand;
 import isofarm.benchmarks.fault.UploadCommand;
-import isofarm.benchmarks.faultbugs.FaultBugsBenchmark;
-import isofarm.benchmarks.faultbugs.FaultComparisonBenchmark;
 import isofarm.benchmarks.grouping.GroupingBenchmark;
 import isofarm.benchmarks.replication.ReplicationBenchmark;
-import isofarm.benchmarks.search.ReachBenchmark;
 import isofarm.benchmarks.search.SearchBenchmark;
 import isofarm.benchmarks.shrinker.CaseBenchmark;
 import isofarm.benchmarks.shrinker.KillBenchmark;
@@ -49,10 +46,7 @@ public final class Benchmarks {
     commandLine.addSubcommand(new CommandsBenchmark());
     // Search.
     commandLine.addSubcommand(new SearchBenchmark());
-    commandLine.addSubcommand(new ReachBenchmark());
     commandLine.addSubcommand(new BaselineCommand());
-    commandLine.addSubcommand(new FaultBugsBenchmark());
-    commandLine.addSubcommand(new FaultComparisonBenchmark());
     // Shrinker.
     commandLine.addSubcommand(new GroupingBenchmark());
     commandLine.addSubcommand(new CaseBenchmark());

@@ -45,7 +45,7 @@ enum Scenario {
       case CLEAN -> List.of(build);
       case ALONE -> List.of(build.withBugs(drawBugs(engine, seed, 1)));
       case REPEATED -> Collections.nCopies(3, build.withBugs(drawBugs(engine, seed, 1)));
-      case CAMPAIGN -> List.of(build.withBugs(drawBugs(engine, seed, bugCount)));
+      case CAMPAIGN -> NIGHTS.drawJob(engine, seed).subList(0, 1);
       case NIGHTS -> {
         List<String> bugNames = drawBugs(engine, seed, bugCount + 1);
         Build changed = build.withBugs(bugNames);

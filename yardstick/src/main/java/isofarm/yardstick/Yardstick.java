@@ -1,6 +1,7 @@
 package isofarm.yardstick;
 
 import static java.util.stream.Collectors.joining;
+
 import isofarm.base.Durations;
 import isofarm.base.Json;
 import isofarm.yardstick.catalog.Build;
@@ -20,12 +21,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.ScopeType;
-import picocli.CommandLine;
 
 /** The command line. */
 @Command(
@@ -60,7 +61,8 @@ public final class Yardstick {
           List<Scenario> scenarios,
       @Option(names = "--first-seed", paramLabel = "SEED", defaultValue = "1") int firstSeed,
       @Option(names = "--seeds", paramLabel = "COUNT", defaultValue = "5") int seedCount,
-      @Option(names = "--engines", paramLabel = "ENGINE", split = ",") @Nullable List<String> engines)
+      @Option(names = "--engines", paramLabel = "ENGINE", split = ",")
+          @Nullable List<String> engines)
       throws IOException {
     for (Scenario scenario : scenarios) {
       for (int seed = firstSeed; seed < firstSeed + seedCount; seed++) {
@@ -92,7 +94,9 @@ public final class Yardstick {
     System.out.print(new Summary(scores).formatTables());
   }
 
-  @Command(name = "screen", description = "Test each mutant of h2 or je, and print those that fail.")
+  @Command(
+      name = "screen",
+      description = "Test each mutant of h2 or je, and print those that fail.")
   void screenMutants(
       @Parameters(paramLabel = "ENGINE") String engine,
       @Option(names = "--shard", paramLabel = "I/N", defaultValue = "0/1") Shard shard)
@@ -108,7 +112,8 @@ public final class Yardstick {
   @Command(name = "merge-mutants", description = "Print mutants.tsv, from outputs of `screen`.")
   void mergeMutants(@Parameters(paramLabel = "FILE", arity = "1..*") List<Path> files)
       throws IOException {
-    MutantScreening.removeDuplicates(readLines(files).stream().map(ScreenedMutant::parseLine).toList())
+    MutantScreening.removeDuplicates(
+            readLines(files).stream().map(ScreenedMutant::parseLine).toList())
         .forEach(mutant -> System.out.println(mutant.formatLine()));
   }
 

@@ -2,6 +2,7 @@ package isofarm.yardstick;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
 import isofarm.yardstick.catalog.Build;
 import java.util.ArrayList;
 import java.util.List;

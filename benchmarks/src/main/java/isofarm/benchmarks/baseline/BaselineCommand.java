@@ -60,7 +60,7 @@ public final class BaselineCommand implements Callable<Integer> {
    * Returns the seconds until a history first contained an anomaly, not counting the time to check
    * that history, or nothing if that took longer than {@code timeout}.
    */
-  public static OptionalDouble measureDetection(
+  private static OptionalDouble measureDetection(
       Campaign campaign, Duration interval, Duration timeout)
       throws InterruptedException, ExecutionException {
     long startNanos = System.nanoTime();

@@ -24,13 +24,16 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import org.apache.commons.io.FileUtils;
 
-/** Replays and checks schedules on any build, on processes that it resets and reuses. Thread-safe. */
+/**
+ * Replays and checks schedules on any build, on processes that it resets and reuses. Thread-safe.
+ */
 public final class BuildReplayer implements AutoCloseable {
   /** A replay with its anomalies, crashes, hangs and error replies. */
   public record CheckedReplay(Replay replay, List<Failure> failures) {}
 
   /** Each replayer has a pool of its own, because a pool keeps only one used process. */
-  private record OpenBuild(ConsistencyModel model, Target target, Deque<LocalReplayer> idleReplayers) {}
+  private record OpenBuild(
+      ConsistencyModel model, Target target, Deque<LocalReplayer> idleReplayers) {}
 
   private final CampaignOptions options;
   private final Path directory;

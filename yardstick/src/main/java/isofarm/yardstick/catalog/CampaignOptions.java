@@ -1,6 +1,7 @@
 package isofarm.yardstick.catalog;
 
 import static java.util.stream.Collectors.joining;
+
 import isofarm.standin.StandinMain;
 import isofarm.yardstick.engine.LockingEngine;
 import isofarm.yardstick.server.EngineType;
@@ -29,20 +30,18 @@ public final class CampaignOptions {
   @Option(names = "--drain", description = "The drain timeout.")
   private String drainTimeout = "3m";
 
-  @Option(
-      names = "--drift",
-      description = "The probability that a COMMIT aborts at random.")
+  @Option(names = "--drift", description = "The probability that a COMMIT aborts at random.")
   private double drift;
 
-  @Option(
-      names = "--commits",
-      description = "The earlier commits that a late bug needs.")
+  @Option(names = "--commits", description = "The earlier commits that a late bug needs.")
   private int commitThreshold = 275;
 
   @Option(names = "--standin-argument", description = "An additional argument of the stand-in.")
   private List<String> standinArguments = new ArrayList<>();
 
-  /** Writes campaign.yaml and the bundle of {@code build} to {@code directory}; returns the file. */
+  /**
+   * Writes campaign.yaml and the bundle of {@code build} to {@code directory}; returns the file.
+   */
   public Path writeCampaign(Build build, Path directory) throws IOException {
     return writeFiles(build, directory, /* isForReplay= */ false);
   }
@@ -91,7 +90,8 @@ public final class CampaignOptions {
           case "standin.durable" -> "]\nfaults: [kill]\n" + strictModel;
           case "standin.serializable", "standin.locking" -> "]\nisolation: serializable\n";
           case "standin.snapshot", "rocksdb" -> "]\nisolation: snapshot-isolation\n";
-          default -> "]\nisolation: " + EngineType.parsePrefix(build.engine()).getIsolation() + "\n";
+          default ->
+              "]\nisolation: " + EngineType.parsePrefix(build.engine()).getIsolation() + "\n";
         };
   }
 
@@ -102,7 +102,9 @@ public final class CampaignOptions {
       return "isofarm.rocksdb.RocksStore optimistic $1 \"$2\"";
     }
     if (!engine.startsWith(Catalog.STANDIN_PREFIX)) {
-      return "%s %s $1 \"$2\" %s %s".formatted(Server.class.getName(), quoteWord(engine), abortProbability, commitThreshold)
+      return "%s %s $1 \"$2\" %s %s"
+              .formatted(
+                  Server.class.getName(), quoteWord(engine), abortProbability, commitThreshold)
           + build.bugNames().stream().map(name -> " " + quoteWord(name)).collect(joining());
     }
     return "%s --port=$1 \"--data-dir=$2\" --engine=%s"

@@ -1,6 +1,7 @@
 package isofarm.yardstick.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import isofarm.standin.engine.Bug;
 import isofarm.yardstick.engine.InjectedBug;
 import java.io.IOException;
@@ -20,7 +21,8 @@ public final class Catalog {
 
   /** Returns the bugs that can be drawn for {@code engine}. */
   public static List<String> listBugs(String engine) {
-    List<String> bugNames = listBugs().stream().filter(name -> name.startsWith(engine + "-")).toList();
+    List<String> bugNames =
+        listBugs().stream().filter(name -> name.startsWith(engine + "-")).toList();
     if (bugNames.isEmpty()) {
       throw new IllegalArgumentException("engine " + engine + " has no bugs; see `list`");
     }
@@ -45,7 +47,10 @@ public final class Catalog {
 
   public static List<ScreenedMutant> readMutants() {
     try (InputStream input = Catalog.class.getResourceAsStream("mutants.tsv")) {
-      return new String(input.readAllBytes(), UTF_8).lines().map(ScreenedMutant::parseLine).toList();
+      return new String(input.readAllBytes(), UTF_8)
+          .lines()
+          .map(ScreenedMutant::parseLine)
+          .toList();
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }

@@ -191,7 +191,9 @@ public final class ShardedEngine implements Engine {
       for (int index = 0; index < keys.size(); index++) {
         String key = keys.get(index);
         boolean skipsCheck =
-            index == 0 ? bugs.isEnabledByCoinToss(InjectedBug.SHARDED_COIN_TOSS_PRIMARY_CHECK) : checksPrimaryOnly;
+            index == 0
+                ? bugs.isEnabledByCoinToss(InjectedBug.SHARDED_COIN_TOSS_PRIMARY_CHECK)
+                : checksPrimaryOnly;
         if (!skipsCheck && findShard(key).hasConflict(key, snapshot)) {
           removeLocks(keys.subList(0, index), computeShardIndex(key));
           throw new AbortedException("conflict");

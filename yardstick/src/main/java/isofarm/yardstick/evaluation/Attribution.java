@@ -52,7 +52,8 @@ record Attribution(Predicate<List<String>> failsOnce) {
         candidates.parallelStream()
             .filter(
                 candidate ->
-                    !failsUsually(bugNames.stream().filter(name -> !name.equals(candidate)).toList()))
+                    !failsUsually(
+                        bugNames.stream().filter(name -> !name.equals(candidate)).toList()))
             .toList();
     return necessary.isEmpty() ? candidates : necessary;
   }

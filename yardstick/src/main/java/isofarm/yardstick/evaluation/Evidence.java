@@ -124,13 +124,17 @@ record Evidence(Loss.Stage stage, Path file, String outcome, String cause, Suppl
         "",
         () -> {
           Counterexample found = FindingFormat.readFinding(file).counterexample();
-          return Probe.forSighting(found.steps(), Transactions.splitSteps(found.steps()), found.failure());
+          return Probe.forSighting(
+              found.steps(), Transactions.splitSteps(found.steps()), found.failure());
         });
   }
 
   static List<Path> listFiles(Path directory, String suffix) throws IOException {
     try (Stream<Path> files = Files.walk(directory)) {
-      return files.filter(file -> Files.isRegularFile(file) && file.toString().endsWith(suffix)).sorted().toList();
+      return files
+          .filter(file -> Files.isRegularFile(file) && file.toString().endsWith(suffix))
+          .sorted()
+          .toList();
     }
   }
 }

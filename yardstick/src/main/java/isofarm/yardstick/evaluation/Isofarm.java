@@ -28,12 +28,15 @@ record Isofarm(Path launcher) {
     if (triageDirectory != null) {
       command
           .environment()
-          .put("ISOFARM_TRIAGE_LOG", Files.createDirectories(triageDirectory).toAbsolutePath().toString());
+          .put(
+              "ISOFARM_TRIAGE_LOG",
+              Files.createDirectories(triageDirectory).toAbsolutePath().toString());
     }
     Instant start = Instant.now();
     command.start().waitFor();
     Path reportFile = reportDirectory.resolve("report.json");
-    if (!Files.exists(reportFile) || Files.getLastModifiedTime(reportFile).toInstant().isBefore(start)) {
+    if (!Files.exists(reportFile)
+        || Files.getLastModifiedTime(reportFile).toInstant().isBefore(start)) {
       throw new IOException("isofarm run wrote no report; see " + logFile);
     }
     JsonNode root = Json.MAPPER.readTree(reportFile.toFile());

@@ -43,6 +43,7 @@ record Job(Isofarm isofarm, CampaignOptions options, Path directory, Duration di
       List<Score.Group> groups =
           root.required("groups")
               .valueStream()
+              .filter(group -> !group.path("provisional").asBoolean())
               .map(group -> scoreGroup(report, group, build, replayer))
               .toList();
       List<String> missedBugNames =
@@ -75,7 +76,8 @@ record Job(Isofarm isofarm, CampaignOptions options, Path directory, Duration di
     var cases = new ArrayList<Score.Case>();
     for (JsonNode entry : report.listCases(group)) {
       Probe probe =
-          Probe.forSchedule(CaseFormat.readCase(report.resolveFile(entry, "file")).counterexample());
+          Probe.forSchedule(
+              CaseFormat.readCase(report.resolveFile(entry, "file")).counterexample());
       cases.add(
           new Score.Case(
               entry.required("id").asText(),
@@ -94,7 +96,11 @@ record Job(Isofarm isofarm, CampaignOptions options, Path directory, Duration di
 
   /** Samples new runs only for a bug that none of the campaign's own schedules shows. */
   private List<Loss> diagnoseLosses(
-      List<String> bugNames, LossDiagnosis diagnosis, Report report, Path campaignFile, Path nightDirectory)
+      List<String> bugNames,
+      LossDiagnosis diagnosis,
+      Report report,
+      Path campaignFile,
+      Path nightDirectory)
       throws IOException, InterruptedException {
     List<Evidence> evidence = Evidence.readTriageLog(nightDirectory.resolve("triage"));
     if (evidence.isEmpty()) {
@@ -112,7 +118,10 @@ record Job(Isofarm isofarm, CampaignOptions options, Path directory, Duration di
         sample = sampleSightings(campaignFile, nightDirectory.resolve("sample"));
       }
       String detail = "the sample has " + sample.size() + " sightings";
-      losses.add(diagnosis.findLoss(bugName, sample).orElse(new Loss(bugName, Loss.Stage.NEVER_SIGHTED, detail)));
+      losses.add(
+          diagnosis
+              .findLoss(bugName, sample)
+              .orElse(new Loss(bugName, Loss.Stage.NEVER_SIGHTED, detail)));
     }
     return losses;
   }

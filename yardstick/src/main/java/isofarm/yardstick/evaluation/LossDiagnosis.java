@@ -2,6 +2,7 @@ package isofarm.yardstick.evaluation;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
+
 import isofarm.yardstick.catalog.Build;
 import isofarm.yardstick.catalog.BuildReplayer;
 import java.time.Duration;
@@ -26,7 +27,9 @@ record LossDiagnosis(Build build, BuildReplayer replayer, Duration timeout) {
   /** Enough matches to tell a rare bug from a common one, and to meet its usual causes. */
   private static final int MATCH_LIMIT = 20;
 
-  /** Returns empty if none of the replayed {@code evidence} is explained by {@code bugName} alone. */
+  /**
+   * Returns empty if none of the replayed {@code evidence} is explained by {@code bugName} alone.
+   */
   Optional<Loss> findLoss(String bugName, List<Evidence> evidence) {
     NavigableMap<Loss.Stage, List<Evidence>> evidenceByStage =
         evidence.stream().collect(groupingBy(Evidence::stage, TreeMap::new, toList()));

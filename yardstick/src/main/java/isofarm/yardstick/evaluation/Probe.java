@@ -1,6 +1,7 @@
 package isofarm.yardstick.evaluation;
 
 import static java.util.stream.Collectors.toSet;
+
 import isofarm.history.finding.Counterexample;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
@@ -10,8 +11,8 @@ import isofarm.history.step.Transaction;
 import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
 import isofarm.yardstick.catalog.Build;
-import isofarm.yardstick.catalog.BuildReplayer.CheckedReplay;
 import isofarm.yardstick.catalog.BuildReplayer;
+import isofarm.yardstick.catalog.BuildReplayer.CheckedReplay;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -63,7 +64,9 @@ record Probe(List<Step> schedule, Predicate<CheckedReplay> isReproduced) {
     }
     // A transaction's identifier is the index of its BEGIN step.
     Set<Integer> expectedIndexes =
-        coreIds.stream().map(id -> Arrays.binarySearch(keptIndexes, id.intValue())).collect(toSet());
+        coreIds.stream()
+            .map(id -> Arrays.binarySearch(keptIndexes, id.intValue()))
+            .collect(toSet());
     return new Probe(
         slice,
         result ->

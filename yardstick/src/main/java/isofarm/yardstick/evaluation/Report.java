@@ -18,13 +18,15 @@ record Report(Path directory, JsonNode root) {
 
   double findFirstFindingSeconds() {
     return Stream.concat(streamCases(), root.path("pending").valueStream())
-        .mapToDouble(entry -> entry.path("acknowledged_after_seconds").asDouble(Double.POSITIVE_INFINITY))
+        .mapToDouble(
+            entry -> entry.path("acknowledged_after_seconds").asDouble(Double.POSITIVE_INFINITY))
         .min()
         .orElse(Double.POSITIVE_INFINITY);
   }
 
   private Stream<JsonNode> streamCases() {
-    return Stream.concat(root.required("cases").valueStream(), root.path("masked_cases").valueStream());
+    return Stream.concat(
+        root.required("cases").valueStream(), root.path("masked_cases").valueStream());
   }
 
   /** Returns the file that {@code fieldName} names in each entry of {@code pending} that has it. */

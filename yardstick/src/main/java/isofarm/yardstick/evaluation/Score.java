@@ -43,7 +43,12 @@ public record Score(
   }
 
   /** A published or masked case, with the bugs that explain it. */
-  record Case(String id, List<String> bugNames, String label, int operationCount, double publishedAfterSeconds) {
+  record Case(
+      String id,
+      List<String> bugNames,
+      String label,
+      int operationCount,
+      double publishedAfterSeconds) {
     boolean showsOnly(String bugName) {
       return bugNames.equals(List.of(bugName));
     }
@@ -66,7 +71,10 @@ public record Score(
 
   /** Returns infinity if there is no case. */
   double findFirstCaseSeconds() {
-    return streamCases().mapToDouble(Case::publishedAfterSeconds).min().orElse(Double.POSITIVE_INFINITY);
+    return streamCases()
+        .mapToDouble(Case::publishedAfterSeconds)
+        .min()
+        .orElse(Double.POSITIVE_INFINITY);
   }
 
   double computeStatementRate() {

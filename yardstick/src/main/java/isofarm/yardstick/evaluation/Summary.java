@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
+
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -22,7 +23,9 @@ public final class Summary {
 
   public Summary(List<Score> scores) {
     this.scores =
-        scores.stream().sorted(Comparator.comparing(Score::job).thenComparing(Score::night)).toList();
+        scores.stream()
+            .sorted(Comparator.comparing(Score::job).thenComparing(Score::night))
+            .toList();
   }
 
   public String formatTables() {
@@ -31,7 +34,8 @@ public final class Summary {
     addHeader("job", "night", "bug without a case", "lost", "schedules that show it");
     for (Score score : scores) {
       for (Loss loss : score.losses()) {
-        addRow(score.job(), score.night(), loss.bugName(), loss.stage().formatName(), loss.detail());
+        addRow(
+            score.job(), score.night(), loss.bugName(), loss.stage().formatName(), loss.detail());
       }
     }
     addHeader("total", "result");
@@ -46,13 +50,28 @@ public final class Summary {
         .collect(groupingBy(score -> score.build().formatName(), TreeMap::new, toList()))
         .forEach(
             (name, clean) ->
-                addDistribution(name + ": statements a second", clean, Score::computeStatementRate));
+                addDistribution(
+                    name + ": statements a second", clean, Score::computeStatementRate));
     return text.toString();
   }
 
   private void addNights() {
-    addHeader("job", "night", "added bugs", "with a case", "with a best case", "groups", "new", "introduced",
-        "sightings", "examined", "statements/s", "labels", "first finding s", "first case s", "drain s");
+    addHeader(
+        "job",
+        "night",
+        "added bugs",
+        "with a case",
+        "with a best case",
+        "groups",
+        "new",
+        "introduced",
+        "sightings",
+        "examined",
+        "statements/s",
+        "labels",
+        "first finding s",
+        "first case s",
+        "drain s");
     for (Score score : scores) {
       addRow(
           score.job(),
@@ -114,7 +133,8 @@ public final class Summary {
     long bugCount = 0;
     for (List<Score> nights : selected.stream().collect(groupingBy(Score::job)).values()) {
       if (nights.stream().anyMatch(score -> score.night() > 1)) {
-        groupCount += nights.stream().mapToLong(score -> score.countGroups(Score.Group::isNew)).sum();
+        groupCount +=
+            nights.stream().mapToLong(score -> score.countGroups(Score.Group::isNew)).sum();
         bugCount +=
             nights.stream()
                 .flatMap(Score::streamCases)
@@ -127,13 +147,24 @@ public final class Summary {
     addQuotient(label + ": new groups per bug, over all nights", groupCount, bugCount);
   }
 
-  private void addBugRatio(String label, List<Score> selected, BiPredicate<Score.Group, String> condition) {
-    addRatio(label, selected, score -> score.listAddedBugs(condition).size(), score -> score.addedBugNames().size());
+  private void addBugRatio(
+      String label, List<Score> selected, BiPredicate<Score.Group, String> condition) {
+    addRatio(
+        label,
+        selected,
+        score -> score.listAddedBugs(condition).size(),
+        score -> score.addedBugNames().size());
   }
 
   private void addRatio(
-      String label, List<Score> selected, ToLongFunction<Score> numerator, ToLongFunction<Score> denominator) {
-    addQuotient(label, selected.stream().mapToLong(numerator).sum(), selected.stream().mapToLong(denominator).sum());
+      String label,
+      List<Score> selected,
+      ToLongFunction<Score> numerator,
+      ToLongFunction<Score> denominator) {
+    addQuotient(
+        label,
+        selected.stream().mapToLong(numerator).sum(),
+        selected.stream().mapToLong(denominator).sum());
   }
 
   private void addQuotient(String label, long numerator, long denominator) {
@@ -143,7 +174,8 @@ public final class Summary {
     }
   }
 
-  private void addDistribution(String label, List<Score> selected, ToDoubleFunction<Score> measure) {
+  private void addDistribution(
+      String label, List<Score> selected, ToDoubleFunction<Score> measure) {
     List<String> values =
         selected.stream().mapToDouble(measure).sorted().mapToObj(Summary::formatNumber).toList();
     if (!values.isEmpty()) {

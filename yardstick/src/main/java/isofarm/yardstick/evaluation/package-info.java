@@ -1,4 +1,6 @@
-/** Runs an isofarm binary on builds, and finds out which bugs it published or where it lost them. */
+/**
+ * Runs an isofarm binary on builds, and finds out which bugs it published or where it lost them.
+ */
 @NullMarked
 package isofarm.yardstick.evaluation;
 

@@ -21,11 +21,24 @@ public final class MutantEnumerator {
   private static final Map<String, List<String>> CLASS_NAMES =
       Map.of(
           "h2",
-          Stream.of("CommitDecisionMaker", "RollbackDecisionMaker", "Transaction", "TransactionMap", "TransactionStore", "TxDecisionMaker")
+          Stream.of(
+                  "CommitDecisionMaker",
+                  "RollbackDecisionMaker",
+                  "Transaction",
+                  "TransactionMap",
+                  "TransactionStore",
+                  "TxDecisionMaker")
               .map(name -> "mvstore.tx." + name)
               .toList(),
           "je",
-          List.of("Cursor", "dbi.CursorImpl", "txn.LockImpl", "txn.LockManager", "txn.ThinLockImpl", "txn.Txn", "txn.WriteLockInfo"));
+          List.of(
+              "Cursor",
+              "dbi.CursorImpl",
+              "txn.LockImpl",
+              "txn.LockManager",
+              "txn.ThinLockImpl",
+              "txn.Txn",
+              "txn.WriteLockInfo"));
 
   /** A removed lock has no effect on the sequential schedules of the screening. */
   private static final Set<Operator> OPERATORS = EnumSet.complementOf(EnumSet.of(Operator.UNLOCK));
@@ -58,7 +71,11 @@ public final class MutantEnumerator {
 
   private static void addMutantNames(String engine, ClassNode classNode, List<String> names) {
     String className =
-        classNode.name.substring(Mutant.getRootPackage(engine).length()).replace('/', '.').replace('$', '_');
+        classNode
+            .name
+            .substring(Mutant.getRootPackage(engine).length())
+            .replace('/', '.')
+            .replace('$', '_');
     Map<String, Integer> siteCounts = new HashMap<>();
     for (MethodNode method : classNode.methods) {
       int line = 0;
@@ -69,7 +86,8 @@ public final class MutantEnumerator {
         for (Operator operator : OPERATORS) {
           if (operator.acceptsInstruction(instruction)) {
             String prefix =
-                "%s-%s-%s-%s-".formatted(engine, className, line, operator.name().toLowerCase(Locale.ROOT));
+                "%s-%s-%s-%s-"
+                    .formatted(engine, className, line, operator.name().toLowerCase(Locale.ROOT));
             names.add(prefix + (siteCounts.merge(prefix, 1, Integer::sum) - 1));
           }
         }

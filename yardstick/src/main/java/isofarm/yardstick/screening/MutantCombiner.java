@@ -1,6 +1,7 @@
 package isofarm.yardstick.screening;
 
 import static java.util.stream.Collectors.joining;
+
 import isofarm.base.InconclusiveException;
 import isofarm.yardstick.catalog.Build;
 import isofarm.yardstick.catalog.BuildReplayer;
@@ -9,26 +10,52 @@ import isofarm.yardstick.catalog.ScreenedMutant;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Combines mutants that are distinct bugs, and that stay observable when all of them are on. */
 public final class MutantCombiner {
   /** The schedules that are replayed to test a property of a combination. */
   private static final int SAMPLE_SIZE = 40;
 
+  /** An early choice can exclude most other mutants, so the selection starts again elsewhere. */
+  private static final int ATTEMPT_COUNT = 4;
+
   private MutantCombiner() {}
 
-  /** Returns up to {@code bugCount} of {@code candidates}. Each prefix is a valid combination too. */
+  /**
+   * Returns up to {@code bugCount} of {@code candidates}. Each prefix is a valid combination too.
+   */
   public static List<String> combineMutants(List<ScreenedMutant> candidates, int bugCount)
       throws IOException {
-    var selected = new ArrayList<ScreenedMutant>();
-    for (int index = 0; index < candidates.size() && selected.size() < bugCount; index++) {
-      selected.add(candidates.get(index));
-      if (!areDistinct(selected) || !areIndependent(selected)) {
-        selected.remove(selected.size() - 1);
+    List<ScreenedMutant> largest = List.of();
+    var rotated = new ArrayList<>(candidates);
+    for (int attempt = 0; attempt < ATTEMPT_COUNT && largest.size() < bugCount; attempt++) {
+      List<ScreenedMutant> selected = selectGreedily(rotated, bugCount);
+      largest = selected.size() > largest.size() ? selected : largest;
+      Collections.rotate(rotated, candidates.size() / ATTEMPT_COUNT);
+    }
+    return largest.stream().map(ScreenedMutant::name).toList();
+  }
+
+  /** Gives up after {@code bugCount} interactions, since each costs a process start to detect. */
+  private static List<ScreenedMutant> selectGreedily(List<ScreenedMutant> candidates, int bugCount)
+      throws IOException {
+    List<ScreenedMutant> selected = List.of();
+    int interactionCount = 0;
+    for (ScreenedMutant candidate : candidates) {
+      List<ScreenedMutant> extended =
+          Stream.concat(selected.stream(), Stream.of(candidate)).toList();
+      if (selected.size() < bugCount && interactionCount < bugCount && areDistinct(extended)) {
+        if (selected.isEmpty() || areIndependent(extended)) {
+          selected = extended;
+        } else {
+          interactionCount++;
+        }
       }
     }
-    return selected.stream().map(ScreenedMutant::name).toList();
+    return selected;
   }
 
   /**
@@ -59,7 +86,8 @@ public final class MutantCombiner {
           && mutants.stream()
               .allMatch(
                   mutant ->
-                      measureFailureRate(replayer, build, findExclusiveSeeds(mutant, mutants)) >= 0.5);
+                      measureFailureRate(replayer, build, findExclusiveSeeds(mutant, mutants))
+                          >= 0.5);
     } catch (InconclusiveException startFailure) {
       // Two mutants of one instruction cannot be applied together.
       return false;

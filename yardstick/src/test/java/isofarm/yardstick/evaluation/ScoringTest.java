@@ -1,6 +1,7 @@
 package isofarm.yardstick.evaluation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import isofarm.base.Json;
 import isofarm.config.Campaign;
@@ -13,8 +14,8 @@ import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.yardstick.catalog.Build;
-import isofarm.yardstick.catalog.BuildReplayer.CheckedReplay;
 import isofarm.yardstick.catalog.BuildReplayer;
+import isofarm.yardstick.catalog.BuildReplayer.CheckedReplay;
 import isofarm.yardstick.catalog.CampaignOptions;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -38,16 +39,20 @@ class ScoringTest {
   @Test
   void attributesScheduleToSufficientOrElseNecessaryBugs() {
     assertThat(explainFailure(bugs -> bugs.contains("b"))).containsExactly("b");
-    assertThat(explainFailure(bugs -> bugs.contains("a") || bugs.contains("b"))).containsExactly("a", "b");
-    assertThat(explainFailure(bugs -> bugs.contains("a") && bugs.contains("c"))).containsExactly("a", "c");
+    assertThat(explainFailure(bugs -> bugs.contains("a") || bugs.contains("b")))
+        .containsExactly("a", "b");
+    assertThat(explainFailure(bugs -> bugs.contains("a") && bugs.contains("c")))
+        .containsExactly("a", "c");
     assertThat(explainFailure(bugs -> false)).isEmpty();
   }
 
   @Test
   void coinTossExplainsOnlyWhatNoOtherBugDoes() {
     var random = new Random(1);
-    assertThat(explainFailure(bugs -> bugs.contains(COIN_TOSS) && random.nextBoolean())).containsExactly(COIN_TOSS);
-    assertThat(explainFailure(bugs -> bugs.contains(COIN_TOSS) || bugs.contains("a"))).containsExactly("a");
+    assertThat(explainFailure(bugs -> bugs.contains(COIN_TOSS) && random.nextBoolean()))
+        .containsExactly(COIN_TOSS);
+    assertThat(explainFailure(bugs -> bugs.contains(COIN_TOSS) || bugs.contains("a")))
+        .containsExactly("a");
   }
 
   @Test
@@ -89,12 +94,14 @@ class ScoringTest {
     Build build =
         Build.parseName(
             "lsm-phantom-insert+lsm-validation-skips-tables+lsm-scan-ignores-own-delete+lsm-merge-error");
-    Campaign campaign = CampaignFile.readCampaign(new CampaignOptions().writeCampaign(build, directory));
+    Campaign campaign =
+        CampaignFile.readCampaign(new CampaignOptions().writeCampaign(build, directory));
     try (var replayer = new BuildReplayer(new CampaignOptions())) {
       for (var schedule :
           Map.of(
                   "phantom", "1 SCAN a z; 2 SCAN a z; 1 PUT a 1; 2 PUT b 2; 1 COMMIT; 2 COMMIT",
-                  "flush", "1 GET a; 2 GET b; 1 PUT b 1; 2 PUT a 2; 1 COMMIT; 3 MAINTAIN flush; 2 COMMIT")
+                  "flush",
+                      "1 GET a; 2 GET b; 1 PUT b 1; 2 PUT a 2; 1 COMMIT; 3 MAINTAIN flush; 2 COMMIT")
               .entrySet()) {
         CheckedReplay result = replayer.replaySchedule(build, parseSchedule(schedule.getValue()));
         FindingFormat.writeFinding(
@@ -119,13 +126,21 @@ class ScoringTest {
 
   private Optional<Loss.Stage> findStage(LossDiagnosis diagnosis, String log) throws IOException {
     Files.writeString(directory.resolve("1.jsonl"), log.replace('\'', '"'));
-    return diagnosis.findLoss("lsm-phantom-insert", Evidence.readTriageLog(directory)).map(Loss::stage);
+    return diagnosis
+        .findLoss("lsm-phantom-insert", Evidence.readTriageLog(directory))
+        .map(Loss::stage);
   }
 
   private static List<Step> parseSchedule(String text) {
     return Stream.of(("1 BEGIN serializable; 2 BEGIN serializable; " + text).split("; "))
         .map(step -> List.of(step.split(" ")))
-        .map(words -> new Step(Integer.parseInt(words.get(0)), Request.parseWords(words.subList(1, words.size()), 0), Reply.OK, 0))
+        .map(
+            words ->
+                new Step(
+                    Integer.parseInt(words.get(0)),
+                    Request.parseWords(words.subList(1, words.size()), 0),
+                    Reply.OK,
+                    0))
         .toList();
   }
 
@@ -134,11 +149,30 @@ class ScoringTest {
   }
 
   private static Score createScore(int night, List<String> addedBugs, Score.Group... groups) {
-    return new Score("job", night, new Build("x", BUGS), addedBugs, 500, 10, 5, 10, 4, Double.POSITIVE_INFINITY, 0, List.of(groups), List.of());
+    return new Score(
+        "job",
+        night,
+        new Build("x", BUGS),
+        addedBugs,
+        500,
+        10,
+        5,
+        10,
+        4,
+        Double.POSITIVE_INFINITY,
+        0,
+        List.of(groups),
+        List.of());
   }
 
   private static Score.Group createGroup(boolean isIntroduced, String... bugNames) {
-    return new Score.Group("g", "title", true, isIntroduced,
-        Stream.of(bugNames).map(name -> new Score.Case("c", List.of(name), "confirmed", 4, 3)).toList());
+    return new Score.Group(
+        "g",
+        "title",
+        true,
+        isIntroduced,
+        Stream.of(bugNames)
+            .map(name -> new Score.Case("c", List.of(name), "confirmed", 4, 3))
+            .toList());
   }
 }

@@ -1,6 +1,7 @@
 package isofarm.yardstick.screening;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import isofarm.yardstick.catalog.Build;
 import isofarm.yardstick.catalog.BuildReplayer;
 import isofarm.yardstick.catalog.CampaignOptions;
@@ -19,7 +20,9 @@ class MutantScreeningTest {
     Set<String> names = new HashSet<>(MutantEnumerator.listMutantNames("h2"));
     names.addAll(MutantEnumerator.listMutantNames("je"));
 
-    assertThat(Catalog.readMutants()).isNotEmpty().allMatch(mutant -> names.contains(mutant.name()));
+    assertThat(Catalog.readMutants())
+        .isNotEmpty()
+        .allMatch(mutant -> names.contains(mutant.name()));
   }
 
   /** Fails if the schedules or the library changed without a new screening. */
@@ -29,7 +32,8 @@ class MutantScreeningTest {
     Build build = Build.parseName(mutant.name());
     BitSet seeds = mutant.failingSeeds();
     try (var replayer = new BuildReplayer(new CampaignOptions())) {
-      assertThat(seeds.stream().limit(10)).allMatch(seed -> MutantScreening.failsSeed(replayer, build, seed));
+      assertThat(seeds.stream().limit(10))
+          .allMatch(seed -> MutantScreening.failsSeed(replayer, build, seed));
       assertThat(MutantScreening.failsSeed(replayer, build, seeds.nextClearBit(0))).isFalse();
     }
   }
