@@ -180,12 +180,9 @@ final class AnomalyCollector implements ViolationSink {
     }
   }
 
-  /** Snapshot isolation is not weaker than repeatable read, so a check of the latter omits it. */
+  /** Snapshot isolation is not weaker than repeatable read or read atomic, whose checks omit it. */
   private ConsistencyModel chooseComparableModel(ConsistencyModel weakest) {
-    return model == ConsistencyModel.REPEATABLE_READ
-            && weakest == ConsistencyModel.SNAPSHOT_ISOLATION
-        ? model
-        : weakest;
+    return model.implies(weakest) ? weakest : model;
   }
 
   private boolean isSubsumedByCycle(Violation violation, int[] accesses) {

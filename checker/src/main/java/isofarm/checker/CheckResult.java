@@ -2,9 +2,13 @@ package isofarm.checker;
 
 import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Anomaly;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * The verdict on one history.
@@ -26,6 +30,31 @@ public record CheckResult(
     boolean isCheckable,
     Set<ConsistencyModel> satisfiedModels,
     List<String> omissions) {
+  /** Returns this result with those of {@code others} that are on other transactions. */
+  CheckResult addAnomalies(List<Anomaly> others, int signatureLimit) {
+    Set<List<Long>> cores = new HashSet<>();
+    anomalies.forEach(anomaly -> cores.add(anomaly.proof().listCoreTransactions()));
+    List<Anomaly> sample = new ArrayList<>(anomalies);
+    SortedMap<String, Integer> counts = new TreeMap<>(signatureCounts);
+    Set<ConsistencyModel> models = new TreeSet<>(satisfiedModels);
+    for (Anomaly other : others) {
+      models.removeIf(model -> model.implies(other.weakestViolatedModel()));
+      if (cores.add(other.proof().listCoreTransactions())
+          && counts.merge(other.signature(), 1, Integer::sum) <= signatureLimit) {
+        sample.add(other);
+      }
+    }
+    return new CheckResult(
+        sample,
+        counts,
+        transactionCount,
+        committedCount,
+        operationCount,
+        isCheckable,
+        models,
+        omissions);
+  }
+
   /** Returns whether the absence of anomalies is evidence that the history is valid. */
   public boolean isConclusive() {
     return isCheckable && omissions.isEmpty();

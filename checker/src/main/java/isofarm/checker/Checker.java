@@ -5,6 +5,7 @@ import isofarm.checker.exact.ExactCheck;
 import isofarm.checker.graph.CycleSearch;
 import isofarm.checker.graph.ModelRules;
 import isofarm.checker.inference.Inference;
+import isofarm.checker.inference.MixingRule;
 import isofarm.checker.recovery.LostWrites;
 import isofarm.checker.recovery.RecoveryAnomalies;
 import isofarm.config.ConsistencyModel;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 
 /** Checks a history against a consistency model. */
@@ -45,11 +47,14 @@ public final class Checker {
       ConsistencyModel model,
       IntPredicate isSelectedKey,
       int signatureLimit,
-      int closureWords) {
+      int closureWords,
+      boolean exemptsWeaklyWrittenKeys) {
     this.history = history;
     this.model = model;
     collector = new AnomalyCollector(history, model, signatureLimit);
-    inference = new Inference(history, ModelRules.forModel(model), isSelectedKey, collector);
+    ModelRules rules = ModelRules.forModel(model);
+    MixingRule mixingRule = new MixingRule(history, rules, exemptsWeaklyWrittenKeys);
+    inference = new Inference(history, rules, mixingRule, isSelectedKey, collector);
     derived = new DerivedAnomalies(history, inference, closureWords);
     CycleSimplifier simplifier = new CycleSimplifier(history, inference);
     invalidTransactions =
@@ -62,6 +67,9 @@ public final class Checker {
 
   /** Collects the anomalies that the dependency graph cannot show, and returns a sample of all. */
   private List<Anomaly> completeCheck(boolean keepsEveryClass) {
+    AtomicVisibility.findAnomalies(
+            history, inference, model, invalidTransactions, Integer.MAX_VALUE)
+        .forEach(collector::acceptAnomaly);
     List<Anomaly> missingWrites = new ArrayList<>(RecoveryAnomalies.findAnomalies(history, model));
     missingWrites.addAll(LostWrites.findAnomalies(history, inference.getKeyAccesses()));
     for (Anomaly anomaly : missingWrites) {
@@ -94,7 +102,8 @@ public final class Checker {
             model.findCommonModel(ConsistencyModel.STRONG_SNAPSHOT_ISOLATION),
             keys::get,
             RUN_SIGNATURE_LIMIT,
-            derived.closureWords());
+            derived.closureWords(),
+            false);
     weaker.collectDerivedAnomaliesIfAny();
     for (Anomaly anomaly : weaker.collector.buildAnomalies(weaker.inference, false)) {
       if (anomaly.proof().listCoreTransactions().stream()
@@ -121,11 +130,37 @@ public final class Checker {
 
   /** Equals {@link #checkSteps} of the steps that {@code history} tabulates. */
   public static CheckResult checkRun(History history, ConsistencyModel model) {
-    Checker checker = new Checker(history, model, key -> true, RUN_SIGNATURE_LIMIT, 0);
-    checker.collectDerivedAnomaliesIfAny();
-    List<Anomaly> anomalies = RecoveryAnomalies.removeExplainedCycles(checker.completeCheck(false));
-    return checker.buildResult(
-        anomalies, anomalies.isEmpty() ? Set.of(model) : Set.of(), List.of());
+    return checkWithLevels(history, model, RUN_SIGNATURE_LIMIT, 0, Checker::completeRunCheck);
+  }
+
+  private CheckResult completeRunCheck() {
+    collectDerivedAnomaliesIfAny();
+    List<Anomaly> anomalies = RecoveryAnomalies.removeExplainedCycles(completeCheck(false));
+    return buildResult(anomalies, anomalies.isEmpty() ? Set.of(model) : Set.of(), List.of());
+  }
+
+  /**
+   * Runs {@code check}, and discards the cycles that {@link WeakerWriters} may explain. Those can
+   * have displaced real ones, so the check is then repeated without the keys of such writers.
+   */
+  private static CheckResult checkWithLevels(
+      History history,
+      ConsistencyModel model,
+      int signatureLimit,
+      int closureWords,
+      Function<Checker, CheckResult> check) {
+    Checker checker = new Checker(history, model, key -> true, signatureLimit, closureWords, false);
+    CheckResult result = check.apply(checker);
+    List<Anomaly> certain = new ArrayList<>(result.anomalies());
+    if (model.implies(ConsistencyModel.SERIALIZABLE)
+        && checker.inference.getMixingRule().hasMixedKey()
+        && certain.removeIf(
+            new WeakerWriters(history, checker.inference.getKeyAccesses())::mayExplain)) {
+      return check
+          .apply(new Checker(history, model, key -> true, signatureLimit, closureWords, true))
+          .addAnomalies(certain, signatureLimit);
+    }
+    return result;
   }
 
   /**
@@ -134,23 +169,24 @@ public final class Checker {
    */
   public static CheckResult checkHistory(
       History history, ConsistencyModel model, int signatureLimit) {
-    Checker checker = new Checker(history, model, key -> true, signatureLimit, FILE_CLOSURE_WORDS);
+    return checkWithLevels(
+        history, model, signatureLimit, FILE_CLOSURE_WORDS, Checker::completeFileCheck);
+  }
+
+  private CheckResult completeFileCheck() {
     Set<ConsistencyModel> candidates = EnumSet.allOf(ConsistencyModel.class);
     candidates.removeIf(
         other ->
-            checker.lacksRealTimeOrder(other)
-                || (other.implies(model) && !checker.invalidTransactions.isEmpty()));
-    Set<ConsistencyModel> satisfiedModels =
-        ModelSurvey.findSatisfiedModels(checker.derived, candidates);
-    if (checker.derived.mayForceOrders(model)) {
-      checker.collectDerivedAnomalies(satisfiedModels);
+            lacksRealTimeOrder(other) || (other.implies(model) && !invalidTransactions.isEmpty()));
+    Set<ConsistencyModel> satisfiedModels = ModelSurvey.findSatisfiedModels(derived, candidates);
+    if (derived.mayForceOrders(model)) {
+      collectDerivedAnomalies(satisfiedModels);
     }
-    List<Anomaly> anomalies = checker.completeCheck(true);
+    List<Anomaly> anomalies = completeCheck(true);
     anomalies.forEach(
         anomaly ->
             satisfiedModels.removeIf(other -> other.implies(anomaly.weakestViolatedModel())));
-    return checker.buildResult(
-        anomalies, satisfiedModels, checker.listOmissions(anomalies.isEmpty()));
+    return buildResult(anomalies, satisfiedModels, listOmissions(anomalies.isEmpty()));
   }
 
   /** Returns the members of {@code candidates} under which {@code steps} have no anomaly. */
@@ -178,9 +214,7 @@ public final class Checker {
 
   /** Returns one anomaly of each signature. */
   static List<Anomaly> findAnomalies(History history, ConsistencyModel model) {
-    Checker checker = new Checker(history, model, key -> true, 1, 0);
-    checker.collectDerivedAnomaliesIfAny();
-    return checker.completeCheck(false);
+    return checkWithLevels(history, model, 1, 0, Checker::completeRunCheck).anomalies();
   }
 
   private void collectDerivedAnomalies(Set<ConsistencyModel> satisfiedModels) {

@@ -26,7 +26,7 @@ record DerivedAnomalies(History history, Inference inference, int closureWords) 
   }
 
   boolean mayForceOrders(ConsistencyModel model) {
-    return model != ConsistencyModel.READ_COMMITTED && !inference.getRegisterVersions().isEmpty();
+    return ModelRules.forModel(model).rwMask() != 0 && !inference.getRegisterVersions().isEmpty();
   }
 
   boolean hasAnomaly(ConsistencyModel model, BitSet excludedTransactions) {

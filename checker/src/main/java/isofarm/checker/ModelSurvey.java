@@ -44,7 +44,13 @@ final class ModelSurvey {
     // What mixed keys and undecided reads prove depends on the model, so the graph lacks it.
     boolean isGraphIncomplete =
         inference.getMixingRule().hasMixedKey() || !inference.getUndecidedReads().isEmpty();
-    return hasCycle
-        || (isGraphIncomplete && !Checker.findAnomalies(derived.history(), model).isEmpty());
+    // With mixed keys the graph may also have a cycle that the levels allow.
+    if (hasCycle && !inference.getMixingRule().hasMixedKey()) {
+      return true;
+    }
+    return !(isGraphIncomplete
+            ? Checker.findAnomalies(derived.history(), model)
+            : AtomicVisibility.findAnomalies(derived.history(), inference, model, new BitSet(), 1))
+        .isEmpty();
   }
 }

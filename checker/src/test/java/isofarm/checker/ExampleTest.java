@@ -102,7 +102,14 @@ class ExampleTest {
         "1:w:x:1 1:c 1:r:x 1:c | [serializable]",
         "1:r:x 2:r:y 1:w:y:1 2:w:x:2 1:c 2:c | [strong-snapshot-isolation]",
         "1:s:a:z 2:s:a:z 1:w:k:1 2:w:m:2 1:c 2:c | [repeatable-read, strong-snapshot-isolation]",
-        "1:r:x:7 1:c | []"
+        "1:r:x:7 1:c | []",
+        "1:a:x:1 1:a:y:1 1:c 2:r:x:1, 2:r:y 2:c | [read-committed]",
+        "1:a:x:1 1:a:y:1 1:c 2:s:a:z:y:1, 2:c | [repeatable-read]",
+        "1:a:x:1 1:a:y:1 1:c 2:r:y 2:r:x:1, 2:c | [monotonic-atomic-view]",
+        "1:w:x:1 1:w:y:1 1:c 2:w:x:2 2:w:y:2 2:c 3:r:x:2 3:r:y:1 3:c | [monotonic-atomic-view]",
+        "1:w:x:1 1:w:y:1 1:u 0:kill:1 0:start:1 2:r:x:1 2:r:y 2:c | [read-committed]",
+        "1:w:x:1 1:w:y:1 1:c 2:r:x:1 3:w:y:2 2:l:y 3:c 2:c | [read-atomic]",
+        "1:r:x 2:r:x 1:w:x:1 2:w:x:2 1:c 2:c | [read-atomic]"
       })
   void findsTheStrongestSatisfiedModels(String history, String expected) {
     assertThat(

@@ -132,6 +132,8 @@ final class Oracle {
             : this.model.findCommonModel(transaction.ownModel);
     if (model == ConsistencyModel.READ_COMMITTED) {
       return areReadsExplained(transaction, 0, 0, latest);
+    } else if (model.promisesOnlyAtomicVisibility()) {
+      return hasAtomicReads(transaction, model, 0, List.of());
     } else if (model == ConsistencyModel.REPEATABLE_READ) {
       return areReadsExplained(transaction, latest, 0, latest);
     }
@@ -139,6 +141,71 @@ final class Oracle {
     for (int snapshot = first; snapshot <= latest; snapshot++) {
       if (areReadsExplained(transaction, snapshot, snapshot, snapshot)) {
         return true;
+      }
+    }
+    return false;
+  }
+
+  /** A read of {@code key} from {@code states[version]}, which is initial or follows its write. */
+  private record VersionRead(int operation, String key, int version, boolean mayMissRow) {}
+
+  /**
+   * Tries every version for each remaining pair of an operation and a key, from {@code cell} on.
+   */
+  private boolean hasAtomicReads(
+      SimulatedTransaction reader, ConsistencyModel model, int cell, List<VersionRead> reads) {
+    int operation = cell / SimulatedRun.KEYS.size();
+    String key = SimulatedRun.KEYS.get(cell % SimulatedRun.KEYS.size());
+    if (operation == reader.operations.size()) {
+      return reads.stream()
+          .noneMatch(witness -> reads.stream().anyMatch(read -> isFractured(model, witness, read)));
+    }
+    Step step = reader.operations.get(operation);
+    if (!readsKey(step.request(), key)) {
+      return hasAtomicReads(reader, model, cell + 1, reads);
+    }
+    List<Step> earlier = reader.operations.subList(0, operation);
+    boolean readsOwnVersion =
+        earlier.stream()
+            .anyMatch(
+                own ->
+                    (own.hasVerb(Verb.PUT) || own.hasVerb(Verb.DELETE))
+                        && own.request().coversKey(key));
+    for (int version = 0; version <= (readsOwnVersion ? 0 : order.size()); version++) {
+      List<VersionRead> extended = new ArrayList<>(reads);
+      if (!readsOwnVersion) {
+        extended.add(
+            new VersionRead(
+                operation,
+                key,
+                version,
+                step.hasVerb(Verb.GETFORUPDATE) && step.reply().equals(Reply.NIL)));
+      }
+      String value = SimulatedRun.applyWrites(states.get(version), earlier).get(key);
+      if ((version == 0 || writesKey(order.get(version - 1), key))
+          && Objects.equals(value, getResult(step.reply(), key))
+          && hasAtomicReads(reader, model, cell + 1, extended)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether {@code witness} shows a write of a transaction that {@code read} precedes. */
+  private boolean isFractured(ConsistencyModel model, VersionRead witness, VersionRead read) {
+    if (model == ConsistencyModel.READ_ATOMIC && witness.key.equals(read.key)) {
+      return witness.version != read.version;
+    } else if (read.mayMissRow
+        || (model == ConsistencyModel.MONOTONIC_ATOMIC_VIEW
+            && witness.operation > read.operation)) {
+      return false;
+    }
+    for (int version = witness.version; version > read.version; version--) {
+      List<Request> writes = listWrites(order.get(version - 1), witness.key);
+      if (!writes.isEmpty() && writesKey(order.get(version - 1), read.key)) {
+        return true;
+      } else if (writes.stream().anyMatch(write -> write.verb() != Verb.APPEND)) {
+        return false;
       }
     }
     return false;

@@ -11,6 +11,8 @@ import java.util.stream.Stream;
 /** A model that a history is checked against. */
 public enum ConsistencyModel {
   READ_COMMITTED,
+  MONOTONIC_ATOMIC_VIEW,
+  READ_ATOMIC,
   REPEATABLE_READ,
   SNAPSHOT_ISOLATION,
   SERIALIZABLE,
@@ -20,8 +22,8 @@ public enum ConsistencyModel {
   STRICT_SERIALIZABLE;
 
   /**
-   * All models, weakest first. What both forbid is attributed to snapshot isolation, not repeatable
-   * read.
+   * All models, in the order in which an anomaly is attributed to them. Snapshot isolation precedes
+   * the less common models, which get an anomaly only in their own check.
    */
   public static final List<ConsistencyModel> ATTRIBUTION_ORDER =
       Stream.concat(Stream.of(READ_COMMITTED, SNAPSHOT_ISOLATION), Stream.of(values()))
@@ -44,7 +46,9 @@ public enum ConsistencyModel {
     return this == other
         || switch (this) {
           case READ_COMMITTED -> false;
-          case REPEATABLE_READ, SNAPSHOT_ISOLATION -> other == READ_COMMITTED;
+          case MONOTONIC_ATOMIC_VIEW, REPEATABLE_READ -> other == READ_COMMITTED;
+          case READ_ATOMIC -> MONOTONIC_ATOMIC_VIEW.implies(other);
+          case SNAPSHOT_ISOLATION -> READ_ATOMIC.implies(other);
           case SERIALIZABLE -> other == REPEATABLE_READ || SNAPSHOT_ISOLATION.implies(other);
           case STRONG_SESSION_SNAPSHOT_ISOLATION -> SNAPSHOT_ISOLATION.implies(other);
           case STRONG_SESSION_SERIALIZABLE ->
@@ -52,6 +56,10 @@ public enum ConsistencyModel {
           case STRONG_SNAPSHOT_ISOLATION -> STRONG_SESSION_SNAPSHOT_ISOLATION.implies(other);
           case STRICT_SERIALIZABLE -> true;
         };
+  }
+
+  public boolean promisesOnlyAtomicVisibility() {
+    return this == MONOTONIC_ATOMIC_VIEW || this == READ_ATOMIC;
   }
 
   /** Returns the strongest model that both this one and {@code other} imply. */

@@ -35,11 +35,15 @@ public final class Inference {
    * sink}.
    */
   public Inference(
-      History history, ModelRules rules, IntPredicate isSelectedKey, ViolationSink sink) {
+      History history,
+      ModelRules rules,
+      MixingRule mixingRule,
+      IntPredicate isSelectedKey,
+      ViolationSink sink) {
     keyAccesses = new KeyAccesses(history);
     this.history = history;
     versions = new RegisterVersions(history.getAccessCount());
-    context = new KeyContext(history, rules, sink);
+    context = new KeyContext(history, rules, mixingRule, sink);
     lists = new ListInference(context);
     inferKeys(isSelectedKey);
     addOrderEdges(rules);
@@ -124,7 +128,16 @@ public final class Inference {
     return context.mixingRule;
   }
 
-  private boolean isList(int key) {
+  /** Returns the write of a unique value or list element, or {@code NONE}. */
+  public int findWrite(int value) {
+    return context.writeOfValue[value];
+  }
+
+  public boolean hasUniqueValues(int key) {
+    return !textKeys.get(key) && history.getKeyType(key) != KeyType.INCONSISTENT;
+  }
+
+  public boolean isList(int key) {
     return history.getKeyType(key) == KeyType.LIST && !textKeys.get(key);
   }
 

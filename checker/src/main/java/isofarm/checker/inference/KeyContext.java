@@ -59,12 +59,12 @@ final class KeyContext {
   private int lastResult;
   private final LongArrayList readsByVersion = new LongArrayList();
 
-  KeyContext(History history, ModelRules rules, ViolationSink sink) {
+  KeyContext(History history, ModelRules rules, MixingRule mixingRule, ViolationSink sink) {
     this.history = history;
 
     this.rules = rules;
     this.sink = sink;
-    mixingRule = new MixingRule(history, rules);
+    this.mixingRule = mixingRule;
     graph = new DependencyGraph(history.getTransactionCount(), history.getAccessCount() * 3 / 2);
     writeOfValue = createTable(history.getSymbols().getValueCount());
     witnessOfValue = createTable(writeOfValue.length);

@@ -8,11 +8,7 @@ import isofarm.history.table.History;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 
-/**
- * Adya's mixing rule: an anti-dependency counts only if the level of its reader forbids it. One
- * exception is added. Serializable snapshot isolation, as in PostgreSQL, tracks no conflict with a
- * weaker writer, so a key with such a writer is checked for snapshot isolation only.
- */
+/** Adya's mixing rule: an anti-dependency counts only if the level of its reader forbids it. */
 public final class MixingRule {
   private final History history;
   private final ModelRules rules;
@@ -22,7 +18,13 @@ public final class MixingRule {
 
   private final BitSet weaklyWrittenKeys = new BitSet();
 
-  MixingRule(History history, ModelRules rules) {
+  /**
+   * Creates the rule for {@code history}.
+   *
+   * @param exemptsWeaklyWrittenKeys whether a key with a writer at a weaker level is checked for
+   *     snapshot isolation only
+   */
+  public MixingRule(History history, ModelRules rules, boolean exemptsWeaklyWrittenKeys) {
     this.history = history;
     this.rules = rules;
     for (int transaction = 0; transaction < history.getTransactionCount(); transaction++) {
@@ -34,7 +36,7 @@ public final class MixingRule {
           access < history.getAccessEnd(transaction);
           access++) {
         mixedKeys.set(history.getKey(access));
-        if (history.getVerb(access).isWrite()) {
+        if (exemptsWeaklyWrittenKeys && history.getVerb(access).isWrite()) {
           weaklyWrittenKeys.set(history.getKey(access));
         }
       }

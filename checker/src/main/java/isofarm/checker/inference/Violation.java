@@ -64,12 +64,9 @@ public enum Violation {
 
   public boolean isForbiddenBy(ModelRules rules) {
     return switch (this) {
-      case CHANGED_REREAD -> rules.includesAntiDependency(EdgeType.RW);
-      case CHANGED_RESCAN,
-          READ_AFTER_DELETE,
-          READ_AFTER_PUT,
-          APPEND_AFTER_DELETE,
-          APPEND_AFTER_READ ->
+      case CHANGED_REREAD -> rules.repeatsReads();
+      case CHANGED_RESCAN -> rules.repeatsScans();
+      case READ_AFTER_DELETE, READ_AFTER_PUT, APPEND_AFTER_DELETE, APPEND_AFTER_READ ->
           rules.includesAntiDependency(EdgeType.PREDICATE_RW);
       default -> true;
     };

@@ -3,6 +3,7 @@ package isofarm.checker.recovery;
 import static isofarm.history.table.History.NONE;
 
 import isofarm.checker.inference.KeyAccesses;
+import isofarm.checker.inference.ReadSources;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.step.Action;
@@ -130,12 +131,12 @@ public final class LostWrites {
     if (history.getValue(read) == NONE) {
       return IntList.of();
     }
-    for (int source : result.sources) {
+    for (int source : result.getSources()) {
       if (!history.isCommitted(history.getTransaction(source)) && result.isCertainSource(source)) {
         observedByWriter.putIfAbsent(history.getTransaction(source), IntList.of(source, read));
       }
     }
-    return result.sources;
+    return result.getSources();
   }
 
   private List<Anomaly> checkReader(int reader, int quietIndex, Action.Quiesce period) {

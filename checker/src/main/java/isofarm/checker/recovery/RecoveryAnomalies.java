@@ -167,7 +167,9 @@ public final class RecoveryAnomalies {
     if (needsRealTimeOrder(write, read)) {
       return ConsistencyModel.STRONG_SNAPSHOT_ISOLATION;
     }
-    return model == ConsistencyModel.REPEATABLE_READ ? model : ConsistencyModel.SNAPSHOT_ISOLATION;
+    return model.implies(ConsistencyModel.SNAPSHOT_ISOLATION)
+        ? ConsistencyModel.SNAPSHOT_ISOLATION
+        : model;
   }
 
   private Optional<Anomaly> proveVanishedWrite(int write, int read) {
@@ -197,7 +199,7 @@ public final class RecoveryAnomalies {
     return history.getEndPosition(history.getTransaction(access));
   }
 
-  static Anomaly createAnomaly(
+  public static Anomaly createAnomaly(
       History history, String name, ConsistencyModel violatedModel, int... accesses) {
     return new Anomaly(
         name,

@@ -58,11 +58,15 @@ final class CycleVerifier {
     require(
         anomaly.signature().equals(Signatures.formatSignature(anomaly.anomaly(), types)),
         "the signature does not match the cycle");
-    require(isForbidden(model, types, isG2()), model + " allows the cycle");
-    require(
-        isForbidden(anomaly.weakestViolatedModel(), types, isG2()),
-        anomaly.weakestViolatedModel() + " allows the cycle");
-    LevelVerifier.verifyEdges(keys.getHistory(), cycle, model, isG2());
+    for (ConsistencyModel each : List.of(model, anomaly.weakestViolatedModel())) {
+      require(
+          isForbidden(each, types, isG2())
+              || new VisibilityVerifier(keys.getHistory(), each).forbidsCycle(cycle),
+          each + " allows the cycle");
+    }
+    if (!model.promisesOnlyAtomicVisibility()) {
+      LevelVerifier.verifyEdges(keys.getHistory(), cycle, model, isG2());
+    }
   }
 
   static boolean isVulnerable(Edge edge) {
@@ -125,7 +129,8 @@ final class CycleVerifier {
     boolean needsRealTime = types.contains(EdgeType.REALTIME);
     boolean needsOrder = needsRealTime || types.contains(EdgeType.PROCESS);
     return switch (model) {
-      case READ_COMMITTED -> !needsOrder && types.stream().noneMatch(EdgeType::isAntiDependency);
+      case READ_COMMITTED, MONOTONIC_ATOMIC_VIEW, READ_ATOMIC ->
+          !needsOrder && types.stream().noneMatch(EdgeType::isAntiDependency);
       case REPEATABLE_READ -> !needsOrder && !types.contains(EdgeType.PREDICATE_RW);
       case SNAPSHOT_ISOLATION -> !needsOrder && !isG2;
       case SERIALIZABLE -> !needsOrder;

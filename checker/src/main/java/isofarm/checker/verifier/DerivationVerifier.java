@@ -72,6 +72,9 @@ final class DerivationVerifier {
    */
   private static boolean isForced(
       RecordedHistory history, Derivation derivation, ConsistencyModel model) {
+    if (model.promisesOnlyAtomicVisibility()) {
+      return new VisibilityVerifier(history, model).forcesOrder(derivation);
+    }
     boolean isBlindDelete = EdgeVerifier.isBlindDelete(history, derivation.later());
     require(
         !isBlindDelete
@@ -89,7 +92,8 @@ final class DerivationVerifier {
     boolean isG2 = CycleVerifier.hasAdjacentPair(vulnerabilities);
     LevelVerifier.verifyEdges(history, derivation.path(), model, isG2);
     if (derivation.read() != null) {
-      LevelVerifier.verifyReader(history, derivation.read(), model, isG2);
+      LevelVerifier.verifyReader(
+          history, derivation.read(), derivation.earlier().transaction(), model, isG2);
     }
     return CycleVerifier.isForbidden(model, types, isG2);
   }

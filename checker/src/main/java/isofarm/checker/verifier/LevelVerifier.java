@@ -28,6 +28,28 @@ final class LevelVerifier {
         .anyMatch(writer -> writer.ownModel() != null && writer.outcome() != Outcome.ABORTED);
   }
 
+  /**
+   * Returns whether a weaker version may follow the one of {@code read} and not that of {@code
+   * writer}.
+   */
+  private static boolean hasWeakerVersionBetween(
+      RecordedHistory history, Observation read, long writer) {
+    List<Integer> sourceEnds =
+        new PossibleSources(history)
+            .listSources(read).stream()
+                .filter(source -> source.transaction() != read.transaction())
+                .map(source -> history.getTransaction(source.transaction()).end())
+                .toList();
+    return history.listWrites(read.key()).stream()
+        .map(write -> history.getTransaction(write.transaction()))
+        .filter(other -> other.ownModel() != null && other.outcome() != Outcome.ABORTED)
+        .filter(other -> other.start() <= history.getTransaction(writer).end())
+        .anyMatch(
+            other ->
+                other.outcome() == Outcome.UNKNOWN
+                    || sourceEnds.stream().allMatch(end -> end < other.end()));
+  }
+
   /** Verifies the edges of a cycle that {@code model} forbids among transactions of one level. */
   static void verifyEdges(
       RecordedHistory history, List<Edge> edges, ConsistencyModel model, boolean isG2) {
@@ -38,14 +60,18 @@ final class LevelVerifier {
                 && history.getTransaction(edge.to()).ownModel() == null,
             "an order edge has a transaction at a weaker level");
       } else if (edge.type().isAntiDependency()) {
-        verifyReader(history, edge.evidence().get(0), model, isG2);
+        verifyReader(history, edge.evidence().get(0), edge.to(), model, isG2);
       }
     }
   }
 
   /** Verifies that an anti-dependency from {@code read} is obligatory, in Adya's term. */
   static void verifyReader(
-      RecordedHistory history, Observation read, ConsistencyModel model, boolean isG2) {
+      RecordedHistory history,
+      Observation read,
+      long writer,
+      ConsistencyModel model,
+      boolean isG2) {
     boolean isWeaker = history.getTransaction(read.transaction()).ownModel() != null;
     require(
         !isWeaker
@@ -54,7 +80,9 @@ final class LevelVerifier {
                     .implies(ConsistencyModel.SNAPSHOT_ISOLATION)),
         "the level of transaction " + read.transaction() + " allows its anti-dependency");
     require(
-        !isG2 || model == ConsistencyModel.REPEATABLE_READ || !hasWeakerWriter(history, read.key()),
+        !isG2
+            || model == ConsistencyModel.REPEATABLE_READ
+            || !hasWeakerVersionBetween(history, read, writer),
         "a writer at a weaker level may hide the anti-dependency on key " + read.key());
   }
 }

@@ -24,6 +24,7 @@ import java.util.Objects;
 final class LostWriteVerifier {
   private final KeyIndex keys;
   private final RecordedHistory history;
+  private final PossibleSources writes;
   private final Anomaly anomaly;
   private final Observation write;
   private final Observation read;
@@ -32,6 +33,7 @@ final class LostWriteVerifier {
     this.keys = keys;
     this.anomaly = anomaly;
     history = keys.getHistory();
+    writes = new PossibleSources(history);
     List<Observation> cited = anomaly.proof().observations();
     require(cited.size() > 2, "no later write is cited");
     new KeyEvidence(keys, cited.subList(0, 2)).requireShape("wr");
@@ -55,8 +57,8 @@ final class LostWriteVerifier {
       require(cited.get(2).transaction() == write.transaction(), "the commit is not observed");
       verifyObservation(cited.subList(2, 4));
       Observation observed = cited.get(2);
-      boolean isList = isAppendOnly(observed.key());
-      for (Observation source : listSources(cited.get(3))) {
+      boolean isList = writes.isAppendOnly(observed.key());
+      for (Observation source : writes.listSources(cited.get(3))) {
         require(
             source.equals(observed)
                 || (isList && !Objects.equals(source.value(), observed.value())),
@@ -95,7 +97,7 @@ final class LostWriteVerifier {
         witness.transaction() == read.transaction()
             && witness.operation() <= read.operation()
             && witness.value() != null
-            && listSources(witness).contains(pair.get(0)),
+            && writes.listSources(witness).contains(pair.get(0)),
         "the reader had not seen " + pair.get(0));
   }
 
@@ -105,7 +107,7 @@ final class LostWriteVerifier {
       new KeyEvidence(keys, cited).requireShape("w");
     } else {
       verifyObservation(cited);
-      candidates = listSources(cited.get(1));
+      candidates = writes.listSources(cited.get(1));
     }
     require(
         candidates.stream().allMatch(each -> getSummary(each).start() > getSummary(write).end()),
@@ -128,7 +130,8 @@ final class LostWriteVerifier {
     Summary writer = getSummary(write);
     require(!writer.hasFailedWrite(), "the write may have had no effect");
     require(
-        listEarlierWrites(read).stream().allMatch(each -> getSummary(each).end() < quietIndex),
+        writes.listEarlierWrites(read).stream()
+            .allMatch(each -> getSummary(each).end() < quietIndex),
         "a writer of the key was open after the quiet period began");
     List<String> valuesBeforeWrite =
         history.listAccesses(write.transaction(), write.key()).stream()
@@ -139,10 +142,10 @@ final class LostWriteVerifier {
     require(
         write.verb() != Verb.DELETE || !valuesBeforeWrite.isEmpty(),
         "the delete may have found no row");
-    List<Observation> sources = listSources(read);
+    List<Observation> sources = writes.listSources(read);
     require(!sources.contains(write), "the read shows the write");
     require(read.value() == null || !sources.isEmpty(), "no write explains the read");
-    boolean isList = isAppendOnly(read.key());
+    boolean isList = writes.isAppendOnly(read.key());
     for (Observation source : sources) {
       Summary other = getSummary(source);
       boolean isHarmless =
@@ -156,40 +159,5 @@ final class LostWriteVerifier {
                       && sharesWriterNode(other));
       require(isHarmless, "transaction " + source.transaction() + " may have superseded the write");
     }
-  }
-
-  private boolean isAppendOnly(String key) {
-    return history.listWrites(key).stream()
-        .allMatch(
-            each ->
-                each.verb() == Verb.APPEND
-                    && KeyWrites.isOneElement(Objects.requireNonNull(each.value())));
-  }
-
-  /** Returns the writes to the key of the transactions that began before the reader ended. */
-  private List<Observation> listEarlierWrites(Observation result) {
-    return history.listWrites(result.key()).stream()
-        .filter(each -> getSummary(each).start() <= getSummary(result).end())
-        .toList();
-  }
-
-  /** Returns the writes that may have committed, and whose effect {@code result} shows. */
-  private List<Observation> listSources(Observation result) {
-    String text = result.value();
-    List<String> elements =
-        text != null && isAppendOnly(result.key())
-            ? List.of(KeyEvidence.splitElements(text))
-            : null;
-    return listEarlierWrites(result).stream()
-        .filter(each -> getSummary(each).outcome() != Outcome.ABORTED)
-        .filter(
-            each -> {
-              if (each.verb() != Verb.APPEND || text == null) {
-                return Objects.equals(text, each.value());
-              }
-              String suffix = Objects.requireNonNull(each.value());
-              return elements == null ? text.endsWith(suffix) : elements.contains(suffix);
-            })
-        .toList();
   }
 }

@@ -66,7 +66,10 @@ final class RecoveryVerifier {
 
   private boolean showsPartialCommit(ConsistencyModel model) {
     EdgeType type = missed.isAbsentFromScan(cited.get(1)) ? EdgeType.PREDICATE_RW : EdgeType.RW;
-    return cited.get(3).transaction() == cited.get(1).transaction() && forbidsEdge(model, type);
+    return cited.get(3).transaction() == cited.get(1).transaction()
+        && (forbidsEdge(model, type)
+            || new VisibilityVerifier(keys.getHistory(), model)
+                .requiresVisibility(cited.get(3), cited.get(1)));
   }
 
   private boolean missesWrite(ConsistencyModel model) {

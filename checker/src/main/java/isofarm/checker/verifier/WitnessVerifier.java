@@ -124,7 +124,7 @@ final class WitnessVerifier {
   }
 
   private static boolean forbidsPhantoms(ConsistencyModel model) {
-    return model != ConsistencyModel.READ_COMMITTED && model != ConsistencyModel.REPEATABLE_READ;
+    return model.implies(ConsistencyModel.SNAPSHOT_ISOLATION);
   }
 
   private boolean showsChangedReread(ConsistencyModel model) {
@@ -134,7 +134,8 @@ final class WitnessVerifier {
         && !evidence
             .listExternalValues(getCited(0))
             .equals(evidence.listExternalValues(getCited(1)))
-        && (isPhantom ? forbidsPhantoms(model) : model != ConsistencyModel.READ_COMMITTED);
+        && (model.implies(ConsistencyModel.READ_ATOMIC)
+            || (!isPhantom && model == ConsistencyModel.REPEATABLE_READ));
   }
 
   private boolean showsFutureRead() {

@@ -31,7 +31,7 @@ public final class CheckCommand implements Callable<Integer> {
       required = true,
       paramLabel = "MODEL",
       description =
-          "One or several, separated by commas: read-uncommitted, read-committed, repeatable-read, snapshot-isolation, serializable, strong-session-snapshot-isolation, strong-session-serializable, strong-snapshot-isolation, strict-serializable.")
+          "One or several, separated by commas: read-uncommitted, read-committed, monotonic-atomic-view, read-atomic, repeatable-read, snapshot-isolation, serializable, strong-session-snapshot-isolation, strong-session-serializable, strong-snapshot-isolation, strict-serializable.")
   private List<String> modelNames = new ArrayList<>();
 
   @Option(names = "--json", description = "Print the result as JSON.")
@@ -59,6 +59,9 @@ public final class CheckCommand implements Callable<Integer> {
     ModelSelection selection = ModelSelection.parseNames(modelNames);
     long startNanos = System.nanoTime();
     History history = HistoryFiles.readHistory(file);
+    if (history.requiresSessionOrder()) {
+      selection = selection.addSessionOrder();
+    }
     long readNanos = System.nanoTime();
     CheckResult result = selection.checkHistory(history, signatureLimit);
     long checkNanos = System.nanoTime();

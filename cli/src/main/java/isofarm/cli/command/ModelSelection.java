@@ -69,6 +69,19 @@ record ModelSelection(List<ConsistencyModel> models) {
                 .collect(Collectors.toSet())));
   }
 
+  /** Returns this selection with each model replaced by its variant with session order, if any. */
+  ModelSelection addSessionOrder() {
+    Map<ConsistencyModel, ConsistencyModel> variants =
+        Map.of(
+            ConsistencyModel.SNAPSHOT_ISOLATION, ConsistencyModel.STRONG_SESSION_SNAPSHOT_ISOLATION,
+            ConsistencyModel.SERIALIZABLE, ConsistencyModel.STRONG_SESSION_SERIALIZABLE);
+    return new ModelSelection(
+        ConsistencyModel.listStrongest(
+            models.stream()
+                .map(each -> variants.getOrDefault(each, each))
+                .collect(Collectors.toSet())));
+  }
+
   /** Returns the models to run the checker with. */
   private List<ConsistencyModel> listCheckedModels() {
     return models.isEmpty() ? List.of(ConsistencyModel.READ_COMMITTED) : models;

@@ -119,6 +119,7 @@ final class PolySiReader {
       history.renumberTransactions();
       history.addWarning("sessions share transaction numbers, so the transactions are renumbered");
     }
+    history.requireSessionOrder();
     history.discardRealTimeOrder();
     history.finishAdding();
     return history;

@@ -12,12 +12,13 @@ import java.util.regex.Pattern;
 
 /**
  * Converts each line of Jepsen's {@code history.txt} to one line of EDN. The columns are the
- * process, the type, the function, the value and, after a tab, an error in free text.
+ * process, the type, the function, the value and, after a tab, an error in free text. The value and
+ * the error may span lines.
  */
 public final class TextColumns extends InputStream {
   private static final Pattern OPERATION =
       Pattern.compile(
-          "\\s*(?:(\\d+)[ \\t]+)?(:?[\\w-]+)[ \\t]+(:(?:invoke|ok|fail|info))[ \\t]+(\\S+)[ \\t]+([^\\t]+)(\\t)?");
+          "\\s*(?:(\\d+)[ \\t]+)?(:?[\\w-]+)[ \\t]+(:(?:invoke|ok|fail|info))[ \\t]+(\\S+)[ \\t]+(?=\\S)");
 
   private static final Pattern PROCESS_COLUMN = Pattern.compile("\\d+\\s+:");
 
@@ -26,6 +27,10 @@ public final class TextColumns extends InputStream {
 
   /** Whether the latest operation has an error, whose text may span lines. */
   private boolean isInErrorText;
+
+  // The state of the value, which continues on the next line inside a collection or a string.
+  private int depth;
+  private boolean isInString;
 
   TextColumns(InputStream input) {
     lines = new LineReader(input);
@@ -56,8 +61,15 @@ public final class TextColumns extends InputStream {
 
   private String convertLine(String line) {
     Matcher columns = OPERATION.matcher(line);
-    if (columns.lookingAt()) {
-      isInErrorText = columns.group(6) != null;
+    boolean isOperation = columns.lookingAt();
+    if (depth > 0 || isInString) {
+      if (isOperation) {
+        throw lines.createError("the value of the previous operation is not closed");
+      }
+      return convertValue(line);
+    } else if (isOperation) {
+      // The checker ignores the nemesis, whose values need not be EDN.
+      isInErrorText = columns.group(2).equals(":nemesis");
       return "{:index "
           + Objects.requireNonNullElse(columns.group(1), "nil")
           + " :process "
@@ -67,13 +79,32 @@ public final class TextColumns extends InputStream {
           + " :f "
           + columns.group(4)
           + " :value "
-          + columns.group(5)
-          + "}";
+          + (isInErrorText ? "nil}" : convertValue(line.substring(columns.end())));
     } else if (line.isEmpty()
         || line.startsWith(";")
         || (isInErrorText && !PROCESS_COLUMN.matcher(line).lookingAt())) {
       return "";
     }
     throw lines.createError("expected the columns process, type, function and value");
+  }
+
+  /** Returns the part of {@code text} that belongs to the value, and closes the map at its end. */
+  private String convertValue(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      char next = text.charAt(index);
+      if (next == '\\') {
+        index++;
+      } else if (next == '"' || isInString) {
+        isInString ^= next == '"';
+      } else if (next == '[' || next == '{' || next == '(') {
+        depth++;
+      } else if (next == ']' || next == '}' || next == ')') {
+        depth--;
+      } else if (next == '\t' && depth == 0) {
+        isInErrorText = true;
+        return text.substring(0, index) + "}";
+      }
+    }
+    return depth > 0 || isInString ? text : text + "}";
   }
 }

@@ -55,6 +55,7 @@ public final class History {
   private int accessCount;
   private long operationCount;
   private boolean hasRealTimeOrder = true;
+  private boolean requiresSessionOrder;
   private FaultLog faults = new FaultLog();
   private final List<String> warnings = new ArrayList<>();
   private final List<String> omissions = new ArrayList<>();
@@ -198,6 +199,15 @@ public final class History {
     hasRealTimeOrder = false;
   }
 
+  /** Declares that the tools of the file's format include session order in every model. */
+  public void requireSessionOrder() {
+    requiresSessionOrder = true;
+  }
+
+  public boolean requiresSessionOrder() {
+    return requiresSessionOrder;
+  }
+
   public boolean hasRealTimeOrder() {
     return hasRealTimeOrder;
   }
@@ -311,6 +321,13 @@ public final class History {
   /** Returns whether {@code operation} of {@code transaction} is a write that affected no row. */
   public boolean isUnchangedWrite(int transaction, int operation) {
     return unchangedWrites.contains((long) transaction << Integer.SIZE | operation);
+  }
+
+  /** In SQL, a statement that waited for a row's lock finds no row if that row was replaced. */
+  public boolean mayMissReplacedRow(int read) {
+    return getValue(read) == NONE
+        && (getVerb(read) == Verb.GETFORUPDATE
+            || isUnchangedWrite(getTransaction(read), getOperation(read)));
   }
 
   public int getAccessStart(int transaction) {

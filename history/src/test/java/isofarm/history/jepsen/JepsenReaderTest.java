@@ -145,6 +145,25 @@ class JepsenReaderTest {
   }
 
   @Test
+  void readsValuesOfHistoryTxtThatSpanLines() throws IOException {
+    String text =
+        """
+        0\t:invoke\t:txn\t[[:append 1 5] [:r 1]]
+        1\t:invoke\t:txn\t[[:w 2 7] [:r 2 nil]]
+        0\t:ok\t:txn\t[[:append 1 5]
+         [:r 1 [4\t5]]]
+        1\t:info\t:txn\t[[:w 2 7]
+         [:r 2 nil]]\ttimeout [
+        :nemesis\t:info\t:kill\t{"n1" #error {
+         :cause "x"}}
+        """;
+
+    assertThat(describeTransactions(readText(text))).isEqualTo(EXPECTED);
+    assertThatThrownBy(() -> readText(text.replace("5]]]", "5]]")))
+        .hasMessage("line 5: the value of the previous operation is not closed");
+  }
+
+  @Test
   void readsThePolySiFormat() throws IOException {
     String text =
         "r(1,0,0,4)\r\nw(1,5,1,7)\n\nW(1, 6, 0, 4)\nw(2,0,1,7)\nr(2,0,0,4)\nw(1,9,0,-1)\n";

@@ -59,6 +59,8 @@ public record CycleShape(List<EdgeType> edges, List<Integer> keyIndexes) {
   static boolean isForbidden(List<EdgeType> edges, ConsistencyModel model) {
     return switch (model) {
       case READ_COMMITTED -> !edges.contains(EdgeType.RW);
+      case MONOTONIC_ATOMIC_VIEW, READ_ATOMIC ->
+          edges.indexOf(EdgeType.RW) == edges.lastIndexOf(EdgeType.RW);
       case SNAPSHOT_ISOLATION, STRONG_SESSION_SNAPSHOT_ISOLATION, STRONG_SNAPSHOT_ISOLATION ->
           !hasAdjacentAntiDependencies(edges);
       case REPEATABLE_READ, SERIALIZABLE, STRONG_SESSION_SERIALIZABLE, STRICT_SERIALIZABLE -> true;

@@ -1,9 +1,8 @@
-package isofarm.checker.recovery;
+package isofarm.checker.inference;
 
 import static isofarm.history.table.History.NONE;
 import static java.util.Objects.requireNonNull;
 
-import isofarm.checker.inference.KeyAccesses;
 import isofarm.history.step.Outcome;
 import isofarm.history.step.Verb;
 import isofarm.history.table.History;
@@ -20,8 +19,8 @@ import java.util.stream.IntStream;
  * Divides the writes that may have committed before one read into its <em>sources</em>, which can
  * have produced its result, and the others.
  */
-final class ReadSources {
-  final IntList sources = new IntArrayList();
+public final class ReadSources {
+  private final IntList sources = new IntArrayList();
   private final IntList otherWrites = new IntArrayList();
   private final History history;
   private final int read;
@@ -29,7 +28,7 @@ final class ReadSources {
   private boolean hasConcurrentWriter;
 
   /** A writer that has not ended before {@code position} is concurrent with {@code read}. */
-  ReadSources(History history, KeyAccesses keyAccesses, int read, int position) {
+  public ReadSources(History history, KeyAccesses keyAccesses, int read, int position) {
     this.history = history;
     this.read = read;
     int key = history.getKey(read);
@@ -63,8 +62,12 @@ final class ReadSources {
     return text != null && text.endsWith(requireNonNull(history.formatValue(write)));
   }
 
+  public IntList getSources() {
+    return sources;
+  }
+
   /** Returns whether the read certainly observed {@code source}. */
-  boolean isCertainSource(int source) {
+  public boolean isCertainSource(int source) {
     return history.getValue(read) != NONE
         && sources
             .intStream()
@@ -75,7 +78,7 @@ final class ReadSources {
   }
 
   /** Returns the writes that the result lacks and that no source can have superseded, in order. */
-  IntList listMissingWrites() {
+  public IntList listMissingWrites() {
     boolean isGarbage = history.getValue(read) != NONE && sources.isEmpty();
     if (hasConcurrentWriter || isGarbage || otherWrites.isEmpty()) {
       return IntList.of();

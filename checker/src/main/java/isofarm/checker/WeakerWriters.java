@@ -1,0 +1,67 @@
+package isofarm.checker;
+
+import isofarm.checker.inference.KeyAccesses;
+import isofarm.checker.inference.ReadSources;
+import isofarm.config.ConsistencyModel;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.Observation;
+import isofarm.history.step.Outcome;
+import isofarm.history.table.History;
+import java.util.stream.IntStream;
+
+/**
+ * Serializable snapshot isolation, as in PostgreSQL, detects a conflict only between a reader and
+ * the writer of the next version. A writer at a weaker level can therefore hide an anti-dependency
+ * between two serializable transactions, but only if its version may lie between theirs.
+ */
+record WeakerWriters(History history, KeyAccesses keyAccesses) {
+  /** Returns whether {@code anomaly} needs an anti-dependency that a weaker writer may hide. */
+  boolean mayExplain(Anomaly anomaly) {
+    return anomaly.weakestViolatedModel().implies(ConsistencyModel.REPEATABLE_READ)
+        && (anomaly.proof().listEdges().stream()
+                .filter(edge -> edge.type().isAntiDependency())
+                .anyMatch(edge -> mayHide(edge.evidence().get(0), edge.to()))
+            || anomaly.proof().derivations().stream()
+                .anyMatch(
+                    each ->
+                        each.read() != null && mayHide(each.read(), each.earlier().transaction())));
+  }
+
+  private boolean mayHide(Observation cited, long writerId) {
+    int reader = history.findTransaction(cited.transaction());
+    int read =
+        IntStream.range(history.getAccessStart(reader), history.getAccessEnd(reader))
+            .filter(access -> history.getOperation(access) == cited.operation())
+            .filter(access -> history.describeAccess(access).equals(cited))
+            .findFirst()
+            .orElseThrow();
+    int writerEnd = history.getEndPosition(history.findTransaction(writerId));
+    int key = history.getKey(read);
+    int[] weakerWriters =
+        IntStream.range(keyAccesses.getStart(key), keyAccesses.getEnd(key))
+            .map(keyAccesses::getAccess)
+            .filter(access -> history.getVerb(access).isWrite())
+            .map(history::getTransaction)
+            .filter(
+                other ->
+                    history.getOwnModel(other) != null
+                        && history.getOutcome(other) != Outcome.ABORTED
+                        && history.getStartPosition(other) <= writerEnd)
+            .toArray();
+    if (weakerWriters.length == 0) {
+      return false;
+    }
+    int versionEnd =
+        new ReadSources(history, keyAccesses, read, 0)
+            .getSources()
+            .intStream()
+            .map(history::getTransaction)
+            .filter(source -> source != reader)
+            .map(history::getEndPosition)
+            .max()
+            .orElse(-1);
+    return IntStream.of(weakerWriters)
+        .anyMatch(
+            other -> !history.isCommitted(other) || history.getEndPosition(other) > versionEnd);
+  }
+}
