@@ -23,10 +23,10 @@ final class SessionThread extends Thread implements RequestHandler {
   private final ReplySink replySink;
   private final StatementExecutor executor;
 
-  /** Keeps {@link #executingTransaction} open while another thread inspects or cancels it. */
+  /** Keeps {@link #callee} open while another thread inspects or cancels it. */
   private final Object callLock = new Object();
 
-  private volatile @Nullable Transaction executingTransaction;
+  private volatile @Nullable LockWaiter callee;
   private volatile @Nullable Statement nextStatement;
   private volatile long statementNumber;
   private volatile boolean isStarted;
@@ -41,7 +41,7 @@ final class SessionThread extends Thread implements RequestHandler {
     this.service = service;
     this.sessionId = sessionId;
     this.replySink = replySink;
-    executor = new StatementExecutor(service.store, sessionId, this::setExecutingTransaction);
+    executor = new StatementExecutor(service.store, sessionId, this::setCallee);
   }
 
   @Override
@@ -109,9 +109,9 @@ final class SessionThread extends Thread implements RequestHandler {
     }
   }
 
-  private void setExecutingTransaction(@Nullable Transaction transaction) {
-    executingTransaction = transaction;
-    if (transaction == null) {
+  private void setCallee(@Nullable LockWaiter waiter) {
+    callee = waiter;
+    if (waiter == null) {
       synchronized (callLock) {
         // A cancellation must not hit the rollback that follows it.
         interrupted();
@@ -121,17 +121,17 @@ final class SessionThread extends Thread implements RequestHandler {
 
   /** Replies {@code +YIELD pointName} and waits for {@code RESUME} or a disconnect. */
   void pauseStatement(String pointName) {
-    Transaction transaction = executingTransaction;
+    LockWaiter waiter = callee;
     if (!yieldsEnabled || isClosed) {
       return;
     }
-    setExecutingTransaction(null);
+    setCallee(null);
     isPaused = true;
     replySink.sendReply(new Line("+YIELD " + pointName));
     while (isPaused && !isClosed) {
       LockSupport.park();
     }
-    setExecutingTransaction(transaction);
+    setCallee(waiter);
   }
 
   boolean isInTransaction() {
@@ -147,7 +147,7 @@ final class SessionThread extends Thread implements RequestHandler {
   }
 
   boolean hasStatement() {
-    return nextStatement != null || executingTransaction != null;
+    return nextStatement != null || callee != null;
   }
 
   boolean isPaused() {
@@ -156,29 +156,29 @@ final class SessionThread extends Thread implements RequestHandler {
 
   @Override
   public boolean isBlocked() {
-    if (executingTransaction == null || !service.features.contains(Feature.WAITS)) {
+    if (callee == null || !service.features.contains(Feature.WAITS)) {
       return false;
     }
     synchronized (callLock) {
-      Transaction transaction = executingTransaction;
+      LockWaiter waiter = callee;
       // The last test excludes a thread that has meanwhile finished and sleeps on callLock.
-      return transaction != null
+      return waiter != null
           && kernelState != null
-          && (transaction.isWaitingForLock(this)
+          && (waiter.isWaitingForLock(this)
               || (getState() == State.BLOCKED && service.hasPausedStatement()))
           && kernelState.isSleeping()
-          && executingTransaction != null;
+          && callee != null;
     }
   }
 
   /** Returns the holders for the {@code WAITS} reply; none if the statement has ended. */
   List<Integer> listLockHolders() {
     synchronized (callLock) {
-      Transaction transaction = executingTransaction;
-      if (transaction == null) {
+      LockWaiter waiter = callee;
+      if (waiter == null) {
         return List.of();
       }
-      List<Integer> holderIds = transaction.listLockHolders();
+      List<Integer> holderIds = waiter.listLockHolders();
       return holderIds.isEmpty() ? List.of(StoreService.UNKNOWN_HOLDER) : holderIds;
     }
   }
@@ -206,9 +206,7 @@ final class SessionThread extends Thread implements RequestHandler {
 
   private void callExecutingTransaction(BiConsumer<Transaction, Thread> method) {
     synchronized (callLock) {
-      Transaction transaction = executingTransaction;
-      if (transaction != null) {
-        method.accept(transaction, this);
+      if (callee instanceof Transaction transaction) { method.accept(transaction, this);
       }
     }
   }

@@ -15,13 +15,13 @@ final class StatementExecutor {
   private final Store store;
   private final int sessionId;
 
-  /** Receives the transaction before each call on it that may block, and null after the call. */
-  private final Consumer<@Nullable Transaction> callListener;
+  /** Receives the store or transaction before each call on it that may block, and null after the call. */
+  private final Consumer<@Nullable LockWaiter> callListener;
 
   private volatile @Nullable Transaction transaction;
   private boolean isReadOnly;
 
-  StatementExecutor(Store store, int sessionId, Consumer<@Nullable Transaction> callListener) {
+  StatementExecutor(Store store, int sessionId, Consumer<@Nullable LockWaiter> callListener) {
     this.store = store;
     this.sessionId = sessionId;
     this.callListener = callListener;
@@ -51,8 +51,7 @@ final class StatementExecutor {
         return callTransaction(transaction, command, request);
       } else if (command == Command.BEGIN) {
         isReadOnly = Command.declaresReadOnly(request);
-        transaction =
-            store.beginTransaction(new TransactionOptions(sessionId, request.get(1), isReadOnly));
+        beginTransaction(new TransactionOptions(sessionId, request.get(1), isReadOnly));
       } else if (command == Command.MAINTAIN) {
         store.runTask(request.get(1));
       } else {
@@ -61,6 +60,15 @@ final class StatementExecutor {
       return Line.OK;
     } catch (Exception exception) {
       return handleException(command, exception);
+    }
+  }
+
+  private void beginTransaction(TransactionOptions options) throws Exception {
+    callListener.accept(store);
+    try {
+      transaction = store.beginTransaction(options);
+    } finally {
+      callListener.accept(null);
     }
   }
 

@@ -4,14 +4,15 @@ import java.util.List;
 import java.util.Set;
 
 /** A database under test. The threads of all sessions call it concurrently. */
-public interface Store {
+public interface Store extends LockWaiter {
   /** Returns the text that identifies the database's build in findings. */
   String getBuild();
 
   /** Returns the protocol's names of the supported isolation levels. */
   Set<String> listLevels();
 
-  Transaction beginTransaction(TransactionOptions options) throws Exception;
+  /** May wait for a lock. If the client disconnects meanwhile, the result is rolled back. */
+Transaction beginTransaction(TransactionOptions options) throws Exception;
 
   /** Returns the optional features to offer. The two defaults need no code. */
   default Set<Feature> listFeatures() {

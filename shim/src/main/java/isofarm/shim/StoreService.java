@@ -93,10 +93,10 @@ final class StoreService implements Service {
       // A later session may have woken an earlier one just before it blocked itself.
       waiters.subList(0, waiters.size() - 1).removeIf(session -> !session.isBlocked());
     }
-    if (waiters.size() > 1
-        && sessions.stream()
+    // A waiter in BEGIN holds no lock, so it is in no deadlock.
+    if (waiters.stream().filter(SessionThread::isInTransaction).count() > 1 && sessions.stream()
             .allMatch(session -> !session.isInTransaction() || waiters.contains(session))) {
-      Collections.max(waiters, Comparator.comparingLong(SessionThread::getStatementNumber))
+      waiters.stream().filter(SessionThread::isInTransaction).max(Comparator.comparingLong(SessionThread::getStatementNumber)).orElseThrow()
           .resolveDeadlock();
       waiters.removeIf(session -> !session.isBlocked());
     }

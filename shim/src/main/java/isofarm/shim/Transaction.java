@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * An open transaction, whose calls may block. It ends with a successful {@link #commitTransaction}
  * or else with one {@link #rollBackTransaction}, which also follows a failed commit.
  */
-public interface Transaction {
+public interface Transaction extends LockWaiter {
   /** Returns null if {@code key} is absent. */
   byte @Nullable [] getValue(byte[] key) throws Exception;
 
@@ -42,27 +42,6 @@ public interface Transaction {
   default void scanRange(byte[] start, byte[] end, BiConsumer<byte[], byte[]> rows)
       throws Exception {
     throw new UnsupportedOperationException("scanRange");
-  }
-
-  /**
-   * Returns whether the statement that {@code thread} is executing waits for a lock. Another thread
-   * calls this. The answer may stay true after the lock is granted, because the library also
-   * requires that the kernel has not woken {@code thread}.
-   *
-   * <p>The default suits an embedded Java store. Override it if locks are awaited in native code or
-   * in another process, or omit {@link Feature#WAITS} if statements never wait for locks.
-   */
-  default boolean isWaitingForLock(Thread thread) {
-    Thread.State state = thread.getState();
-    return state == Thread.State.WAITING || state == Thread.State.TIMED_WAITING;
-  }
-
-  /**
-   * Returns the {@link TransactionOptions#sessionId} of each transaction that this one waits for,
-   * if known. They let isofarm end a deadlock that the store does not detect.
-   */
-  default List<Integer> listLockHolders() {
-    return List.of();
   }
 
   /**

@@ -18,7 +18,8 @@ import java.util.concurrent.locks.ReentrantLock;
 final class LockingStore implements Store {
   private final Map<String, byte[]> values = new ConcurrentHashMap<>();
   private final Map<String, ReentrantLock> locks = new ConcurrentHashMap<>();
-  private final Object commitLatch = new Object();
+  final ReentrantLock beginLock = new ReentrantLock();
+private final Object commitLatch = new Object();
 
   @Override
   public String getBuild() {
@@ -37,7 +38,8 @@ final class LockingStore implements Store {
 
   @Override
   public Transaction beginTransaction(TransactionOptions options) {
-    return new LockingTransaction();
+    beginLock.lock(); beginLock.unlock();
+return new LockingTransaction();
   }
 
   private final class LockingTransaction implements Transaction {

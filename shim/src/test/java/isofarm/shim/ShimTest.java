@@ -25,7 +25,8 @@ class ShimTest {
   private static final String BEGIN = "BEGIN read-committed";
 
   private final List<Client> clients = new ArrayList<>();
-  private EventLoop server;
+  private final LockingStore store = new LockingStore();
+private EventLoop server;
   private FutureTask<Void> serving;
   private Client control;
   private Client first;
@@ -33,7 +34,7 @@ class ShimTest {
 
   @BeforeEach
   void startServer() throws IOException {
-    server = Shim.createServer(new LockingStore(), 0);
+    server = Shim.createServer(store, 0);
     serving =
         new FutureTask<>(
             () -> {
@@ -105,6 +106,18 @@ class ShimTest {
       assertThat(second.readReply()).isEqualTo("OK");
       second.callCommand("ROLLBACK");
     }
+  }
+
+  @Test
+  void listsWaiterInBegin() throws IOException {
+    store.beginLock.lock();
+    try {
+      first.sendCommand(BEGIN);
+      waitUntilListed(first);
+    } finally {
+      store.beginLock.unlock();
+    }
+    assertThat(first.readReply()).isEqualTo("OK");
   }
 
   @Test
