@@ -1,5 +1,6 @@
 package isofarm.config;
 
+import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -56,6 +57,14 @@ class JdbcSectionTest {
     assertThatThrownBy(() -> readTarget("protocol: " + keys))
         .isInstanceOf(InvalidInputException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"derby, 40XL1 lock timeout, true", "derby, 40XT0 internal error, false", "derby, 40XD0 container closed, false",
+   "duckdb, null Constraint Error: duplicate key, true", "duckdb, null INTERNAL Error: Failed to append: Constraint Error: duplicate key, false"})
+  void internalErrorIsNoAbort(String engine, String error, boolean expected) throws IOException {
+    JdbcSpec spec = readTarget("protocol: jdbc, driver: a.jar, url: 'jdbc:" + engine + ":{data_dir}'").jdbc();
+    assertThat(Pattern.compile(JdbcDialect.forSpec(spec).abortErrors()).matcher(error).find()).isEqualTo(expected);
   }
 
   private TargetSpec readTarget(String keys) throws IOException {

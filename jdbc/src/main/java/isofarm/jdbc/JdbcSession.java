@@ -9,6 +9,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -41,6 +42,7 @@ final class JdbcSession implements Transaction {
   private String level = "";
   private volatile boolean isCommitting;
   private volatile boolean isVictim;
+ private volatile @Nullable PreparedStatement latestStatement;
 
   /** {@code idleListener} receives this session after each transaction that leaves it usable. */
   JdbcSession(Connection connection, JdbcOptions options, Consumer<JdbcSession> idleListener)
@@ -128,12 +130,24 @@ final class JdbcSession implements Transaction {
     }
   }
 
-  /** An interrupted commit would have an unknown outcome. */
+  /** A cancelled commit would have an unknown outcome. */
   @Override
   public void resolveDeadlock(Thread thread) {
     if (!isCommitting && !isVictim) {
-      isVictim = true;
-      thread.interrupt();
+      isVictim = true; cancelStatement(thread); } }
+
+  /** An interrupt closes the file channel that an embedded engine is writing to, and so its database. */
+  @Override
+  public void cancelStatement(Thread thread) {
+    PreparedStatement statement = latestStatement;
+    try {
+      if (statement != null && !isCommitting) {
+        statement.cancel();
+      }
+    } catch (SQLFeatureNotSupportedException e) {
+      thread.interrupt(); // Derby has no other way to end a lock wait.
+    } catch (SQLException e) {
+      System.err.println("cannot cancel a statement: " + e.getMessage());
     }
   }
 
@@ -177,7 +191,8 @@ final class JdbcSession implements Transaction {
       statement = new NamedStatement(connection, options.getStatement(name));
       statements.put(name, statement);
     }
-    return statement.bindParameters(HEX.formatHex(key), second);
+    PreparedStatement bound = statement.bindParameters(HEX.formatHex(key), second);
+ latestStatement = bound; return bound;
   }
 
   /** Throws {@link AbortedException} for a conflict, and returns any other {@code error}. */

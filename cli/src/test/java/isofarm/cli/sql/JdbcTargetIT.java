@@ -1,5 +1,9 @@
 package isofarm.cli.sql;
 
+import java.util.ArrayList;
+import isofarm.history.step.Action;
+import isofarm.execution.replay.ScheduleReplay;
+import isofarm.execution.replay.ReplayObserver;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -70,6 +74,31 @@ class JdbcTargetIT {
     assertThat(steps.get(8).isBlocked()).isTrue();
     assertThat(steps.get(9).reply()).isEqualTo(new Reply.Failure("ABORTED deadlock victim"));
     assertThat(steps.get(12).reply()).isEqualTo(new Reply.Rows(List.of("x", "3", "y", "5")));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DERBY", "HSQLDB"})
+  void disconnectCancelsLockWait(SqlExample example) throws InterruptedException {
+    List<Step> schedule = new ArrayList<>(Schedules.parseSteps("""
+        1 BEGIN read-committed
+        1 PUT x 0
+        1 PUT y 0
+        1 COMMIT
+        1 BEGIN read-committed
+        2 BEGIN read-committed
+        1 PUT x 1
+        2 PUT y 2
+        2 PUT x 2
+        3 BEGIN read-committed
+        3 PUT y 3
+        """));
+    schedule.set(8, new Step(2, schedule.get(8).action(), Reply.CLOSED, 1));
+    schedule.add(9, new Step(2, new Action.Disconnect(), Reply.OK, 0));
+    schedule.add(10, new Step(0, new Action.Sleep(1000), Reply.OK, 0));
+    try (Target target = Targets.openTarget(example.requireCampaign().target(), directory); Instance instance = target.startInstance()) {
+      // A replay adds a ROLLBACK of session 1 if session 3 is left waiting.
+      assertThat(ScheduleReplay.replaySchedule(instance, schedule, ReplayObserver.NONE).steps()).isEqualTo(schedule);
+    }
   }
 
   @Test

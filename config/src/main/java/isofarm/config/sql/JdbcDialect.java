@@ -1,5 +1,8 @@
 package isofarm.config.sql;
 
+import isofarm.config.FaultType;
+import isofarm.config.TargetSpec;
+import static java.util.Objects.requireNonNull;
 import isofarm.config.JdbcSpec;
 import java.util.List;
 import java.util.Map;
@@ -28,10 +31,17 @@ public record JdbcDialect(
           "delete", "DELETE FROM isofarm_kv WHERE k = $key",
           "reset", "DELETE FROM isofarm_kv");
 
-  /** Transaction rollback, and unique violation. */
-  private static final String STANDARD_ABORT_ERRORS = "^(40(?!003)...|23505)";
+  /** Transaction rollback, and unique violation. 40003 is an unknown outcome, and Derby's 40X.. are internal errors, except for its lock timeouts. */
+  private static final String STANDARD_ABORT_ERRORS = "^(40(?!003|X[^L])...|23505)";
 
   public static JdbcDialect forSpec(JdbcSpec spec) {
+    return forSpec(spec, List.of());
+  }
+
+  /** Returns the SQL of a target whose commits must survive {@code faults}. */
+  public static JdbcDialect forSpec(JdbcSpec spec, List<FaultType> faults) {
+    // By default, HSQLDB and H2 acknowledge a commit half a second before they write it.
+    boolean isDurable = faults.stream().anyMatch(fault -> fault != FaultType.PAUSE);
     Map<String, String> statements = new TreeMap<>(STANDARD_STATEMENTS);
     String abortErrors = STANDARD_ABORT_ERRORS;
     List<String> javaOptions = List.of();
@@ -55,14 +65,14 @@ public record JdbcDialect(
       // An interrupt is what cancels the blocked statement of a disconnected client.
       case "hsqldb" ->
           statements.merge(
-              "create", "; SET DATABASE TRANSACTION ROLLBACK ON INTERRUPT TRUE", String::concat);
+              "create", "; SET DATABASE TRANSACTION ROLLBACK ON INTERRUPT TRUE" + (isDurable ? "; SET FILES WRITE DELAY FALSE" : ""), String::concat);
       // H2 retries an insert of an uncommitted key in a busy loop, until its lock timeout.
       case "h2" -> {
-        statements.put("connect", "SET LOCK_TIMEOUT 50");
+        statements.put("connect", "SET LOCK_TIMEOUT 50" + (isDurable ? "; SET WRITE_DELAY 0" : ""));
         abortErrors += "|^(HYT00|90131)";
       }
-      // DuckDB's errors have no SQLSTATE.
-      case "duckdb" -> abortErrors += "|Conflict on \\w+|write-write conflict|[Dd]uplicate key";
+      // DuckDB's errors have no SQLSTATE, and an internal one may quote a conflict.
+      case "duckdb" -> abortErrors += "|(?<!(INTERNAL|FATAL) Error(?s:.{0,999}))(Conflict on \\w+|write-write conflict|[Dd]uplicate key)";
       default -> {}
     }
     statements.putAll(spec.statements());

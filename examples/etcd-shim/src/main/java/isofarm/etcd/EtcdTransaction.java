@@ -100,7 +100,7 @@ final class EtcdTransaction implements Transaction {
       byte[] storedKey = Base64.getDecoder().decode(row.getString("key"));
       // The comparison of the range does not cover a key that is deleted meanwhile.
       comparisons.add(
-          Map.of("key", storedKey, "target", "MOD", "result", "GREATER", "mod_revision", 0));
+          Map.of("key", row.getString("key"), "target", "MOD", "result", "GREATER", "mod_revision", 0));
       rows.put(
           Arrays.copyOfRange(storedKey, KEY_PREFIX.length, storedKey.length),
           Base64.getDecoder().decode(row.optString("value")));

@@ -32,7 +32,8 @@ public final class MongoStore implements Store {
       "/?retryWrites=false&retryReads=false&heartbeatFrequencyMS=500"
           + "&serverSelectionTimeoutMS=2000&connectTimeoutMS=2000&socketTimeoutMS=2000";
   private static final int ALREADY_INITIALIZED = 23;
-  private static final int RETRY_MILLIS = 50;
+  private static final int NAMESPACE_EXISTS = 48;
+private static final int RETRY_MILLIS = 50;
 
   private final MongoClient client;
   private final WriteConcern writeConcern;
@@ -49,7 +50,7 @@ public final class MongoStore implements Store {
     collection = database.getCollection("rows");
     retryCall(
         () -> {
-          database.createCollection("rows");
+          ignoreError(NAMESPACE_EXISTS, () -> database.createCollection("rows"));
           Document buildInfo = database.runCommand(new Document("buildInfo", 1));
           build = "mongodb-" + buildInfo.getString("version") + "-w-" + writeConcern.getWObject();
         });
@@ -82,17 +83,7 @@ public final class MongoStore implements Store {
         MongoClients.create(
             "mongodb://" + addresses.get(0) + CLIENT_OPTIONS + "&directConnection=true")) {
       retryCall(
-          () -> {
-            try {
-              firstMember
-                  .getDatabase("admin")
-                  .runCommand(new Document("replSetInitiate", configuration));
-            } catch (MongoCommandException e) {
-              if (e.getErrorCode() != ALREADY_INITIALIZED) {
-                throw e;
-              }
-            }
-          });
+() -> ignoreError(ALREADY_INITIALIZED, () -> firstMember.getDatabase("admin").runCommand(new Document("replSetInitiate", configuration))));
     }
   }
 
@@ -114,7 +105,7 @@ public final class MongoStore implements Store {
   @Override
   public boolean isAbort(Exception exception) {
     return exception instanceof MongoException error
-        && error.hasErrorLabel(MongoException.TRANSIENT_TRANSACTION_ERROR_LABEL);
+        && (error.hasErrorLabel(MongoException.TRANSIENT_TRANSACTION_ERROR_LABEL) || error.getCode() == MongoTransaction.LIFETIME_EXCEEDED);
   }
 
   @Override
@@ -143,6 +134,16 @@ public final class MongoStore implements Store {
             session.commitTransaction();
           }
         });
+  }
+
+  private static void ignoreError(int errorCode, Runnable command) {
+    try {
+      command.run();
+    } catch (MongoCommandException e) {
+      if (e.getErrorCode() != errorCode) {
+        throw e;
+      }
+    }
   }
 
   private static void retryCall(Runnable call) throws InterruptedException {

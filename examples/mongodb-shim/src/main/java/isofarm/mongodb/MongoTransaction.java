@@ -23,7 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 record MongoTransaction(ClientSession session, MongoCollection<Document> collection)
     implements Transaction {
-  private static final UpdateOptions UPSERT = new UpdateOptions().upsert(true);
+  /** The error code of an operation that transactionLifetimeLimitSeconds interrupts. */
+ static final int LIFETIME_EXCEEDED = 290;
+
+private static final UpdateOptions UPSERT = new UpdateOptions().upsert(true);
 
   @Override
   public byte @Nullable [] getValue(byte[] key) {
@@ -75,7 +78,8 @@ record MongoTransaction(ClientSession session, MongoCollection<Document> collect
     try {
       session.commitTransaction();
     } catch (MongoException e) {
-      // The driver also labels its own timeouts, but only a server knows that a commit failed.
+      if (e.getCode() == LIFETIME_EXCEEDED) { throw new IllegalStateException("the lifetime limit interrupted a commit", e); }
+// The driver also labels its own timeouts, but only a server knows that a commit failed.
       if (!(e instanceof MongoCommandException)) {
         e.removeLabel(MongoException.TRANSIENT_TRANSACTION_ERROR_LABEL);
       }
