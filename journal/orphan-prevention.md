@@ -67,3 +67,13 @@ and 10.5, 10.4 and 7.9 s after, alternating, at a load average near 100.
 
 A wrong signal still needs all of this between two polls: the session empties, its number is reused, and the new owner
 starts a session, forks and exits.
+
+## Temporary files and shared memory
+
+Each kill of a DuckDB target left its native library in `/tmp`, 11 GB in 90 s, and a crashing JVM left 1,114 logs in the campaign's
+directory. Each node now has its own `TMPDIR`. A JVM ignores that variable, and users' shims are often JVMs that a script starts, so
+`JAVA_TOOL_OPTIONS` carries the directory too.
+
+A private IPC and mount namespace would free all shared memory, but needs privileges that containers often lack. Removing whatever
+appeared during an instance's life would hit other programs. System V records a segment's creator. A file in `/dev/shm` has none,
+so it must be new, have been mapped by the node, and be mapped by no process now.

@@ -57,6 +57,8 @@ public final class TargetProcess implements AutoCloseable {
   private final DirectoryInitializer initializer;
   private final ProcessBuilder builder = new ProcessBuilder(SETSID, "--");
   private final LogTail log = new LogTail();
+ private final TemporaryDirectory temporaryDirectory;
+ private final SharedMemory sharedMemory = new SharedMemory();
   private final AtomicBoolean isClosed = new AtomicBoolean();
   private List<String> command = List.of();
   private int port;
@@ -77,11 +79,13 @@ public final class TargetProcess implements AutoCloseable {
     this.launcher = launcher;
     this.directory = directory;
     this.marker = marker;
+ temporaryDirectory = new TemporaryDirectory(directory.resolve("tmp"));
   }
 
   void startCommand(List<String> template, Map<String, String> values)
       throws IOException, InterruptedException {
     Files.createDirectory(directory);
+ temporaryDirectory.createDirectory();
     initializer.initializeDirectory(Files.createDirectory(getDataDirectory()));
     values.forEach(placeholders::defineValue);
     placeholders.defineValue("data_dir", getDataDirectory().toString());
@@ -98,7 +102,8 @@ public final class TargetProcess implements AutoCloseable {
           .environment()
           .put(variable.getKey(), placeholders.substituteValues(variable.getValue()));
     }
-    marker.markCommand(builder);
+    if (!launcher.getSpec().env().containsKey("TMPDIR")) { temporaryDirectory.addToEnvironment(builder.environment()); }
+marker.markCommand(builder);
     usesPort = placeholders.isDefined("port");
     port = reserveAddress("port").getPort();
     spawnProcess();
@@ -134,13 +139,16 @@ public final class TargetProcess implements AutoCloseable {
 
   /** Sends SIGKILL to every process and waits for their exits. */
   void killProcesses() throws IOException, InterruptedException {
-    if (!getTree().killProcesses(knownProcesses, launcher.getSpec().startTimeout())) {
+    sharedMemory.recordFiles(this::getKnownProcesses);
+if (!getTree().killProcesses(knownProcesses, launcher.getSpec().startTimeout())) {
       throw new IOException("SIGKILL had no effect within start_timeout");
     }
     state = NodeState.KILLED;
+ sharedMemory.recordSegments(this::getKnownProcesses);
     knownProcesses = List.of();
     getProcess().waitFor();
     getTree().getSession().releaseIdentifier();
+ temporaryDirectory.removeFiles();
     initializer.cleanAfterKill(getDataDirectory());
   }
 
@@ -218,7 +226,7 @@ public final class TargetProcess implements AutoCloseable {
     if (!getProcess().isAlive()) {
       log.awaitEndOfStream();
     }
-    return log.readText();
+    return TemporaryDirectory.removeNotices(log.readText());
   }
 
   /** Returns whether the command runs, or has succeeded and left a server in the background. */
@@ -252,10 +260,17 @@ public final class TargetProcess implements AutoCloseable {
 
   /** Returns whether the socket that listens on the port belongs to this process tree. */
   boolean ownsListener() {
+ // After a crash it is too late to see what the server created during its start.
+ recordSharedMemory();
     Set<String> sockets = SocketTable.findListeners(port);
     return SocketTable.isOpenIn(getProcess().pid(), sockets)
         || getTree().listProcesses().stream()
             .anyMatch(member -> SocketTable.isOpenIn(member.pid(), sockets));
+  }
+
+  private void recordSharedMemory() {
+    sharedMemory.recordFiles(this::listProcesses);
+    sharedMemory.recordSegments(this::listProcesses);
   }
 
   private Process getProcess() {
@@ -275,7 +290,8 @@ public final class TargetProcess implements AutoCloseable {
       return;
     }
     if (tree != null) {
-      // A paused process cannot act on SIGTERM.
+      recordSharedMemory();
+// A paused process cannot act on SIGTERM.
       tree.stopProcesses(
           state == NodeState.PAUSED ? Duration.ZERO : launcher.getSpec().stopTimeout());
     }
@@ -283,8 +299,7 @@ public final class TargetProcess implements AutoCloseable {
       placeholders.close();
       if (tree != null) {
         tree.getSession().releaseIdentifier();
-        cleanAfterStop();
-      }
+        cleanAfterStop(); sharedMemory.removeObjects(); }
       if (launcher.keepsData()) {
         log.awaitEndOfStream();
         Files.writeString(directory.resolve("target.log"), log.readText());
