@@ -14,30 +14,13 @@
     </license>
   </licenses>
 
+  <!-- The distribution has these modules too. The profile "product" adds the others. -->
   <modules>
-    <module>base</module>
-    <module>config</module>
-    <module>history</module>
-    <module>checker</module>
     <module>shim</module>
-    <module>standin</module>
-    <module>jdbc</module>
-    <module>target</module>
-    <module>execution</module>
-    <module>search</module>
-    <module>shrinker</module>
-    <module>api</module>
-    <module>replication</module>
-    <module>report</module>
-    <module>coordinator</module>
-    <module>worker</module>
     <module>examples/etcd-shim</module>
     <module>examples/mongodb-shim</module>
     <module>examples/je-shim</module>
     <module>examples/rocksdb-shim</module>
-    <module>cli</module>
-    <module>benchmarks</module>
-    <module>yardstick</module>
   </modules>
 
   <properties>
@@ -335,6 +318,34 @@
   </build>
 
   <profiles>
+    <profile>
+      <id>product</id>
+      <activation>
+        <file>
+          <exists>${basedir}/cli/pom.xml</exists>
+        </file>
+      </activation>
+      <modules>
+        <module>base</module>
+        <module>config</module>
+        <module>history</module>
+        <module>checker</module>
+        <module>standin</module>
+        <module>jdbc</module>
+        <module>target</module>
+        <module>execution</module>
+        <module>search</module>
+        <module>shrinker</module>
+        <module>api</module>
+        <module>replication</module>
+        <module>report</module>
+        <module>coordinator</module>
+        <module>worker</module>
+        <module>cli</module>
+        <module>benchmarks</module>
+        <module>yardstick</module>
+      </modules>
+    </profile>
     <!-- Spotless, Error Prone and NullAway. The launcher's build passes -Dquick to omit them. -->
     <profile>
       <id>lint</id>

@@ -16,6 +16,11 @@
         <include>README.md</include>
         <include>docs/**</include>
         <include>examples/**</include>
+        <!-- What the examples need to build. -->
+        <include>pom.xml</include>
+        <include>.mvn/**</include>
+        <include>shim/pom.xml</include>
+        <include>shim/src/main/**</include>
       </includes>
       <excludes>
         <exclude>examples/*/build/**</exclude>
