@@ -1,5 +1,7 @@
 package isofarm.coordinator.leader;
 
+import java.net.http.HttpResponse;
+import java.util.regex.Matcher;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -23,7 +25,9 @@ final class WebhookRequest {
   private static final Pattern TEAMS_PATH =
       Pattern.compile("/workflows/[^/]+/triggers/|/webhookb2/");
 
-  /** Discord refuses more than 2,000 characters, escapes and the link included. */
+  private static final Pattern TEAMS_ERROR = Pattern.compile("returned HTTP error (\\d{3})");
+
+/** Discord refuses more than 2,000 characters, escapes and the link included. */
   private static final int MAX_TEXT_LENGTH = 800;
 
   private WebhookRequest() {}
@@ -41,6 +45,16 @@ final class WebhookRequest {
       request.header("Authorization", "Basic " + Base64.getEncoder().encodeToString(credentials));
     }
     return request;
+  }
+
+  /** Yields the status of a call to {@code url}. A Teams connector reports errors in a 200 reply. */
+  static HttpResponse.BodyHandler<Integer> createStatusHandler(URI url) {
+    return reply -> !TEAMS_PATH.matcher(requireNonNullElse(url.getPath(), "")).find()
+        ? HttpResponse.BodySubscribers.replacing(reply.statusCode())
+        : HttpResponse.BodySubscribers.mapping(HttpResponse.BodySubscribers.ofString(UTF_8), body -> {
+            Matcher error = TEAMS_ERROR.matcher(body);
+            return error.find() ? Integer.parseInt(error.group(1)) : reply.statusCode();
+          });
   }
 
   private static ObjectNode formatBody(String path, Notification.Payload payload, URI link) {

@@ -110,8 +110,8 @@ final class WebhookSender {
                     payload.campaignId(), ReportPaths.getCasePage(payload.caseId())));
     HttpRequest request =
         WebhookRequest.buildRequest(URI.create(url), payload, link).timeout(TIMEOUT).build();
-    return http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
-        .handle((response, failure) -> failure == null ? response.statusCode() : 0)
+    return http.sendAsync(request, WebhookRequest.createStatusHandler(request.uri()))
+        .handle((response, failure) -> failure == null ? response.body() : 0)
         .thenCompose(
             status -> {
               boolean isDelivered = status / 100 == 2;

@@ -1,5 +1,6 @@
 package isofarm.coordinator.leader;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,7 +24,7 @@ class WebhookRequestTest {
   private static final String LINK = "https://farm1:7400/dashboard/campaigns/c1/pages/c1-ab.html";
   private static final String TEXT = "error reply <!channel> & [x](y) @everyone";
 
-  private record Call(String authorization, JsonNode body) {}
+  private record Call(String authorization, JsonNode body, int status) {}
 
   @Test
   void credentialsInUrlBecomeBasicAuthentication() throws Exception {
@@ -77,7 +78,15 @@ class WebhookRequestTest {
     assertThat(card.at("/actions/0/url").asText()).isEqualTo(LINK);
   }
 
-  private static Call sendToMock(String userInfo, String path) throws Exception {
+  @ParameterizedTest
+  @CsvSource({"1, 200", "Microsoft Teams endpoint returned HTTP error 429 with ContextId 1, 429"})
+  void teamsErrorInsideSuccessfulReplyIsTheStatus(String replyBody, int expected) throws Exception {
+    assertThat(sendToMock("", "/webhookb2/a", replyBody).status()).isEqualTo(expected);
+  }
+
+  private static Call sendToMock(String userInfo, String path) throws Exception { return sendToMock(userInfo, path, "ok"); }
+
+  private static Call sendToMock(String userInfo, String path, String replyBody) throws Exception {
     AtomicReference<Call> call = new AtomicReference<>();
     HttpServer mock =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -87,8 +96,8 @@ class WebhookRequestTest {
           call.set(
               new Call(
                   exchange.getRequestHeaders().getFirst("Authorization"),
-                  Json.MAPPER.readTree(exchange.getRequestBody())));
-          exchange.sendResponseHeaders(204, -1);
+                  Json.MAPPER.readTree(exchange.getRequestBody()), 0));
+          exchange.sendResponseHeaders(200, replyBody.length()); exchange.getResponseBody().write(replyBody.getBytes(UTF_8));
           exchange.close();
         });
     mock.start();
@@ -108,11 +117,10 @@ class WebhookRequestTest {
               Label.CONFIRMED,
               false,
               null);
-      HttpClient.newHttpClient()
+      int status = HttpClient.newHttpClient()
           .send(
               WebhookRequest.buildRequest(url, payload, URI.create(LINK)).build(),
-              HttpResponse.BodyHandlers.discarding());
-      return call.get();
+              WebhookRequest.createStatusHandler(url)).body(); return new Call(call.get().authorization(), call.get().body(), status);
     } finally {
       mock.stop(0);
     }
