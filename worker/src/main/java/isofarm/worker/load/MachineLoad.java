@@ -1,5 +1,6 @@
 package isofarm.worker.load;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.management.OperatingSystemMXBean;
@@ -41,7 +42,28 @@ public final class MachineLoad {
   public static double measureMemoryShare() {
     OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     return computeMemoryShare(
-        readLines("/proc/meminfo"), system.getFreeMemorySize(), system.getTotalMemorySize());
+        readLines("/proc/meminfo"), system.getFreeMemorySize() + measureCacheBytes(Path.of("/sys/fs/cgroup"), readLines("/proc/self/cgroup")), system.getTotalMemorySize());
+  }
+
+  /**
+   * Returns the page cache of this process's cgroup, which counts as used although the kernel reclaims
+   * it on demand.
+   *
+   * @param cgroupLines the lines {@code hierarchy:controllers:path} of cgroups(7)
+   */
+  static long measureCacheBytes(Path mount, List<String> cgroupLines) {
+    return cgroupLines.stream()
+        .map(line -> line.split(":/?", 3))
+        // Version 2 names no controller. A container may mount its own cgroup as the root.
+        .filter(fields -> fields[1].equals("memory") || fields[1].isEmpty())
+        .flatMap(fields -> Stream.of(fields[2], "").map(mount.resolve(fields[1])::resolve))
+        .map(directory -> directory.resolve("memory.stat"))
+        .filter(Files::isReadable)
+        .limit(1)
+        .flatMap(file -> readLines(file.toString()).stream())
+        .filter(line -> line.matches("(in)?active_file \\d+"))
+        .mapToLong(line -> Long.parseLong(line.substring(line.indexOf(' ') + 1)))
+        .sum();
   }
 
   /**
