@@ -76,6 +76,18 @@ class DeploymentTest(unittest.TestCase):
         self.connect_peers()
         self.assert_delivery(1, 2)
 
+    def test_advertised_address_is_in_every_list_of_proxies(self) -> None:
+        deployment = Deployment(["{proxy:peer}", "{proxies:peer}", "{proxy:peer:2}"], 2)
+        self.addCleanup(deployment.close)
+        first, second = deployment.commands.values()
+        self.assertEqual([first[1:], second[1:]], [[f"{first[0]},{second[0]}", second[0]]] * 2)
+
+    def test_port_without_a_server_stays_reserved(self) -> None:
+        deployment = Deployment(["{port}"], 1)
+        self.addCleanup(deployment.close)
+        with socket.socket() as other, self.assertRaises(OSError):
+            other.bind(("127.0.0.1", deployment.get_port(1)))
+
     def test_paused_node_replies_only_after_resume(self) -> None:
         self.deployment.apply_action("pause", 2)
         self.assertTrue(self.deployment.has_fault())

@@ -72,7 +72,7 @@ class Deployment:
         """Starts no process. With port, the only node is a server that is already running."""
         self.nodes = range(1, node_count + 1)
         self.resources = contextlib.ExitStack()
-        self.reservations = contextlib.ExitStack()
+        self.reservations = self.resources.enter_context(contextlib.ExitStack())
         self.directories = [
             self.resources.enter_context(tempfile.TemporaryDirectory()) for _ in self.nodes
         ]
@@ -81,16 +81,21 @@ class Deployment:
         self.links = {(source, to): Link() for source in self.nodes for to in self.nodes}
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.paused_nodes: set[int] = set()
-        with self.reservations:
-            self.commands = {node: self.expand_command(command, node) for node in self.nodes}
+        self.commands = {node: self.expand_command(command, node) for node in self.nodes}
+
+    def release_ports(self) -> None:
+        """Lets a server without SO_REUSEADDR bind its ports, and any other program too."""
+        self.reservations.close()
 
     def expand_command(self, command: list[str], node: int) -> list[str]:
         def expand_placeholder(match: re.Match[str]) -> str:
             kind, name, to = match.groups("")
+            # A node that advertises an address is known to every peer by that address.
+            source = None if any(f"{{proxy:{name}}}" in word for word in command) else node
             if kind == "proxies":
-                return ",".join(self.get_proxy_address(node, each, name) for each in self.nodes)
+                return ",".join(self.get_proxy_address(source, each, name) for each in self.nodes)
             if kind == "proxy":
-                return self.get_proxy_address(node if to else None, int(to or node), name)
+                return self.get_proxy_address(source, int(to or node), name)
             if kind == "port":
                 return str(self.get_port(node, name))
             return str(node) if kind == "node" else self.directories[node - 1]
@@ -99,8 +104,11 @@ class Deployment:
 
     def get_port(self, node: int, name: str = "") -> int:
         if (node, name) not in self.ports:
-            listener = self.reservations.enter_context(socket.create_server(("127.0.0.1", 0)))
-            self.ports[node, name] = listener.getsockname()[1]
+            # The kernel assigns a bound port to no other program, but the server can still bind it.
+            reservation = self.reservations.enter_context(socket.socket())
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            reservation.bind(("127.0.0.1", 0))
+            self.ports[node, name] = reservation.getsockname()[1]
         return self.ports[node, name]
 
     def get_proxy_address(self, source: int | None, to: int, name: str) -> str:

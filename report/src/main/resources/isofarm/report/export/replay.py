@@ -67,6 +67,10 @@ EMPTIES_STORE = False
 STEPS: list[Step] = []
 # END CASE
 HAS_FAULTS = any(step.action for step in STEPS)
+# Whether the failure is a commit with an unknown outcome, or a connection that the server closes.
+IS_UNKNOWN_OUTCOME = ANOMALY == "error-reply" and not any(
+    str(step.reply).startswith("-ERR") for step in STEPS
+)
 
 
 class ScheduleBlocked(Exception):
@@ -268,7 +272,7 @@ class Replay:
         try:
             reply = session.connection.read_reply()
         except ConnectionError:
-            if not HAS_FAULTS:
+            if not HAS_FAULTS and not is_unknown_outcome(session.outstanding_index):
                 raise
             self.close_session(session)
             return
@@ -305,6 +309,12 @@ class Replay:
                 for row in list_elements(STEPS[index].request, self.results.get(index)):
                     if row not in live_writes and row not in own_writes:
                         raise ServerFailure(f"step {index + 1} read a value that no commit wrote")
+
+    def repeats_unknown_outcome(self) -> bool:
+        return any(
+            is_unknown_outcome(index) and are_equivalent(reply, STEPS[index].reply)
+            for index, reply in self.results.items()
+        )
 
     def find_unknown_outcome(self) -> str | None:
         for index, reply in self.results.items():
@@ -383,6 +393,13 @@ class RaceReplay(Replay):
 
 def is_busy(session: Session) -> bool:
     return session.outstanding_index is not None
+
+
+def is_unknown_outcome(index: int) -> bool:
+    """Returns whether the recorded reply of step index is the case's failure."""
+    step = STEPS[index]
+    is_unknown = are_equivalent(step.reply, "-UNKNOWN") or (step.closes and step.delay == 0)
+    return IS_UNKNOWN_OUTCOME and is_unknown and not HAS_FAULTS
 
 
 def is_cancelled(index: int) -> bool:
@@ -574,11 +591,23 @@ def replay_case(arguments: argparse.Namespace) -> int:
     problems = []
     mismatches = []
     was_blocked = False
+    reserves_ports = True
+    unknown_run_count = 0
     for run_index in range(arguments.runs):
         with contextlib.ExitStack() as resources:
             deployment = Deployment(arguments.command, NODE_TOTAL, arguments.port)
             resources.callback(deployment.close)
-            start_all_nodes(deployment, arguments.start_timeout)
+            if not reserves_ports:
+                deployment.release_ports()
+            try:
+                start_all_nodes(deployment, arguments.start_timeout)
+            except ConnectionError as error:
+                print(f"{error}; starting again without reserved ports", file=sys.stderr)
+                reserves_ports = False
+                deployment.release_ports()
+                for node in deployment.nodes:
+                    deployment.apply_action("kill", node)
+                start_all_nodes(deployment, arguments.start_timeout)
             prefix = f"!{run_index}:" if arguments.port and run_index else ""
             replay = (RaceReplay if REPEAT_COUNT else Replay)(deployment, arguments, prefix)
             resources.callback(replay.close)
@@ -592,11 +621,15 @@ def replay_case(arguments: argparse.Namespace) -> int:
                 problem = str(mismatch)
                 mismatches.append(problem)
             was_blocked = replay.trust_waits
+            unknown_run_count += replay.repeats_unknown_outcome()
             if run_index == 0:
                 print(*replay.lines, sep="\n")
             if problem:
                 problems.append(problem)
     # A correct server may abort or time out now and then.
+    if 2 * unknown_run_count > arguments.runs:
+        print(f"reproduced: an unknown outcome in {unknown_run_count} of {arguments.runs} runs")
+        return 1
     if mismatches or 2 * len(problems) >= arguments.runs:
         print(f"inconclusive: {(mismatches or problems)[0]}", file=sys.stderr)
         return 3
