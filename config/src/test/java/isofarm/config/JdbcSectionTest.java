@@ -1,6 +1,5 @@
 package isofarm.config;
 
-import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,11 +60,18 @@ class JdbcSectionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"derby, 40XL1 lock timeout, true", "derby, 40XT0 internal error, false", "derby, 40XD0 container closed, false",
-   "duckdb, null Constraint Error: duplicate key, true", "duckdb, null INTERNAL Error: Failed to append: Constraint Error: duplicate key, false"})
+  @CsvSource({
+    "derby, 40XL1 lock timeout, true",
+    "derby, 40XT0 internal error, false",
+    "derby, 40XD0 container closed, false",
+    "duckdb, null Constraint Error: duplicate key, true",
+    "duckdb, null INTERNAL Error: Failed to append: Constraint Error: duplicate key, false"
+  })
   void internalErrorIsNoAbort(String engine, String error, boolean expected) throws IOException {
-    JdbcSpec spec = readTarget("protocol: jdbc, driver: a.jar, url: 'jdbc:" + engine + ":{data_dir}'").jdbc();
-    assertThat(Pattern.compile(JdbcDialect.forSpec(spec).abortErrors()).matcher(error).find()).isEqualTo(expected);
+    JdbcSpec spec =
+        readTarget("protocol: jdbc, driver: a.jar, url: 'jdbc:" + engine + ":{data_dir}'").jdbc();
+    assertThat(Pattern.compile(JdbcDialect.forSpec(spec).abortErrors()).matcher(error).find())
+        .isEqualTo(expected);
   }
 
   private TargetSpec readTarget(String keys) throws IOException {

@@ -42,7 +42,7 @@ final class JdbcSession implements Transaction {
   private String level = "";
   private volatile boolean isCommitting;
   private volatile boolean isVictim;
- private volatile @Nullable PreparedStatement latestStatement;
+  private volatile @Nullable PreparedStatement latestStatement;
 
   /** {@code idleListener} receives this session after each transaction that leaves it usable. */
   JdbcSession(Connection connection, JdbcOptions options, Consumer<JdbcSession> idleListener)
@@ -134,9 +134,15 @@ final class JdbcSession implements Transaction {
   @Override
   public void resolveDeadlock(Thread thread) {
     if (!isCommitting && !isVictim) {
-      isVictim = true; cancelStatement(thread); } }
+      isVictim = true;
+      cancelStatement(thread);
+    }
+  }
 
-  /** An interrupt closes the file channel that an embedded engine is writing to, and so its database. */
+  /**
+   * An interrupt closes the file channel that an embedded engine is writing to, and so its
+   * database.
+   */
   @Override
   public void cancelStatement(Thread thread) {
     PreparedStatement statement = latestStatement;
@@ -192,7 +198,8 @@ final class JdbcSession implements Transaction {
       statements.put(name, statement);
     }
     PreparedStatement bound = statement.bindParameters(HEX.formatHex(key), second);
- latestStatement = bound; return bound;
+    latestStatement = bound;
+    return bound;
   }
 
   /** Throws {@link AbortedException} for a conflict, and returns any other {@code error}. */

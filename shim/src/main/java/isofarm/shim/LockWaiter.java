@@ -3,7 +3,8 @@ package isofarm.shim;
 import java.util.List;
 
 /**
- * An object whose calls may wait for a lock: a {@link Transaction}, or a {@link Store} in {@link Store#beginTransaction}.
+ * An object whose calls may wait for a lock: a {@link Transaction}, or a {@link Store} in {@link
+ * Store#beginTransaction}.
  */
 public interface LockWaiter {
   /**
@@ -26,5 +27,4 @@ public interface LockWaiter {
   default List<Integer> listLockHolders() {
     return List.of();
   }
-
 }

@@ -206,7 +206,8 @@ final class SessionThread extends Thread implements RequestHandler {
 
   private void callExecutingTransaction(BiConsumer<Transaction, Thread> method) {
     synchronized (callLock) {
-      if (callee instanceof Transaction transaction) { method.accept(transaction, this);
+      if (callee instanceof Transaction transaction) {
+        method.accept(transaction, this);
       }
     }
   }

@@ -15,7 +15,10 @@ final class StatementExecutor {
   private final Store store;
   private final int sessionId;
 
-  /** Receives the store or transaction before each call on it that may block, and null after the call. */
+  /**
+   * Receives the store or transaction before each call on it that may block, and null after the
+   * call.
+   */
   private final Consumer<@Nullable LockWaiter> callListener;
 
   private volatile @Nullable Transaction transaction;

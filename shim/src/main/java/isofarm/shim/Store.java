@@ -12,7 +12,7 @@ public interface Store extends LockWaiter {
   Set<String> listLevels();
 
   /** May wait for a lock. If the client disconnects meanwhile, the result is rolled back. */
-Transaction beginTransaction(TransactionOptions options) throws Exception;
+  Transaction beginTransaction(TransactionOptions options) throws Exception;
 
   /** Returns the optional features to offer. The two defaults need no code. */
   default Set<Feature> listFeatures() {

@@ -10,7 +10,6 @@ import isofarm.shim.server.Line;
 import isofarm.shim.server.RequestHandler;
 import isofarm.shim.server.Service;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
@@ -94,9 +93,13 @@ final class StoreService implements Service {
       waiters.subList(0, waiters.size() - 1).removeIf(session -> !session.isBlocked());
     }
     // A waiter in BEGIN holds no lock, so it is in no deadlock.
-    if (waiters.stream().filter(SessionThread::isInTransaction).count() > 1 && sessions.stream()
+    if (waiters.stream().filter(SessionThread::isInTransaction).count() > 1
+        && sessions.stream()
             .allMatch(session -> !session.isInTransaction() || waiters.contains(session))) {
-      waiters.stream().filter(SessionThread::isInTransaction).max(Comparator.comparingLong(SessionThread::getStatementNumber)).orElseThrow()
+      waiters.stream()
+          .filter(SessionThread::isInTransaction)
+          .max(Comparator.comparingLong(SessionThread::getStatementNumber))
+          .orElseThrow()
           .resolveDeadlock();
       waiters.removeIf(session -> !session.isBlocked());
     }

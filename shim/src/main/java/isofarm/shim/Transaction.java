@@ -1,6 +1,5 @@
 package isofarm.shim;
 
-import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 

@@ -19,7 +19,7 @@ final class LockingStore implements Store {
   private final Map<String, byte[]> values = new ConcurrentHashMap<>();
   private final Map<String, ReentrantLock> locks = new ConcurrentHashMap<>();
   final ReentrantLock beginLock = new ReentrantLock();
-private final Object commitLatch = new Object();
+  private final Object commitLatch = new Object();
 
   @Override
   public String getBuild() {
@@ -38,8 +38,9 @@ private final Object commitLatch = new Object();
 
   @Override
   public Transaction beginTransaction(TransactionOptions options) {
-    beginLock.lock(); beginLock.unlock();
-return new LockingTransaction();
+    beginLock.lock();
+    beginLock.unlock();
+    return new LockingTransaction();
   }
 
   private final class LockingTransaction implements Transaction {

@@ -26,7 +26,7 @@ class ShimTest {
 
   private final List<Client> clients = new ArrayList<>();
   private final LockingStore store = new LockingStore();
-private EventLoop server;
+  private EventLoop server;
   private FutureTask<Void> serving;
   private Client control;
   private Client first;

@@ -18,9 +18,31 @@ class ErrorTextsTest {
       ERR cannot open /tmp/target-a/data/log | ERR cannot open ?
       ERR list k:12 is 1, 2, 3, at node-7 | ERR list ? is ? at ?
       ERR internal error | ERR internal error
+      ERR code 2101 "transaction too large" | ERR code 2101 "transaction too large"
+      ERR code 4100 "page 17 is corrupt" at 12:30 | ERR code 4100 "page ? is corrupt" at ?
+      ERR 8004: 17 rows | ERR 8004: ? rows
+      ERR 17 rows are locked | ERR ? rows are locked
+      UNKNOWN a.DbException: [1020] key 'k1' | UNKNOWN a.DbException: [1020] key ?
+      ERR write failed (errno=5, offset=4096) | ERR write failed (errno=5, offset=?)
+      ERR failed with error 251 on 127.0.0.1:4000 | ERR failed with error 251 on ?
+      ERR bad: ORA-00600 in block 77 | ERR bad: ORA-00600 in block ?
+      ERR {"code":14,"name":"Unavailable","rev":812} | ERR {"code":14,?:"Unavailable",?:?}
       """)
   void runSpecificValuesAreMasked(String text, String expected) {
     assertThat(ErrorTexts.maskValues(text)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ERR transaction too large, true",
+    "ERR max number of clients reached, true",
+    "ERR Transaction exceeds byte limit, true",
+    "ERR TXN_TOO_OLD, true",
+    "ERR offset 5000 exceeds the page, false",
+    "ERR newPosition > limit, false"
+  })
+  void limitIsRecognized(String text, boolean expected) {
+    assertThat(ErrorTexts.namesLimit(text)).isEqualTo(expected);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package isofarm.target;
 
-import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -122,9 +122,12 @@ class TargetLaunchTest {
 
   @Test
   void killedInstanceLeavesNoTemporaryFileAndOnlyOthersSharedMemory() throws Exception {
-    Path foreignFile = Files.write(Files.createTempFile(Path.of("/dev/shm"), "isofarm-test-", ""), new byte[1]);
+    Path foreignFile =
+        Files.write(Files.createTempFile(Path.of("/dev/shm"), "isofarm-test-", ""), new byte[1]);
     Path ownFile = Path.of(foreignFile + "-own");
-    Files.writeString(scriptDirectory.resolve("leak.py"), """
+    Files.writeString(
+        scriptDirectory.resolve("leak.py"),
+        """
         import ctypes, mmap, os, subprocess, sys, tempfile
         mappings = []
         for path in sys.argv[1:3]:
@@ -134,15 +137,18 @@ class TargetLaunchTest {
         print(tempfile.mkstemp()[1], ctypes.CDLL(None).shmget(0, 1, 0o600), flush=True)
         subprocess.run(sys.argv[3:])
         """);
-    try (Target target = openWrapper("exec python3 leak.py %s %s \"$@\" > leaks".formatted(foreignFile, ownFile))) {
+    try (Target target =
+        openWrapper("exec python3 leak.py %s %s \"$@\" > leaks".formatted(foreignFile, ownFile))) {
       Instance instance = target.startInstance();
       String[] leaks = Files.readString(scriptDirectory.resolve("leaks")).strip().split(" ", -1);
       Pattern segmentRow = Pattern.compile("(?m)^ +0 +" + leaks[1] + " ");
       assertThat(List.of(ownFile, Path.of(leaks[0]))).allMatch(Files::exists);
-      assertThat(Files.readAllLines(Path.of("/proc/sysvipc/shm"))).anyMatch(segmentRow.asPredicate());
+      assertThat(Files.readAllLines(Path.of("/proc/sysvipc/shm")))
+          .anyMatch(segmentRow.asPredicate());
       instance.close();
       assertThat(List.of(ownFile, Path.of(leaks[0]))).noneMatch(Files::exists);
-      assertThat(Files.readAllLines(Path.of("/proc/sysvipc/shm"))).noneMatch(segmentRow.asPredicate());
+      assertThat(Files.readAllLines(Path.of("/proc/sysvipc/shm")))
+          .noneMatch(segmentRow.asPredicate());
       assertThat(foreignFile).exists();
     } finally {
       Files.deleteIfExists(foreignFile);

@@ -1,15 +1,14 @@
 package isofarm.cli.sql;
 
-import java.util.ArrayList;
-import isofarm.history.step.Action;
-import isofarm.execution.replay.ScheduleReplay;
-import isofarm.execution.replay.ReplayObserver;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import isofarm.config.Campaign;
 import isofarm.config.CampaignFile;
+import isofarm.execution.replay.ReplayObserver;
+import isofarm.execution.replay.ScheduleReplay;
+import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.report.export.ExportFormat;
@@ -19,6 +18,7 @@ import isofarm.target.Targets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -79,7 +79,10 @@ class JdbcTargetIT {
   @ParameterizedTest
   @EnumSource(names = {"DERBY", "HSQLDB"})
   void disconnectCancelsLockWait(SqlExample example) throws InterruptedException {
-    List<Step> schedule = new ArrayList<>(Schedules.parseSteps("""
+    List<Step> schedule =
+        new ArrayList<>(
+            Schedules.parseSteps(
+                """
         1 BEGIN read-committed
         1 PUT x 0
         1 PUT y 0
@@ -95,9 +98,11 @@ class JdbcTargetIT {
     schedule.set(8, new Step(2, schedule.get(8).action(), Reply.CLOSED, 1));
     schedule.add(9, new Step(2, new Action.Disconnect(), Reply.OK, 0));
     schedule.add(10, new Step(0, new Action.Sleep(1000), Reply.OK, 0));
-    try (Target target = Targets.openTarget(example.requireCampaign().target(), directory); Instance instance = target.startInstance()) {
+    try (Target target = Targets.openTarget(example.requireCampaign().target(), directory);
+        Instance instance = target.startInstance()) {
       // A replay adds a ROLLBACK of session 1 if session 3 is left waiting.
-      assertThat(ScheduleReplay.replaySchedule(instance, schedule, ReplayObserver.NONE).steps()).isEqualTo(schedule);
+      assertThat(ScheduleReplay.replaySchedule(instance, schedule, ReplayObserver.NONE).steps())
+          .isEqualTo(schedule);
     }
   }
 

@@ -1,8 +1,6 @@
 package isofarm.config.sql;
 
 import isofarm.config.FaultType;
-import isofarm.config.TargetSpec;
-import static java.util.Objects.requireNonNull;
 import isofarm.config.JdbcSpec;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +29,10 @@ public record JdbcDialect(
           "delete", "DELETE FROM isofarm_kv WHERE k = $key",
           "reset", "DELETE FROM isofarm_kv");
 
-  /** Transaction rollback, and unique violation. 40003 is an unknown outcome, and Derby's 40X.. are internal errors, except for its lock timeouts. */
+  /**
+   * Transaction rollback, and unique violation. 40003 is an unknown outcome, and Derby's 40X.. are
+   * internal errors, except for its lock timeouts.
+   */
   private static final String STANDARD_ABORT_ERRORS = "^(40(?!003|X[^L])...|23505)";
 
   public static JdbcDialect forSpec(JdbcSpec spec) {
@@ -65,14 +66,19 @@ public record JdbcDialect(
       // An interrupt is what cancels the blocked statement of a disconnected client.
       case "hsqldb" ->
           statements.merge(
-              "create", "; SET DATABASE TRANSACTION ROLLBACK ON INTERRUPT TRUE" + (isDurable ? "; SET FILES WRITE DELAY FALSE" : ""), String::concat);
+              "create",
+              "; SET DATABASE TRANSACTION ROLLBACK ON INTERRUPT TRUE"
+                  + (isDurable ? "; SET FILES WRITE DELAY FALSE" : ""),
+              String::concat);
       // H2 retries an insert of an uncommitted key in a busy loop, until its lock timeout.
       case "h2" -> {
         statements.put("connect", "SET LOCK_TIMEOUT 50" + (isDurable ? "; SET WRITE_DELAY 0" : ""));
         abortErrors += "|^(HYT00|90131)";
       }
       // DuckDB's errors have no SQLSTATE, and an internal one may quote a conflict.
-      case "duckdb" -> abortErrors += "|(?<!(INTERNAL|FATAL) Error(?s:.{0,999}))(Conflict on \\w+|write-write conflict|[Dd]uplicate key)";
+      case "duckdb" ->
+          abortErrors +=
+              "|(?<!(INTERNAL|FATAL) Error(?s:.{0,999}))(Conflict on \\w+|write-write conflict|[Dd]uplicate key)";
       default -> {}
     }
     statements.putAll(spec.statements());

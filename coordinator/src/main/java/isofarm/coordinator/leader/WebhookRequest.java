@@ -1,7 +1,5 @@
 package isofarm.coordinator.leader;
 
-import java.net.http.HttpResponse;
-import java.util.regex.Matcher;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -10,7 +8,9 @@ import isofarm.base.Json;
 import isofarm.coordinator.state.Notification;
 import java.net.URI;
 import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.util.Base64;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -27,7 +27,7 @@ final class WebhookRequest {
 
   private static final Pattern TEAMS_ERROR = Pattern.compile("returned HTTP error (\\d{3})");
 
-/** Discord refuses more than 2,000 characters, escapes and the link included. */
+  /** Discord refuses more than 2,000 characters, escapes and the link included. */
   private static final int MAX_TEXT_LENGTH = 800;
 
   private WebhookRequest() {}
@@ -47,14 +47,19 @@ final class WebhookRequest {
     return request;
   }
 
-  /** Yields the status of a call to {@code url}. A Teams connector reports errors in a 200 reply. */
+  /**
+   * Yields the status of a call to {@code url}. A Teams connector reports errors in a 200 reply.
+   */
   static HttpResponse.BodyHandler<Integer> createStatusHandler(URI url) {
-    return reply -> !TEAMS_PATH.matcher(requireNonNullElse(url.getPath(), "")).find()
-        ? HttpResponse.BodySubscribers.replacing(reply.statusCode())
-        : HttpResponse.BodySubscribers.mapping(HttpResponse.BodySubscribers.ofString(UTF_8), body -> {
-            Matcher error = TEAMS_ERROR.matcher(body);
-            return error.find() ? Integer.parseInt(error.group(1)) : reply.statusCode();
-          });
+    return reply ->
+        !TEAMS_PATH.matcher(requireNonNullElse(url.getPath(), "")).find()
+            ? HttpResponse.BodySubscribers.replacing(reply.statusCode())
+            : HttpResponse.BodySubscribers.mapping(
+                HttpResponse.BodySubscribers.ofString(UTF_8),
+                body -> {
+                  Matcher error = TEAMS_ERROR.matcher(body);
+                  return error.find() ? Integer.parseInt(error.group(1)) : reply.statusCode();
+                });
   }
 
   private static ObjectNode formatBody(String path, Notification.Payload payload, URI link) {

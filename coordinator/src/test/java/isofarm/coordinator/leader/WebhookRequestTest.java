@@ -1,6 +1,5 @@
 package isofarm.coordinator.leader;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,11 +12,11 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
-import java.net.http.HttpResponse;
 import java.util.Base64;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WebhookRequestTest {
@@ -84,7 +83,9 @@ class WebhookRequestTest {
     assertThat(sendToMock("", "/webhookb2/a", replyBody).status()).isEqualTo(expected);
   }
 
-  private static Call sendToMock(String userInfo, String path) throws Exception { return sendToMock(userInfo, path, "ok"); }
+  private static Call sendToMock(String userInfo, String path) throws Exception {
+    return sendToMock(userInfo, path, "ok");
+  }
 
   private static Call sendToMock(String userInfo, String path, String replyBody) throws Exception {
     AtomicReference<Call> call = new AtomicReference<>();
@@ -96,8 +97,10 @@ class WebhookRequestTest {
           call.set(
               new Call(
                   exchange.getRequestHeaders().getFirst("Authorization"),
-                  Json.MAPPER.readTree(exchange.getRequestBody()), 0));
-          exchange.sendResponseHeaders(200, replyBody.length()); exchange.getResponseBody().write(replyBody.getBytes(UTF_8));
+                  Json.MAPPER.readTree(exchange.getRequestBody()),
+                  0));
+          exchange.sendResponseHeaders(200, replyBody.length());
+          exchange.getResponseBody().write(replyBody.getBytes(UTF_8));
           exchange.close();
         });
     mock.start();
@@ -117,10 +120,13 @@ class WebhookRequestTest {
               Label.CONFIRMED,
               false,
               null);
-      int status = HttpClient.newHttpClient()
-          .send(
-              WebhookRequest.buildRequest(url, payload, URI.create(LINK)).build(),
-              WebhookRequest.createStatusHandler(url)).body(); return new Call(call.get().authorization(), call.get().body(), status);
+      int status =
+          HttpClient.newHttpClient()
+              .send(
+                  WebhookRequest.buildRequest(url, payload, URI.create(LINK)).build(),
+                  WebhookRequest.createStatusHandler(url))
+              .body();
+      return new Call(call.get().authorization(), call.get().body(), status);
     } finally {
       mock.stop(0);
     }

@@ -29,7 +29,7 @@ public final class JeStore implements Store {
     // JE's detector misses some deadlocks between inserts, which only this timeout ends.
     config.setLockTimeout(20, TimeUnit.MILLISECONDS);
     // A commit reaches the operating system, so it survives a kill but not a power loss.
-config.setDurability(Durability.COMMIT_WRITE_NO_SYNC);
+    config.setDurability(Durability.COMMIT_WRITE_NO_SYNC);
     config.setConfigParam(EnvironmentConfig.FREE_DISK, "0");
     // Background work runs only as a scheduled task, so that schedules are repeatable.
     for (String daemon :

@@ -33,7 +33,7 @@ public final class MongoStore implements Store {
           + "&serverSelectionTimeoutMS=2000&connectTimeoutMS=2000&socketTimeoutMS=2000";
   private static final int ALREADY_INITIALIZED = 23;
   private static final int NAMESPACE_EXISTS = 48;
-private static final int RETRY_MILLIS = 50;
+  private static final int RETRY_MILLIS = 50;
 
   private final MongoClient client;
   private final WriteConcern writeConcern;
@@ -83,7 +83,13 @@ private static final int RETRY_MILLIS = 50;
         MongoClients.create(
             "mongodb://" + addresses.get(0) + CLIENT_OPTIONS + "&directConnection=true")) {
       retryCall(
-() -> ignoreError(ALREADY_INITIALIZED, () -> firstMember.getDatabase("admin").runCommand(new Document("replSetInitiate", configuration))));
+          () ->
+              ignoreError(
+                  ALREADY_INITIALIZED,
+                  () ->
+                      firstMember
+                          .getDatabase("admin")
+                          .runCommand(new Document("replSetInitiate", configuration))));
     }
   }
 
@@ -105,7 +111,8 @@ private static final int RETRY_MILLIS = 50;
   @Override
   public boolean isAbort(Exception exception) {
     return exception instanceof MongoException error
-        && (error.hasErrorLabel(MongoException.TRANSIENT_TRANSACTION_ERROR_LABEL) || error.getCode() == MongoTransaction.LIFETIME_EXCEEDED);
+        && (error.hasErrorLabel(MongoException.TRANSIENT_TRANSACTION_ERROR_LABEL)
+            || error.getCode() == MongoTransaction.LIFETIME_EXCEEDED);
   }
 
   @Override

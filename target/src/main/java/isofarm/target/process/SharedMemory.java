@@ -1,45 +1,52 @@
 package isofarm.target.process;
 
-import java.util.HashSet;
-import java.util.HashMap;
-import java.util.Arrays;
-import java.io.File;
-import java.nio.file.LinkOption;
-import java.util.List;
-import java.nio.file.Files;
 import static java.util.Objects.requireNonNullElse;
+
+import java.io.File;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.stream.Collectors;
-import java.util.regex.Pattern;
-import java.util.Set;
-import java.util.Map;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
- * The shared memory that one command created, which outlives a process that is killed or crashes. An
- * object is the command's if it did not exist when the command started, and one of its processes is
- * the creator (System V) or has mapped it (POSIX, which records no creator). It is removed only if no
- * process uses it any longer.
+ * The shared memory that one command created, which outlives a process that is killed or crashes.
+ * An object is the command's if it did not exist when the command started, and one of its processes
+ * is the creator (System V) or has mapped it (POSIX, which records no creator). It is removed only
+ * if no process uses it any longer.
  */
 final class SharedMemory {
   private static final File POSIX_DIRECTORY = new File("/dev/shm");
   private static final Path SEGMENT_TABLE = Path.of("/proc/sysvipc/shm");
 
-  /** A line of proc_pid_maps(5). It shows a named semaphore under a former name, so inodes identify files. */
+  /**
+   * A line of proc_pid_maps(5). It shows a named semaphore under a former name, so inodes identify
+   * files.
+   */
   private static final Pattern MAPPED_INODE = Pattern.compile(" (\\d+) +/dev/shm/");
 
   /** A row of {@link #SEGMENT_TABLE}. */
   private record Segment(String id, long creatorPid, boolean isAttached) {}
 
   private final Set<String> earlierFileNames = listFileNames();
-  private final Set<String> earlierSegmentIds = listSegments().stream().map(Segment::id).collect(Collectors.toSet());
+  private final Set<String> earlierSegmentIds =
+      listSegments().stream().map(Segment::id).collect(Collectors.toSet());
   private final Set<Long> ownInodes = new HashSet<>();
   private final Set<String> ownSegmentIds = new HashSet<>();
   private long recordedModificationMillis = POSIX_DIRECTORY.lastModified();
 
-  /** Notes the files that live processes have mapped. Costs one system call if there is no new file. */
+  /**
+   * Notes the files that live processes have mapped. Costs one system call if there is no new file.
+   */
   void recordFiles(Supplier<List<ProcessStatus>> processes) {
     long modificationMillis = POSIX_DIRECTORY.lastModified();
     if (modificationMillis != recordedModificationMillis) {
@@ -50,10 +57,15 @@ final class SharedMemory {
 
   /** Notes the segments that {@code processes}, which run or have just ended, created. */
   void recordSegments(Supplier<List<ProcessStatus>> processes) {
-    List<Segment> segments = listSegments().stream().filter(segment -> !earlierSegmentIds.contains(segment.id())).toList();
+    List<Segment> segments =
+        listSegments().stream()
+            .filter(segment -> !earlierSegmentIds.contains(segment.id()))
+            .toList();
     if (!segments.isEmpty()) {
       List<Long> pids = processes.get().stream().map(ProcessStatus::pid).toList();
-      segments.stream().filter(segment -> pids.contains(segment.creatorPid())).forEach(segment -> ownSegmentIds.add(segment.id()));
+      segments.stream()
+          .filter(segment -> pids.contains(segment.creatorPid()))
+          .forEach(segment -> ownSegmentIds.add(segment.id()));
     }
   }
 
@@ -61,7 +73,11 @@ final class SharedMemory {
   void removeObjects() throws IOException {
     for (Segment segment : ownSegmentIds.isEmpty() ? List.<Segment>of() : listSegments()) {
       if (ownSegmentIds.contains(segment.id()) && !segment.isAttached()) {
-        new ProcessBuilder("ipcrm", "-m", segment.id()).redirectError(ProcessBuilder.Redirect.DISCARD).start().onExit().join();
+        new ProcessBuilder("ipcrm", "-m", segment.id())
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start()
+            .onExit()
+            .join();
       }
     }
     Map<Object, Path> filesByInode = new HashMap<>();
@@ -77,7 +93,8 @@ final class SharedMemory {
     }
     filesByInode.keySet().retainAll(ownInodes);
     if (!filesByInode.isEmpty()) {
-      ProcessHandle.allProcesses().forEach(process -> listMappedInodes(process.pid()).forEach(filesByInode::remove));
+      ProcessHandle.allProcesses()
+          .forEach(process -> listMappedInodes(process.pid()).forEach(filesByInode::remove));
     }
     for (Path file : filesByInode.values()) {
       Files.deleteIfExists(file);
@@ -85,7 +102,11 @@ final class SharedMemory {
   }
 
   private static List<Long> listMappedInodes(long pid) {
-    return MAPPED_INODE.matcher(ProcessStatus.readProcessFile(pid, "maps")).results().map(line -> Long.valueOf(line.group(1))).toList();
+    return MAPPED_INODE
+        .matcher(ProcessStatus.readProcessFile(pid, "maps"))
+        .results()
+        .map(line -> Long.valueOf(line.group(1)))
+        .toList();
   }
 
   private static Set<String> listFileNames() {

@@ -57,8 +57,8 @@ public final class TargetProcess implements AutoCloseable {
   private final DirectoryInitializer initializer;
   private final ProcessBuilder builder = new ProcessBuilder(SETSID, "--");
   private final LogTail log = new LogTail();
- private final TemporaryDirectory temporaryDirectory;
- private final SharedMemory sharedMemory = new SharedMemory();
+  private final TemporaryDirectory temporaryDirectory;
+  private final SharedMemory sharedMemory = new SharedMemory();
   private final AtomicBoolean isClosed = new AtomicBoolean();
   private List<String> command = List.of();
   private int port;
@@ -79,13 +79,13 @@ public final class TargetProcess implements AutoCloseable {
     this.launcher = launcher;
     this.directory = directory;
     this.marker = marker;
- temporaryDirectory = new TemporaryDirectory(directory.resolve("tmp"));
+    temporaryDirectory = new TemporaryDirectory(directory.resolve("tmp"));
   }
 
   void startCommand(List<String> template, Map<String, String> values)
       throws IOException, InterruptedException {
     Files.createDirectory(directory);
- temporaryDirectory.createDirectory();
+    temporaryDirectory.createDirectory();
     initializer.initializeDirectory(Files.createDirectory(getDataDirectory()));
     values.forEach(placeholders::defineValue);
     placeholders.defineValue("data_dir", getDataDirectory().toString());
@@ -102,8 +102,10 @@ public final class TargetProcess implements AutoCloseable {
           .environment()
           .put(variable.getKey(), placeholders.substituteValues(variable.getValue()));
     }
-    if (!launcher.getSpec().env().containsKey("TMPDIR")) { temporaryDirectory.addToEnvironment(builder.environment()); }
-marker.markCommand(builder);
+    if (!launcher.getSpec().env().containsKey("TMPDIR")) {
+      temporaryDirectory.addToEnvironment(builder.environment());
+    }
+    marker.markCommand(builder);
     usesPort = placeholders.isDefined("port");
     port = reserveAddress("port").getPort();
     spawnProcess();
@@ -140,15 +142,15 @@ marker.markCommand(builder);
   /** Sends SIGKILL to every process and waits for their exits. */
   void killProcesses() throws IOException, InterruptedException {
     sharedMemory.recordFiles(this::getKnownProcesses);
-if (!getTree().killProcesses(knownProcesses, launcher.getSpec().startTimeout())) {
+    if (!getTree().killProcesses(knownProcesses, launcher.getSpec().startTimeout())) {
       throw new IOException("SIGKILL had no effect within start_timeout");
     }
     state = NodeState.KILLED;
- sharedMemory.recordSegments(this::getKnownProcesses);
+    sharedMemory.recordSegments(this::getKnownProcesses);
     knownProcesses = List.of();
     getProcess().waitFor();
     getTree().getSession().releaseIdentifier();
- temporaryDirectory.removeFiles();
+    temporaryDirectory.removeFiles();
     initializer.cleanAfterKill(getDataDirectory());
   }
 
@@ -260,8 +262,8 @@ if (!getTree().killProcesses(knownProcesses, launcher.getSpec().startTimeout()))
 
   /** Returns whether the socket that listens on the port belongs to this process tree. */
   boolean ownsListener() {
- // After a crash it is too late to see what the server created during its start.
- recordSharedMemory();
+    // After a crash it is too late to see what the server created during its start.
+    recordSharedMemory();
     Set<String> sockets = SocketTable.findListeners(port);
     return SocketTable.isOpenIn(getProcess().pid(), sockets)
         || getTree().listProcesses().stream()
@@ -291,7 +293,7 @@ if (!getTree().killProcesses(knownProcesses, launcher.getSpec().startTimeout()))
     }
     if (tree != null) {
       recordSharedMemory();
-// A paused process cannot act on SIGTERM.
+      // A paused process cannot act on SIGTERM.
       tree.stopProcesses(
           state == NodeState.PAUSED ? Duration.ZERO : launcher.getSpec().stopTimeout());
     }
@@ -299,7 +301,9 @@ if (!getTree().killProcesses(knownProcesses, launcher.getSpec().startTimeout()))
       placeholders.close();
       if (tree != null) {
         tree.getSession().releaseIdentifier();
-        cleanAfterStop(); sharedMemory.removeObjects(); }
+        cleanAfterStop();
+        sharedMemory.removeObjects();
+      }
       if (launcher.keepsData()) {
         log.awaitEndOfStream();
         Files.writeString(directory.resolve("target.log"), log.readText());

@@ -1,10 +1,10 @@
 package isofarm.target.process;
 
-import java.nio.file.Path;
-import java.nio.file.Files;
 import java.io.IOException;
-import org.apache.commons.io.file.PathUtils;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
+import org.apache.commons.io.file.PathUtils;
 
 /** A command's own directory for temporary files, which a killed process cannot remove. */
 record TemporaryDirectory(Path path) {

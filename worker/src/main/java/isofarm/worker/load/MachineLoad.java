@@ -1,6 +1,5 @@
 package isofarm.worker.load;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.management.OperatingSystemMXBean;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Measures the resources of the worker's machine. */
@@ -42,12 +42,15 @@ public final class MachineLoad {
   public static double measureMemoryShare() {
     OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     return computeMemoryShare(
-        readLines("/proc/meminfo"), system.getFreeMemorySize() + measureCacheBytes(Path.of("/sys/fs/cgroup"), readLines("/proc/self/cgroup")), system.getTotalMemorySize());
+        readLines("/proc/meminfo"),
+        system.getFreeMemorySize()
+            + measureCacheBytes(Path.of("/sys/fs/cgroup"), readLines("/proc/self/cgroup")),
+        system.getTotalMemorySize());
   }
 
   /**
-   * Returns the page cache of this process's cgroup, which counts as used although the kernel reclaims
-   * it on demand.
+   * Returns the page cache of this process's cgroup, which counts as used although the kernel
+   * reclaims it on demand.
    *
    * @param cgroupLines the lines {@code hierarchy:controllers:path} of cgroups(7)
    */
