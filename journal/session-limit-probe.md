@@ -19,6 +19,10 @@ The probe opens as many transactions as a run can, each with one read. A timeout
 errors disable the extra sessions for that worker's runs. A target that is still unavailable after the probe has closed its
 sessions keeps them, so that the campaign reports a crash at many connections.
 
+A limit of 20 connections still failed, because ordinary runs have up to 32 sessions. The probe now lowers `sessions` too, but only
+if the error names a limit, or a further connection cannot answer `ROLLBACK`. A store with one global lock also stops the probe, at
+its second transaction, and must keep its sessions.
+
 ## Costs
 
 The decision is all or nothing, so a limit of 256 gives no extra session. A target that needs over 10 s for the probe's

@@ -15,10 +15,40 @@ each false one is a false alarm.
 | **continue, and keep the first error of each masked text, for valid statements only** | chosen |
 
 A failure's cause omits the verb, because one defect usually fails several verbs. Masking is by syntax: quoted text, paths
-and words with digits. Two errors that differ only in a numeric code other than a leading SQLSTATE are therefore one failure.
+and words with digits. It first kept only a leading SQLSTATE, so `code 2101 "transaction too large"` and `code 4100 "data is
+corrupt"` both became `code ?`, and muting one hid the other. It now keeps a number that its position or a preceding word marks as
+a code, and quoted text of several words. Keeping every number was not tried: row counts change during a reduction, which would
+then never match. A code without any marker, in the middle of a text, is still masked.
 
 The six SQL examples ran at three levels, scheduled and (except PostgreSQL 12.3) with `strategy: free`: 33 runs of one seed,
 699,500 statements, with no error reply, hang or crash.
+
+## Unknown outcomes and closed connections
+
+Both counted as ways in which a correct target ends a transaction. A shim whose every multi-key commit threw an exception, and a
+server that closed the connection at 90% of its deletes, got exit code 0. Yet a correct server with rare timeouts must pass.
+
+| option | result |
+| --- | --- |
+| a threshold on their share | not built: a defect in a rare statement has a lower share than harmless noise |
+| a sighting for each, to be dropped if reduction cannot reproduce it | not built: a saved finding already fails the night, and noise would appear as a failure in every other case's replays |
+| replay the run's prefix on other instances | not built: an instance is not reused after an unknown commit, so each repetition costs a start |
+| **repeat the preceding 200 steps on the run's own instance, under a sequential test** | chosen |
+
+The test sets a rate of 0.9 against 0.5. A run stops it at the first miss, so noise costs about one repetition for each text, and
+accepts at a likelihood ratio of a million, or 24 hits. A replay tests only an outcome that its recording has at the same step,
+and needs three hits. A hit requires that no earlier step had the same outcome; otherwise an election at the end of a run, which
+fails all commits for a moment, would pass 24 fast repetitions.
+
+Both defects now give 1-minimal cases, of two operations (20 of 20 replays) and of one (45 of 52). The stand-in with 20% unknown
+commits and 1% dropped connections passed a campaign with 801 unknown outcomes. A defect that shows in fewer than about three
+quarters of its repetitions, as a race does, is only counted in the report.
+
+## A full disk
+
+A worker's full disk made a correct server exit, which was published as its crash. Free space alone is no reliable sign, because
+other instances free theirs within milliseconds, so the message of ENOSPC in the error or the log counts too. A target that fills
+the disk by itself therefore gives exit code 3, not 1.
 
 ## False hangs
 

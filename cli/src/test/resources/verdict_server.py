@@ -19,6 +19,8 @@ OK = b"+OK\r\n"
 ABORTED = b"-ABORTED conflict\r\n"
 UNKNOWN = b"-UNKNOWN timeout\r\n"
 WRITE_VERBS = (b"PUT", b"APPEND", b"DELETE")
+WRITE_LIMIT = 30
+CONNECTION_LIMIT = 20
 
 with open("build.txt", encoding="ascii") as build_file:
     PROBABILITIES = {name: float(value) for name, value in map(str.split, build_file)}
@@ -70,6 +72,8 @@ class Transaction:
         if verb == b"GET":
             self.read_ranges.append((key, key + b"\0"))
             return encode_value(b"garbage" if draw_behavior("read_garbage") else self.read_key(key))
+        if len(self.writes) >= WRITE_LIMIT and draw_behavior("limit_writes"):
+            return b"-ERR transaction too large\r\n"
         if verb == b"APPEND":
             argument = (self.read_key(key) or b"") + argument
         self.writes[key] = None if verb == b"DELETE" else argument
@@ -105,6 +109,8 @@ class Transaction:
             return OK
         if draw_behavior("abort_writer"):
             return ABORTED
+        if len(self.writes) > 1 and draw_behavior("throw_in_multi_key_commit"):
+            return b"-UNKNOWN NullPointerException\r\n"
         if draw_behavior("delay_commit"):
             delayed_transactions.append(self)
             return UNKNOWN
@@ -119,10 +125,14 @@ class Session(socketserver.StreamRequestHandler):
     transaction: Transaction | None = None
 
     def handle(self) -> None:
+        if threading.active_count() - 1 > CONNECTION_LIMIT and draw_behavior("limit_connections"):
+            return
         try:
             while header := self.rfile.readline():
                 verb, *arguments = [self.read_word() for _ in range(int(header[1:]))]
                 with mutex:
+                    if verb == b"DELETE" and draw_behavior("disconnect_at_delete"):
+                        return
                     reply = self.answer_request(verb, arguments)
                     if verb in (b"COMMIT", *WRITE_VERBS) and draw_behavior("drop_connection"):
                         return

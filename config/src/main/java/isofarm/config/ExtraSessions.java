@@ -29,8 +29,18 @@ public final class ExtraSessions {
     return target.protocol() == Protocol.RESP ? SHIM_SESSION_COUNT : SQL_SESSION_COUNT;
   }
 
-  /** Returns {@code campaign} without extra sessions. */
-  public static Campaign disableSessions(Campaign campaign) {
-    return campaign.withSearch(campaign.search().withDisabledFeatures(List.of(FEATURE_NAME)));
+  /** Returns {@code campaign} with at most {@code sessionLimit} sessions, and no extra ones. */
+  public static Campaign limitSessions(Campaign campaign, int sessionLimit) {
+    SearchSettings search = campaign.search().withDisabledFeatures(List.of(FEATURE_NAME));
+    SessionRange range = search.sessions();
+    return campaign.withSearch(
+        new SearchSettings(
+            new SessionRange(
+                Math.min(range.minimum(), sessionLimit), Math.min(range.maximum(), sessionLimit)),
+            search.strategy(),
+            search.raceShare(),
+            search.operations(),
+            search.disabledFeatures(),
+            search.clientCommand()));
   }
 }

@@ -1,16 +1,21 @@
 package isofarm.execution;
 
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Verb;
 import isofarm.target.ErrorTexts;
+import isofarm.target.Instance;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
- * Collects the distinct error replies to valid statements, in the order of their first occurrence.
+ * Counts the errors of valid statements, other than aborts, and collects the distinct ones in the
+ * order of their first occurrence.
  */
 final class ErrorReplyLog {
   /** Bounds the failures of a run whose error texts vary in a way that masking does not remove. */
@@ -21,6 +26,16 @@ final class ErrorReplyLog {
   /** A target may refuse an isolation level, unless it has accepted that level before. */
   private final Set<String> acceptedLevels = new HashSet<>();
 
+  private final Map<TargetFailure, UnknownOutcome> unknownOutcomes = new LinkedHashMap<>();
+  private final Map<String, Long> countsByText = new TreeMap<>();
+  private final Instance instance;
+  private final LimitCheck limits;
+
+  ErrorReplyLog(Instance instance, LimitCheck limits) {
+    this.instance = instance;
+    this.limits = limits;
+  }
+
   void recordReply(Session session, Reply reply, int stepCount) {
     Verb verb = session.state.getStatementVerb();
     if (!(reply instanceof Reply.Failure error)) {
@@ -28,15 +43,56 @@ final class ErrorReplyLog {
         acceptedLevels.add(session.statement.first());
       }
     } else if (session.isRequestValid
-        && !isTransactionOutcome(verb, error)
-        && (verb != Verb.BEGIN || acceptedLevels.contains(session.statement.first()))
-        && stepCountsByFailure.size() < MAX_FAILURE_COUNT) {
-      // The cause omits the verb, because one defect often fails several kinds of statement.
-      stepCountsByFailure.putIfAbsent(
-          new TargetFailure.ErrorReply(
-              "the target answered a valid statement with -" + ErrorTexts.maskValues(error.text())),
-          stepCount);
+        && !Reply.isAborted(error)
+        && !session.isClosedByClient
+        && !session.isKilled
+        && !session.overlapsFault
+        && (verb != Verb.BEGIN || acceptedLevels.contains(session.statement.first()))) {
+      recordError(session, error, stepCount);
     }
+  }
+
+  private void recordError(Session session, Reply.Failure error, int stepCount) {
+    Verb verb = session.state.getStatementVerb();
+    // A text omits the verb, because one defect often fails several kinds of statement. A closed
+    // connection has nothing else to tell two defects apart.
+    boolean isClosed = error.equals(Reply.CLOSED);
+    String text = isClosed ? "CLOSED at " + verb : ErrorTexts.maskValues(error.text());
+    if (countsByText.size() < RunStatistics.MAX_ERROR_TEXT_COUNT
+        || countsByText.containsKey(text)) {
+      countsByText.merge(text, 1L, Long::sum);
+    }
+    TargetFailure failure =
+        new TargetFailure.ErrorReply(
+            isClosed
+                ? "the target closed the connection at a valid " + verb
+                : "the target answered a valid statement with -" + text);
+    boolean isUnknown = isTransactionOutcome(verb, error);
+    Set<TargetFailure> recorded =
+        isUnknown ? unknownOutcomes.keySet() : stepCountsByFailure.keySet();
+    if (recorded.size() >= MAX_FAILURE_COUNT
+        || recorded.contains(failure)
+        || limits.explainsError(session, error.text())) {
+      return;
+    }
+    instance.checkDiskSpace(error.text());
+    if (isUnknown) {
+      unknownOutcomes.put(failure, new UnknownOutcome(failure, session.stepIndex, stepCount));
+    } else {
+      addFailure(failure, stepCount);
+    }
+  }
+
+  void addFailure(TargetFailure failure, int stepCount) {
+    stepCountsByFailure.put(failure, stepCount);
+  }
+
+  List<UnknownOutcome> listUnknownOutcomes() {
+    return List.copyOf(unknownOutcomes.values());
+  }
+
+  Map<String, Long> copyCountsByText() {
+    return new TreeMap<>(countsByText);
   }
 
   /**

@@ -47,7 +47,7 @@ public final class Executor {
 
   private final SuspensionMonitor suspensions = SuspensionMonitor.INSTANCE;
   private final StepLog steps = new StepLog();
-  private final ErrorReplyLog errorReplies = new ErrorReplyLog();
+  private final ErrorReplyLog errorReplies;
 
   /** The latest release, if it raced and quiescence is still to be awaited. */
   private @Nullable Session racing;
@@ -70,6 +70,8 @@ public final class Executor {
     this.source = source;
     sessions = new Sessions(driver);
     batches = new BatchSender(driver, source);
+    errorReplies =
+        new ErrorReplyLog(instance, new LimitCheck(instance.getLimits(), sessions, this::getSteps));
     QuiescenceDetector lockDetector =
         driver.getInfo().features().contains(Feature.WAITS)
             ? new ProbingDetector(driver, sessions, source)
@@ -88,7 +90,7 @@ public final class Executor {
   public void openSessions(Collection<Integer> sessionNumbers) throws InterruptedException {
     try {
       for (int session : sessionNumbers) {
-        driver.openSession(session);
+        driver.openSession(sessions.getSession(session).number);
       }
     } catch (TargetFailureException e) {
       recordTerminalFailure(e);
@@ -100,10 +102,12 @@ public final class Executor {
       if (raceTimer != null && raceTimer.hasSuspendedThread()) {
         throw new IllegalStateException(
             "the driver waited for a target with a suspended thread", exception);
-      } else if (suspensions.explainsTimeout(driver.getStatementTimeout())) {
+      } else if (suspensions.explainsTimeout(
+          driver.getStatementTimeout(), sessions.computeTimeout())) {
         throw new InconclusiveException("statement_timeout expired while isofarm was suspended");
       }
     }
+    instance.checkDiskSpace(exception.getFailure().cause());
     terminalFailure = exception.getFailure();
     isFinished = true;
   }
@@ -171,6 +175,7 @@ public final class Executor {
       for (Step step : batches.listUnansweredSteps()) {
         steps.reserveStep();
         steps.setStep(steps.getSize() - 1, step);
+        var unused = sessions.getSession(step.session()); // The batch has connected it.
       }
     }
     return !isFinished;
@@ -222,6 +227,34 @@ public final class Executor {
     return terminalFailure != null
         ? terminalFailure
         : listFailures().stream().findFirst().orElse(null);
+  }
+
+  /** Returns the unknown outcomes outside a fault, none of which is a failure yet. */
+  public List<UnknownOutcome> listUnknownOutcomes() {
+    return errorReplies.listUnknownOutcomes();
+  }
+
+  /** Adds {@code failure}, which the first {@code stepCount} steps show, to the run's failures. */
+  public void addFailure(TargetFailure failure, int stepCount) {
+    errorReplies.addFailure(failure, stepCount);
+  }
+
+  /** Returns how often valid statements got each error, other than an abort, outside a fault. */
+  public Map<String, Long> getErrorCounts() {
+    return errorReplies.copyCountsByText();
+  }
+
+  /** Returns whether a fault is active, or a node has yet to recover from one. */
+  public boolean isDisrupted() {
+    return faults != null && faults.isDisrupted();
+  }
+
+  /** Closes every connection after the run, and returns the highest session number that it used. */
+  public int closeSessions() throws InterruptedException {
+    for (int number = 1; number <= sessions.getHighestNumber(); number++) {
+      driver.closeSession(number);
+    }
+    return sessions.getHighestNumber();
   }
 
   /** Returns whether a failure ended the run, after which the instance cannot be used. */
@@ -353,7 +386,7 @@ public final class Executor {
     if (sessions.getOutstanding().size() > 1) {
       source.acceptSlowDeadlock();
     }
-    if (sessions.pollReplies(driver.getStatementTimeout().toNanos())) {
+    if (sessions.pollReplies(sessions.computeTimeout().toNanos())) {
       consecutiveStallCount = 0;
       return;
     }

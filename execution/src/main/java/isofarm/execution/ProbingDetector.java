@@ -110,7 +110,9 @@ final class ProbingDetector implements QuiescenceDetector {
           Math.min(probeDelay.getRetryNanos(probeCount), MAX_PROBE_INTERVAL_NANOS))) {
         return false;
       }
-      if (running != null && elapsedNanos > statementTimeoutNanos) {
+      if (running != null
+          && elapsedNanos > statementTimeoutNanos
+          && elapsedNanos > sessions.computeTimeout().toNanos()) {
         throw TargetFailureException.forTimeout(
             running.request.verb().name(), driver.getStatementTimeout());
       }
@@ -159,7 +161,7 @@ final class ProbingDetector implements QuiescenceDetector {
 
   private void awaitVictimReply(Session victim) throws InterruptedException {
     while (victim.isOutstanding) {
-      if (!sessions.pollReplies(statementTimeoutNanos)) {
+      if (!sessions.pollReplies(sessions.computeTimeout().toNanos())) {
         throw TargetFailureException.forTimeout(
             "a cancelled " + victim.request.verb(), driver.getStatementTimeout());
       }

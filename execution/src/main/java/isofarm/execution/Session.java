@@ -32,6 +32,11 @@ final class Session {
   /** Whether a kill of its node has ended the session, which its next reply will show. */
   boolean isKilled;
 
+  /** Whether the executor has closed the connection, so that CLOSED is no reply of the target. */
+  boolean isClosedByClient;
+
+  long beginNanos;
+
   /** The operations of the latest transaction; recorded only on a target with faults. */
   List<Request> operations = new ArrayList<>();
 

@@ -4,6 +4,8 @@ import isofarm.history.step.Reply;
 import isofarm.history.step.Verb;
 import isofarm.target.Driver;
 import isofarm.target.ReplyConsumer;
+import isofarm.target.SessionState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -57,6 +59,16 @@ final class Sessions implements ReplyConsumer {
     return false;
   }
 
+  int getHighestNumber() {
+    return sessions.size() - 1;
+  }
+
+  /** Returns how long a statement that waits for no lock may take now. */
+  Duration computeTimeout() {
+    return SessionState.scaleTimeout(
+        driver.getStatementTimeout(), sessions.stream().map(session -> session.state));
+  }
+
   boolean hasActiveSession() {
     return sessions.stream().anyMatch(Session::isActive);
   }
@@ -76,6 +88,9 @@ final class Sessions implements ReplyConsumer {
     }
     session.isRaced = release.raced();
     session.releaseNanos = System.nanoTime();
+    if (!session.state.isInTransaction()) {
+      session.beginNanos = session.releaseNanos;
+    }
     isLatestReleaseBatched = isSent;
     if (!isSent) {
       driver.sendRequest(session.number, release.request());
@@ -96,6 +111,7 @@ final class Sessions implements ReplyConsumer {
 
   /** Closes the connection of {@code session}, which cancels its outstanding statement, if any. */
   void closeSession(Session session) throws InterruptedException {
+    session.isClosedByClient = true;
     driver.closeSession(session.number);
     if (session.isOutstanding) {
       acceptReply(session.number, Reply.CLOSED);
@@ -109,6 +125,7 @@ final class Sessions implements ReplyConsumer {
     if (session.isOutstanding) {
       closeSession(session);
     } else {
+      session.isClosedByClient = true;
       driver.closeSession(session.number);
     }
   }

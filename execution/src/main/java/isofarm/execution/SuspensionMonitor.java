@@ -36,10 +36,13 @@ final class SuspensionMonitor {
     tickNanos = nowNanos;
   }
 
-  /** Returns whether a suspension took half of {@code timeout}, which has just expired. */
-  synchronized boolean explainsTimeout(Duration timeout) {
+  /**
+   * Returns whether a suspension took half of {@code timeout}, during the {@code wait} that has
+   * just ended.
+   */
+  synchronized boolean explainsTimeout(Duration timeout, Duration wait) {
     recordTick();
     return suspensionNanos > timeout.toNanos() / 2
-        && tickNanos - suspensionEndNanos < timeout.toNanos();
+        && tickNanos - suspensionEndNanos < wait.toNanos();
   }
 }

@@ -5,6 +5,7 @@ import isofarm.history.step.Verb;
 import isofarm.target.Driver;
 import isofarm.target.TargetFailureException;
 import isofarm.target.routing.RoutingDriver;
+import java.time.Duration;
 import java.util.Map;
 import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +73,9 @@ final class TimeoutDetector implements QuiescenceDetector {
   private void awaitReleasedStatement(Session released) throws InterruptedException {
     Verb verb = released.state.getStatementVerb();
     if (!sessions.hasPossibleHolder(released)) {
-      if (!awaitReply(released, driver.getStatementTimeout().toNanos())) {
+      Duration statementTimeout = driver.getStatementTimeout();
+      if (!awaitReply(released, statementTimeout.toNanos())
+          && !awaitReply(released, sessions.computeTimeout().minus(statementTimeout).toNanos())) {
         throw TargetFailureException.forTimeout(
             released.request.verb().name(), driver.getStatementTimeout());
       }

@@ -254,7 +254,9 @@ final class RaceRunner {
         history,
         sightingCount == 0 ? List.of() : Checker.checkSteps(history, model).anomalies(),
         sightingCount,
-        tally.summarizeCounts(RunEvidence.NONE),
+        tally
+            .summarizeCounts(RunEvidence.NONE)
+            .withErrorCounts(blocks.getExecutor().getErrorCounts()),
         RunFeedback.forRaceRun(blocks.getRaceCounts().showsSerialTarget()),
         blocks.getExecutor().getFailure(),
         instance.readLog());

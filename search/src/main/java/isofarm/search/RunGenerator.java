@@ -5,6 +5,7 @@ import isofarm.config.Campaign;
 import isofarm.config.ExtraSessions;
 import isofarm.config.Protocol;
 import isofarm.execution.ContentionGuard;
+import isofarm.execution.LimitGuard;
 import isofarm.execution.Lookahead;
 import isofarm.execution.StatementSource;
 import isofarm.history.run.RaceMode;
@@ -70,7 +71,8 @@ final class RunGenerator implements PlanListener {
             new SeededRandom(random.drawSeed()));
     DispatchLimits limits =
         new DispatchLimits(
-            parameters.sessionCount(),
+            // The set-up check may have lowered the campaign's sessions.
+            Math.min(parameters.sessionCount(), campaign.search().sessions().maximum()),
             parameters.operationCount(),
             strategy.isScheduled() ? parameters.races() : RaceMode.STATEMENTS,
             parameters.spanLimit());
@@ -87,7 +89,8 @@ final class RunGenerator implements PlanListener {
                 this)
             : new ContinuousPlan(workload, sampler, strategy, limits);
     dispatcher = new Dispatcher(plan, limits, random);
-    StatementSource source = new ContentionGuard(dispatcher);
+    StatementSource source =
+        new ContentionGuard(LimitGuard.guardSource(dispatcher, campaign.target().limits()));
     faults =
         campaign.target().nodes() == 1 && campaign.target().faults().isEmpty()
             ? null

@@ -6,6 +6,7 @@ import isofarm.checker.recovery.MissingWrite;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
 import isofarm.execution.Executor;
+import isofarm.execution.replay.UnknownOutcomeCheck;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
 import isofarm.history.run.RunParameters;
@@ -126,6 +127,13 @@ public final class SeedRunner {
       // An audit's waits do not grow with the run, so they must not shorten later runs.
       runTime = Duration.ofNanos(System.nanoTime() - startNanos);
       auditWrites(checked);
+      UnknownOutcomeCheck.checkRun(
+          instance,
+          executor,
+          () -> {
+            var unused = listener.acceptProgress(generator.summarizeCounts());
+          });
+      reportTargetFailures(executor.getSteps());
     } catch (InterruptedException e) {
       if (!listener.keepsInterruptedRun()) {
         throw e;
@@ -140,7 +148,9 @@ public final class SeedRunner {
         steps,
         anomalies,
         reportedSightings.size(),
-        generator.summarizeCounts(HistorySurvey.surveySteps(steps, anomalies)),
+        generator
+            .summarizeCounts(HistorySurvey.surveySteps(steps, anomalies))
+            .withErrorCounts(executor.getErrorCounts()),
         generator.createFeedback(
             startTime,
             runTime != null ? runTime : Duration.ofNanos(System.nanoTime() - startNanos)),
@@ -219,6 +229,11 @@ public final class SeedRunner {
                 !reportedSightings.add(
                     new SightingKey(failure.anomaly(), failure.proof().listCoreTransactions())));
     reportFailures(steps, prefixLengths);
+    reportTargetFailures(steps);
+    return new CheckedPrefix(steps.size(), history, anomalies);
+  }
+
+  private void reportTargetFailures(List<Step> steps) {
     executor
         .getStepCountsByFailure()
         .forEach(
@@ -227,7 +242,6 @@ public final class SeedRunner {
                 reportFailures(steps.subList(0, stepCount), Map.of(failure, stepCount));
               }
             });
-    return new CheckedPrefix(steps.size(), history, anomalies);
   }
 
   /** Reports the keys of {@code failures}. Each maps to the length of a prefix that shows it. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
@@ -18,7 +19,7 @@ import java.util.concurrent.locks.ReentrantLock;
 final class LockingStore implements Store {
   private final Map<String, byte[]> values = new ConcurrentHashMap<>();
   private final Map<String, ReentrantLock> locks = new ConcurrentHashMap<>();
-  final ReentrantLock beginLock = new ReentrantLock();
+  final Semaphore beginLock = new Semaphore(1);
   private final Object commitLatch = new Object();
 
   @Override
@@ -38,8 +39,8 @@ final class LockingStore implements Store {
 
   @Override
   public Transaction beginTransaction(TransactionOptions options) {
-    beginLock.lock();
-    beginLock.unlock();
+    beginLock.acquireUninterruptibly();
+    beginLock.release();
     return new LockingTransaction();
   }
 

@@ -110,12 +110,12 @@ class ShimTest {
 
   @Test
   void listsWaiterInBegin() throws IOException {
-    store.beginLock.lock();
+    store.beginLock.acquireUninterruptibly();
     try {
       first.sendCommand(BEGIN);
       waitUntilListed(first);
     } finally {
-      store.beginLock.unlock();
+      store.beginLock.release();
     }
     assertThat(first.readReply()).isEqualTo("OK");
   }

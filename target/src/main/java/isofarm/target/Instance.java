@@ -1,15 +1,28 @@
 package isofarm.target;
 
+import static java.util.Objects.requireNonNull;
+
+import isofarm.base.InconclusiveException;
+import isofarm.config.Limit;
 import isofarm.target.process.Deployment;
 import isofarm.target.process.ServerConnector;
 import isofarm.target.routing.RoutingDriver;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntUnaryOperator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One running database: its sessions and its nodes. One thread uses an instance at a time. */
 public final class Instance implements AutoCloseable {
+  /** A file system refuses small writes shortly before its free space reaches 0. */
+  private static final long MIN_USABLE_BYTES = 1 << 20;
+
+  /** The messages of ENOSPC and EDQUOT. */
+  private static final Pattern DISK_FULL =
+      Pattern.compile("(?i)no space left on device|disk quota exceeded");
+
   private final Driver driver;
   private final @Nullable Deployment deployment;
 
@@ -63,6 +76,25 @@ public final class Instance implements AutoCloseable {
   /** Returns the directory with the files of node 1, or null for an attached server. */
   public @Nullable Path getDataDirectory() {
     return deployment == null ? null : deployment.getDataDirectory(1);
+  }
+
+  /** Returns {@code target.limits}; none for an attached server. */
+  public Map<Limit, Long> getLimits() {
+    return deployment == null ? Map.of() : deployment.getSpec().limits();
+  }
+
+  /**
+   * Throws {@link InconclusiveException} if a full disk explains the failure with {@code
+   * errorText}. The text and the log count too, because other instances may have freed space since.
+   */
+  public void checkDiskSpace(String errorText) {
+    Path directory = getDataDirectory();
+    if (directory != null
+        && (requireNonNull(directory.getParent()).toFile().getUsableSpace() < MIN_USABLE_BYTES
+            || DISK_FULL.matcher(errorText + readLog()).find())) {
+      throw new InconclusiveException(
+          "the target failed with no space left on the disk of " + directory);
+    }
   }
 
   /** Returns the live processes of all nodes; none for an attached server. */

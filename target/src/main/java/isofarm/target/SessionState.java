@@ -3,18 +3,27 @@ package isofarm.target;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
+import java.time.Duration;
+import java.util.stream.Stream;
 
 /** The protocol state of one session, as its requests and replies determine it. */
 public final class SessionState {
+  /** A commit or rollback may cost one seek of a disk, about 10 ms, for each row. */
+  private static final long TIMEOUT_MILLIS_PER_OPERATION = 10;
+
   private Verb statementVerb = Verb.ROLLBACK;
   private boolean isInTransaction;
   private boolean isPaused;
   private boolean isClosed;
   private boolean hasYieldsOn;
 
+  /** Of the open transaction. It outlasts a disconnect, whose rollback has no visible end. */
+  private int operationCount;
+
   public void acceptRequest(Request request) {
     if (request.verb() != Verb.RESUME) {
       statementVerb = request.verb();
+      operationCount += statementVerb.isOperation() ? 1 : 0;
     }
   }
 
@@ -38,6 +47,20 @@ public final class SessionState {
     } else if (statementVerb == Verb.YIELDS) {
       hasYieldsOn = true;
     }
+    if (!isInTransaction && !isClosed) {
+      operationCount = 0;
+    }
+  }
+
+  /**
+   * Returns {@code statementTimeout}, plus the time to end the largest transaction of {@code
+   * states}. It applies to every request, because a target may answer none while it ends that
+   * transaction.
+   */
+  public static Duration scaleTimeout(Duration statementTimeout, Stream<SessionState> states) {
+    return statementTimeout.plusMillis(
+        TIMEOUT_MILLIS_PER_OPERATION
+            * states.mapToInt(state -> state.operationCount).max().orElse(0));
   }
 
   /** Returns the verb of the latest statement; RESUME only continues one. */

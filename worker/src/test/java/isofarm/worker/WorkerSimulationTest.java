@@ -73,8 +73,8 @@ class WorkerSimulationTest {
         worker.slots().get(0).runNextTask();
         worker.context().outbox().flushOutbox();
       }
-      // The set-up check and the leased seed took two instances.
-      assertThat(farm.startCount).hasValue(102);
+      // The set-up check and the leased seed took three instances.
+      assertThat(farm.startCount).hasValue(103);
       assertThat(worker.context().outbox().countUnsentSightings()).isBetween(1, 50);
 
       farm.restartWorker(0, true);

@@ -58,6 +58,9 @@ final class RunOutput {
         statistics.transactionCount(),
         statistics.committedCount(),
         result.sightingCount());
+    statistics
+        .errorCounts()
+        .forEach((text, count) -> System.err.printf("isofarm: %,d x -%s%n", count, text));
     Optional<String> deficit = EvidenceRules.findRunDeficit(statistics);
     if (result.failure() != null) {
       System.err.println("isofarm: " + result.failure().cause());

@@ -13,6 +13,8 @@ enum Behavior {
   SOME_COMMITS_DELAYED(Kind.CORRECT, "delay_commit 0.03"),
   SOME_CONNECTIONS_DROP(Kind.CORRECT, "drop_connection 0.005"),
 
+  WRITE_LIMIT(Kind.CORRECT, "limit_writes 1"),
+  CONNECTION_LIMIT(Kind.CORRECT, "limit_connections 1"),
   NO_VALIDATION(Kind.ANOMALY, "skip_validation 1"),
   INTERMITTENT_VALIDATION(Kind.ANOMALY, "skip_validation 0.5"),
   DROPPED_COMMITS(Kind.ANOMALY, "drop_commit 0.5"),
@@ -28,10 +30,12 @@ enum Behavior {
   WRITES_FAIL(Kind.TARGET_FAILURE, "fail_write 1"),
   SCANS_FAIL(Kind.TARGET_FAILURE, "fail_scan 1"),
 
-  ALL_WRITERS_ABORT(Kind.UNUSABLE, "abort_writer 1"),
-  ALL_OUTCOMES_UNKNOWN(Kind.UNUSABLE, "hide_outcome 1"),
-  ALL_CONNECTIONS_DROP(Kind.UNUSABLE, "drop_connection 1"),
+  MULTI_KEY_COMMITS_THROW(Kind.TARGET_FAILURE, "throw_in_multi_key_commit 1"),
+  MOST_DELETES_DISCONNECT(Kind.TARGET_FAILURE, "disconnect_at_delete 0.9"),
+  ALL_OUTCOMES_UNKNOWN(Kind.TARGET_FAILURE, "hide_outcome 1"),
+  ALL_CONNECTIONS_DROP(Kind.TARGET_FAILURE, "drop_connection 1"),
 
+  ALL_WRITERS_ABORT(Kind.UNUSABLE, "abort_writer 1"),
   ALL_COMMITS_DROPPED(Kind.INVISIBLE_WRITES, "drop_commit 1"),
   EMPTY_SNAPSHOTS(Kind.INVISIBLE_WRITES, "empty_snapshot 1");
 

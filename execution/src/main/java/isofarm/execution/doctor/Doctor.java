@@ -48,17 +48,18 @@ public final class Doctor {
    * @throws InvalidInputException if {@link Preflight} refuses the set-up
    */
   public Diagnosis examineTarget() throws InterruptedException {
+    int sessionCount;
     try (Instance instance = meter.startInstance()) {
-      Preflight.checkInstance(instance, campaign);
+      sessionCount = Preflight.checkInstance(instance, campaign).search().sessions().maximum();
     }
     try {
       Instance first = getClient().getInstance();
       TargetInfo info = first.getInfo();
 
-      checkRules(RequiredRules.listTransactionRules(campaign.search().sessions().maximum()));
+      checkRules(RequiredRules.listTransactionRules(sessionCount));
       boolean runsTransactions = checks.stream().allMatch(check -> check.problem() == null);
       if (first.getDriver() instanceof RawCommandSupport) {
-        checkRules(RequiredRules.listWireRules());
+        checkRules(RequiredRules.listWireRules(campaign.target().limits()));
       }
       checkRules(info.features().stream().sorted().map(FeatureRules::getRule).toList());
       checkRules(new FaultRules(campaign.target()).listRules());

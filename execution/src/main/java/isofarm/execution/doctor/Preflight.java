@@ -3,13 +3,15 @@ package isofarm.execution.doctor;
 import isofarm.base.EnumNames;
 import isofarm.base.InvalidInputException;
 import isofarm.config.Campaign;
-import isofarm.history.proof.TargetFailure;
+import isofarm.config.TargetSpec;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.shim.Feature;
 import isofarm.target.Instance;
 import isofarm.target.InstancePool;
 import isofarm.target.TargetFailureException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +25,8 @@ public final class Preflight {
    */
   private static final int BEGIN_ATTEMPT_COUNT = 20;
 
+  private static final Request MARKER_WRITE =
+      ScriptClient.createPut("doctor:marker", "earlier instance");
   private static final Logger LOGGER = LoggerFactory.getLogger(Preflight.class);
 
   private Preflight() {}
@@ -36,8 +40,39 @@ public final class Preflight {
   public static Campaign checkTarget(InstancePool pool, Campaign campaign)
       throws InterruptedException {
     Instance instance = pool.acquireFreshInstance();
+    ScriptClient client = new ScriptClient(instance, campaign.isolation());
+    Campaign checked;
     try {
-      return checkInstance(instance, campaign);
+      checked = checkClient(client, campaign);
+      if (!mayShareData(campaign.target()) || commitStatement(client, MARKER_WRITE) == null) {
+        return checked;
+      }
+    } finally {
+      pool.discardInstance(instance);
+    }
+    checkFreshInstance(pool, campaign);
+    return checked;
+  }
+
+  /** A second start takes time, so only a command that gets no directory of its own needs it. */
+  private static boolean mayShareData(TargetSpec target) {
+    return !target.command().isEmpty()
+        && Stream.concat(target.command().stream(), target.env().values().stream())
+            .noneMatch(word -> word.contains("{data_dir}"));
+  }
+
+  private static void checkFreshInstance(InstancePool pool, Campaign campaign)
+      throws InterruptedException {
+    Instance instance = pool.acquireFreshInstance();
+    try {
+      Reply marker =
+          commitStatement(
+              new ScriptClient(instance, campaign.isolation()),
+              ScriptClient.createGet(MARKER_WRITE.first()));
+      if (new Reply.Value(MARKER_WRITE.second()).equals(marker)) {
+        throw new InvalidInputException(
+            "a fresh instance has a key that another instance wrote; keep all state in {data_dir}");
+      }
     } finally {
       pool.discardInstance(instance);
     }
@@ -49,23 +84,24 @@ public final class Preflight {
    */
   public static Campaign checkInstance(Instance instance, Campaign campaign)
       throws InterruptedException {
-    ScriptClient client = new ScriptClient(instance, campaign.isolation());
+    return checkClient(new ScriptClient(instance, campaign.isolation()), campaign);
+  }
+
+  private static Campaign checkClient(ScriptClient client, Campaign campaign)
+      throws InterruptedException {
     try {
       checkIsolationLevel(client);
       if (campaign.search().clientCommand().isEmpty()) {
         boolean usesScans =
-            instance.getInfo().features().contains(Feature.SCAN)
+            client.getInstance().getInfo().features().contains(Feature.SCAN)
                 && !campaign
                     .search()
                     .disabledFeatures()
                     .contains(EnumNames.formatName(Feature.SCAN));
         new KeyComparisonCheck(client, usesScans).checkKeys();
       }
-      if (campaign.target().protocol().isSql()) {
-        checkConnectionLimit(client, campaign.search().sessions().maximum());
-      }
       return campaign.search().clientCommand().isEmpty()
-          ? SessionLimitProbe.restrictCampaign(client, campaign)
+          ? new SessionLimitProbe(client).restrictCampaign(campaign)
           : campaign;
     } catch (TargetFailureException e) {
       LOGGER.debug("the target failed during the set-up check", e);
@@ -88,19 +124,17 @@ public final class Preflight {
     }
   }
 
-  private static void checkConnectionLimit(ScriptClient client, int sessionCount)
+  /** Returns the reply to {@code request} in a transaction of its own, or null on any failure. */
+  private static @Nullable Reply commitStatement(ScriptClient client, Request request)
       throws InterruptedException {
     try {
-      for (int count = 0; count < sessionCount; count++) {
-        client.getInstance().getDriver().openSession(client.openSession());
-      }
-    } catch (TargetFailureException e) {
-      throw e.getFailure() instanceof TargetFailure.ErrorReply
-          ? new InvalidInputException(
-              "sessions is %d, but %s; raise max_connections in target.settings"
-                  .formatted(sessionCount, e.getMessage()),
-              e)
-          : e;
+      int session = client.beginTransaction();
+      Reply reply = client.callStatement(session, request);
+      client.expectReply(session, Request.COMMIT, Reply.OK);
+      return reply;
+    } catch (RuleViolation | TargetFailureException e) {
+      LOGGER.debug("the target failed during the set-up check", e);
+      return null;
     }
   }
 }

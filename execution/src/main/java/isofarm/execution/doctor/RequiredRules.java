@@ -3,11 +3,13 @@ package isofarm.execution.doctor;
 import static isofarm.execution.doctor.ScriptClient.createGet;
 import static isofarm.execution.doctor.ScriptClient.createPut;
 
+import isofarm.config.Limit;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import isofarm.target.RawCommandSupport;
 import java.util.List;
+import java.util.Map;
 
 /** The rules for the required commands. */
 final class RequiredRules {
@@ -37,7 +39,15 @@ final class RequiredRules {
   }
 
   /** Returns the rules that only a server of the target protocol itself can break. */
-  static List<Rule> listWireRules() {
+  static List<Rule> listWireRules(Map<Limit, Long> limits) {
+    int keyBytes =
+        (int) Math.min(MAX_KEY_BYTES, limits.getOrDefault(Limit.KEY_BYTES, Long.MAX_VALUE));
+    int valueBytes =
+        (int)
+            Math.min(
+                Math.min(MAX_VALUE_BYTES, limits.getOrDefault(Limit.VALUE_BYTES, Long.MAX_VALUE)),
+                Math.max(
+                    0, limits.getOrDefault(Limit.TRANSACTION_BYTES, Long.MAX_VALUE) - keyBytes));
     return List.of(
         new Rule(
             "a statement or COMMIT outside a transaction returns -ERR",
@@ -57,7 +67,9 @@ final class RequiredRules {
         new Rule(
             "an empty value differs from nil",
             client -> checkRoundTrip(client, client.createKey("k"), "")),
-        new Rule("256-byte keys and 64 KiB values are accepted", RequiredRules::checkSizeLimits));
+        new Rule(
+            "256-byte keys and 64 KiB values are accepted, unless target.limits has lower sizes",
+            client -> checkSizeLimits(client, keyBytes, valueBytes)));
   }
 
   private static void checkOwnWrite(ScriptClient client)
@@ -115,10 +127,12 @@ final class RequiredRules {
     }
   }
 
-  private static void checkSizeLimits(ScriptClient client)
+  private static void checkSizeLimits(ScriptClient client, int keyBytes, int valueBytes)
       throws RuleViolation, InterruptedException {
     String prefix = client.createKey("");
     checkRoundTrip(
-        client, prefix + "k".repeat(MAX_KEY_BYTES - prefix.length()), "v".repeat(MAX_VALUE_BYTES));
+        client,
+        prefix + "k".repeat(Math.max(0, keyBytes - prefix.length())),
+        "v".repeat(valueBytes));
   }
 }

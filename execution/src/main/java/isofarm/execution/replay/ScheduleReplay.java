@@ -92,6 +92,7 @@ public final class ScheduleReplay {
       sourceIndexes[index] = sourceIndexes[index - 1] + 1;
     }
 
+    UnknownOutcomeCheck.checkReplay(instance, executor, schedule, sourceIndexes);
     return new Replay(
         steps,
         sourceIndexes,

@@ -9,6 +9,7 @@ import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.ExtraSessions;
 import isofarm.config.IsolationLevel;
+import isofarm.config.SessionRange;
 import isofarm.config.TargetSpec;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
@@ -199,11 +200,17 @@ class PreflightTest {
 
   @ParameterizedTest
   @MethodSource("listRefusals")
-  void sessionLimitDisablesExtraSessions(Supplier<Optional<Reply>> refusal)
+  void sessionLimitRestrictsSessions(Supplier<Optional<Reply>> refusal)
       throws InterruptedException {
     Campaign restricted = Preflight.checkInstance(createLimitedInstance(64, refusal), CAMPAIGN);
 
     assertThat(ExtraSessions.countSessions(restricted)).isZero();
+    assertThat(restricted.search().sessions()).isEqualTo(SessionRange.DEFAULT);
+    assertThat(
+            Preflight.checkInstance(createLimitedInstance(20, refusal), CAMPAIGN)
+                .search()
+                .sessions())
+        .isEqualTo(new SessionRange(8, 15));
     assertThat(Preflight.checkInstance(createLimitedInstance(512, refusal), CAMPAIGN))
         .isEqualTo(CAMPAIGN);
   }

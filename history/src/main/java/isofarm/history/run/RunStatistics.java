@@ -14,6 +14,7 @@ import java.util.TreeMap;
  * @param unknownCount transactions whose COMMIT has an unknown outcome
  * @param blockedCount steps that had no reply when the next was released
  * @param verbCounts the released steps by verb, which shows the features exercised
+ * @param errorCounts the most frequent errors and unknown outcomes outside faults, by masked text
  */
 public record RunStatistics(
     long statementCount,
@@ -25,13 +26,63 @@ public record RunStatistics(
     long unknownCount,
     long blockedCount,
     Map<Verb, Long> verbCounts,
-    RunEvidence evidence) {
+    RunEvidence evidence,
+    Map<String, Long> errorCounts) {
+  public static final int MAX_ERROR_TEXT_COUNT = 16;
+
   public static final RunStatistics ZERO =
       new RunStatistics(0, 0, 0, 0, 0, 0, 0, 0, Map.of(), RunEvidence.NONE);
 
   public RunStatistics {
-    // Format 1 stored no evidence.
+    // Format 1 stored no evidence, and format 2 no errors.
     evidence = Objects.requireNonNullElse(evidence, RunEvidence.NONE);
+    errorCounts = Objects.requireNonNullElse(errorCounts, Map.of());
+  }
+
+  /** Creates the counts of runs without errors. */
+  public RunStatistics(
+      long statementCount,
+      long operationCount,
+      long transactionCount,
+      long committedCount,
+      long abortedCount,
+      long rolledBackCount,
+      long unknownCount,
+      long blockedCount,
+      Map<Verb, Long> verbCounts,
+      RunEvidence evidence) {
+    this(
+        statementCount,
+        operationCount,
+        transactionCount,
+        committedCount,
+        abortedCount,
+        rolledBackCount,
+        unknownCount,
+        blockedCount,
+        verbCounts,
+        evidence,
+        Map.of());
+  }
+
+  public RunStatistics withErrorCounts(Map<String, Long> counts) {
+    Map<String, Long> mostFrequent = new TreeMap<>();
+    counts.entrySet().stream()
+        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+        .limit(MAX_ERROR_TEXT_COUNT)
+        .forEach(entry -> mostFrequent.put(entry.getKey(), entry.getValue()));
+    return new RunStatistics(
+        statementCount,
+        operationCount,
+        transactionCount,
+        committedCount,
+        abortedCount,
+        rolledBackCount,
+        unknownCount,
+        blockedCount,
+        verbCounts,
+        evidence,
+        mostFrequent);
   }
 
   static <K> Map<K, Long> mergeCounts(Map<K, Long> first, Map<K, Long> second) {
@@ -43,16 +94,17 @@ public record RunStatistics(
   public RunStatistics addCounts(RunStatistics other) {
 
     return new RunStatistics(
-        statementCount + other.statementCount,
-        operationCount + other.operationCount,
-        transactionCount + other.transactionCount,
-        committedCount + other.committedCount,
-        abortedCount + other.abortedCount,
-        rolledBackCount + other.rolledBackCount,
-        unknownCount + other.unknownCount,
-        blockedCount + other.blockedCount,
-        mergeCounts(verbCounts, other.verbCounts),
-        evidence.addEvidence(other.evidence));
+            statementCount + other.statementCount,
+            operationCount + other.operationCount,
+            transactionCount + other.transactionCount,
+            committedCount + other.committedCount,
+            abortedCount + other.abortedCount,
+            rolledBackCount + other.rolledBackCount,
+            unknownCount + other.unknownCount,
+            blockedCount + other.blockedCount,
+            mergeCounts(verbCounts, other.verbCounts),
+            evidence.addEvidence(other.evidence))
+        .withErrorCounts(mergeCounts(errorCounts, other.errorCounts));
   }
 
   /** Returns the effective count of an operation verb, and the released count of another. */

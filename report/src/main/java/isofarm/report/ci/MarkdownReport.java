@@ -37,7 +37,11 @@ public final class MarkdownReport {
     }
     text.append(escapeText(CampaignTables.describeCampaign(report.summary()))).append(".\n\n");
     for (Fact fact : CampaignTables.listFacts(report, /* includesCommands= */ true)) {
-      text.append("- ").append(fact.label()).append(": ").append(fact.value()).append('\n');
+      text.append("- ")
+          .append(fact.label())
+          .append(": ")
+          .append(escapeText(fact.value()))
+          .append('\n');
     }
     CampaignTables.listTables(report).forEach(table -> appendTable(text, table));
     for (GroupRow row : GroupRow.listGroups(report)) {

@@ -133,6 +133,15 @@ public final class CampaignTables {
     facts.add(new Fact("Seeds", describeSeeds(summary.seeds(), totals)));
     facts.add(new Fact("Transactions", describeTransactions(statistics)));
     facts.add(new Fact("Statements", describeStatements(statistics)));
+    if (!statistics.errorCounts().isEmpty()) {
+      facts.add(
+          new Fact(
+              "Errors",
+              statistics.errorCounts().entrySet().stream()
+                  .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+                  .map(entry -> formatCount(entry.getValue()) + " x -" + entry.getKey())
+                  .collect(joining("; "))));
+    }
     if (includesCommands && statistics.statementCount() > 0) {
       facts.add(new Fact("Commands", describeVerbs(statistics)));
     }

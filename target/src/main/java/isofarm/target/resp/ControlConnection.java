@@ -89,6 +89,9 @@ final class ControlConnection {
   /** Returns the elements of the reply, or null if the connection was lost. It is never retried. */
   @Nullable List<Reply> callBatch(String encodedSteps, boolean hasWaits)
       throws InterruptedException {
+    if (!client.isUsable(connection)) {
+      connection = openConnection();
+    }
     List<Reply> elements = new ArrayList<>();
     connection.collectArrayElements(elements);
     Reply reply;
@@ -134,9 +137,11 @@ final class ControlConnection {
   Reply callCommand(List<String> words) throws InterruptedException {
     for (int attempt = 0; attempt < MAX_CONNECTION_ATTEMPTS; attempt++) {
       Reply reply = client.callCommand(connection, words, timeout);
-      if (!reply.equals(Reply.CLOSED)) {
+      // The first error may be the message of an idle timeout that crossed the request.
+      if (!reply.equals(Reply.CLOSED) && (attempt > 0 || !(reply instanceof Reply.Failure))) {
         return reply;
       }
+      client.closeConnection(connection);
       connection = openConnection();
     }
     throw diagnoseCrash();

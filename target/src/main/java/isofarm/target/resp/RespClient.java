@@ -15,6 +15,7 @@ import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** The connections to one server, which share a selector and buffers. */
 final class RespClient implements AutoCloseable {
@@ -23,10 +24,16 @@ final class RespClient implements AutoCloseable {
   private final RespEncoder encoder = new RespEncoder();
   private final ByteBuffer readBuffer = ByteBuffer.allocateDirect(16 << 10);
   private final Consumer<SelectionKey> reader = this::readSelectedConnection;
+  private UnaryOperator<Duration> timeoutScaling = UnaryOperator.identity();
 
   RespClient(InetSocketAddress address) throws IOException {
     this.address = address;
     selector = Selector.open();
+  }
+
+  /** Extends the timeout of each later {@link #callCommand} by the server's present work. */
+  void setTimeoutScaling(UnaryOperator<Duration> scaling) {
+    timeoutScaling = scaling;
   }
 
   RespConnection openConnection(Duration timeout) throws IOException {
@@ -51,6 +58,7 @@ final class RespClient implements AutoCloseable {
 
   void sendRequest(RespConnection connection, List<String> words, Duration timeout)
       throws InterruptedException {
+    connection.readIdleInput(readBuffer);
     if (!connection.writeRequest(encoder.encodeRequest(words), timeout)) {
       throw TargetFailureException.forTimeout(words.get(0), timeout);
     }
@@ -60,15 +68,21 @@ final class RespClient implements AutoCloseable {
   Reply callCommand(RespConnection connection, List<String> words, Duration timeout)
       throws InterruptedException {
     sendRequest(connection, words, timeout);
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (!connection.hasReply()) {
-      long remainingNanos = deadlineNanos - System.nanoTime();
-      readInput(remainingNanos);
-      if (remainingNanos <= 0 && !connection.hasReply()) {
-        throw TargetFailureException.forTimeout(words.get(0), timeout);
-      }
+    if (!awaitReply(connection, timeout)
+        && !awaitReply(connection, timeoutScaling.apply(timeout).minus(timeout))) {
+      throw TargetFailureException.forTimeout(words.get(0), timeout);
     }
     return connection.takeReply();
+  }
+
+  private boolean awaitReply(RespConnection connection, Duration timeout)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    for (long remainingNanos = 1; remainingNanos > 0 && !connection.hasReply(); ) {
+      remainingNanos = deadlineNanos - System.nanoTime();
+      readInput(remainingNanos);
+    }
+    return connection.hasReply();
   }
 
   /** Reads from every connection that has input, or waits for one. */
@@ -79,6 +93,14 @@ final class RespClient implements AutoCloseable {
   /** Reads from {@code connection} alone, without a system call for the selector. */
   void readConnection(RespConnection connection) {
     connection.readInput(readBuffer);
+  }
+
+  /**
+   * Returns false if the server has closed {@code connection}, which has no outstanding request.
+   */
+  boolean isUsable(RespConnection connection) {
+    connection.readIdleInput(readBuffer);
+    return connection.isOpen();
   }
 
   private void readSelectedConnection(SelectionKey key) {

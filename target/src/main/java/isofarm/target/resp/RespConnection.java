@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One connection with at most one outstanding request. A lost connection replies CLOSED. */
@@ -20,9 +21,15 @@ final class RespConnection {
   private static final String SURPLUS_REPLY =
       "there are more replies than requests on a connection";
 
+  /**
+   * Shorter than any server's idle timeout, and longer than the gap between two parts of a reply.
+   */
+  private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   private final SocketChannel channel;
   private final RespDecoder decoder = new RespDecoder();
   private boolean isAwaitingReply;
+  private long requestNanos = System.nanoTime();
   private @Nullable Reply reply;
   private @Nullable List<Reply> arrayElements;
   private String sessionIdentifier = "";
@@ -33,6 +40,7 @@ final class RespConnection {
 
   /** Returns false if the server does not read {@code request} within {@code timeout}. */
   boolean writeRequest(ByteBuffer request, Duration timeout) throws InterruptedException {
+    requestNanos = System.nanoTime();
     isAwaitingReply = true;
     try {
       channel.write(request);
@@ -47,6 +55,17 @@ final class RespConnection {
       closeChannel();
     }
     return true;
+  }
+
+  /** Notices an idle timeout, whose message would otherwise pass for the next request's reply. */
+  void readIdleInput(ByteBuffer readBuffer) {
+    if (isIdle()) {
+      readInput(readBuffer);
+    }
+  }
+
+  private boolean isIdle() {
+    return !isAwaitingReply && System.nanoTime() - requestNanos > IDLE_NANOS;
   }
 
   /** Reads the bytes that have arrived, through the scratch buffer {@code readBuffer}. */
@@ -72,6 +91,11 @@ final class RespConnection {
     if (value == null) {
       return;
     }
+    if (value instanceof Reply.Failure && isIdle()) {
+      // Servers state the reason before they close an idle connection.
+      closeChannel();
+      return;
+    }
     if (!isAwaitingReply || decoder.hasInput()) {
       throw new ProtocolException(SURPLUS_REPLY);
     }
@@ -87,7 +111,9 @@ final class RespConnection {
 
   /** Undoes {@link #expectBatchedReply} if the batch left no step of this connection pending. */
   void cancelBatchedReply() {
-    if (reply != null && !reply.equals(Reply.CLOSED)) {
+    if (reply instanceof Reply.Failure) {
+      closeChannel(); // Batches leave the connection itself idle.
+    } else if (reply != null) {
       throw createInvalidReply(SURPLUS_REPLY);
     }
     isAwaitingReply = false;

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A server that speaks the target protocol, with one connection per session. */
@@ -66,6 +67,10 @@ final class RespDriver implements Driver, RawCommandSupport {
     this.info = info;
     this.process = process;
     this.statementTimeout = statementTimeout;
+    client.setTimeoutScaling(
+        timeout ->
+            SessionState.scaleTimeout(
+                timeout, sessions.stream().flatMap(Stream::ofNullable).map(Session::state)));
   }
 
   @Override

@@ -1,0 +1,126 @@
+package isofarm.execution;
+
+import isofarm.config.Limit;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import isofarm.target.ErrorTexts;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Decides whether an error is a correct target's refusal of work beyond its limits
+ * (journal/target-limits.md). It depends only on the run so far, so fuzzing and replays agree.
+ */
+final class LimitCheck {
+  /**
+   * The sizes of a small transaction. If {@code target.limits} declares no size, a target may
+   * refuse a larger one, with an error that names a limit. A target that refuses a small one is
+   * broken.
+   */
+  private static final Map<Limit, Long> SMALL_TRANSACTION =
+      Map.of(
+          Limit.TRANSACTION_OPERATIONS,
+          24L,
+          Limit.TRANSACTION_TIME,
+          1_000L,
+          Limit.KEY_BYTES,
+          32L,
+          Limit.VALUE_BYTES,
+          64L,
+          Limit.SCAN_ROWS,
+          24L);
+
+  private final Map<Limit, Long> declaredSizes;
+  private final Sessions sessions;
+  private final Supplier<List<Step>> stepSupplier;
+
+  LimitCheck(
+      Map<Limit, Long> declaredLimits, Sessions sessions, Supplier<List<Step>> stepSupplier) {
+    declaredSizes = new HashMap<>(declaredLimits);
+    declaredSizes.keySet().removeAll(Set.of(Limit.CONNECTIONS, Limit.OPEN_TRANSACTIONS));
+    this.sessions = sessions;
+    this.stepSupplier = stepSupplier;
+  }
+
+  /** Returns whether a limit explains {@code errorText}, the latest reply of {@code session}. */
+  boolean explainsError(Session session, String errorText) {
+    if (session.statement.verb() == Verb.BEGIN) {
+      return sessions.hasPossibleHolder(session) && ErrorTexts.namesLimit(errorText);
+    }
+    return declaredSizes.isEmpty()
+        ? ErrorTexts.namesLimit(errorText) && exceedsAnyLimit(session, SMALL_TRANSACTION)
+        : exceedsAnyLimit(session, declaredSizes);
+  }
+
+  private boolean exceedsAnyLimit(Session session, Map<Limit, Long> limits) {
+    Request statement = session.statement;
+    if (!statement.verb().isOperation() && statement.verb() != Verb.COMMIT) {
+      return false;
+    }
+    TransactionSize size = new TransactionSize();
+    Set<String> appendedKeys = new HashSet<>();
+    streamStepsBackwards()
+        .filter(step -> step.session() == session.number)
+        .takeWhile(step -> !step.hasVerb(Verb.BEGIN))
+        .filter(Step::isOperation)
+        .forEach(
+            step -> {
+              size.addOperation(step.request());
+              if (step.hasVerb(Verb.APPEND)) {
+                appendedKeys.add(step.request().first());
+              }
+            });
+    long ageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - session.beginNanos);
+    Long rowLimit = limits.get(Limit.SCAN_ROWS);
+    Long valueLimit = limits.get(Limit.VALUE_BYTES);
+    return size.exceedsAnyLimit(limits)
+        || ageMillis >= limits.getOrDefault(Limit.TRANSACTION_TIME, Long.MAX_VALUE)
+        || (rowLimit != null
+            && statement.verb() == Verb.SCAN
+            && mayHaveMoreRows(statement, rowLimit))
+        || (valueLimit != null
+            && appendedKeys.stream().anyMatch(key -> mayHaveMoreBytes(key, valueLimit)));
+  }
+
+  /** A refused scan does not tell its rows, so every key that was written in its range counts. */
+  private boolean mayHaveMoreRows(Request scan, long rowLimit) {
+    return streamWritesBackwards()
+        .map(Request::first)
+        .filter(key -> key.compareTo(scan.first()) >= 0 && key.compareTo(scan.second()) < 0)
+        .distinct()
+        .skip(rowLimit)
+        .findAny()
+        .isPresent();
+  }
+
+  private boolean mayHaveMoreBytes(String key, long byteLimit) {
+    Iterator<Request> writes =
+        streamWritesBackwards().filter(write -> write.first().equals(key)).iterator();
+    long byteCount = 0;
+    while (byteCount <= byteLimit && writes.hasNext()) {
+      byteCount += writes.next().second().length();
+    }
+    return byteCount > byteLimit;
+  }
+
+  private Stream<Request> streamWritesBackwards() {
+    return streamStepsBackwards()
+        .filter(Step::isOperation)
+        .map(Step::request)
+        .filter(request -> request.verb().isWrite());
+  }
+
+  private Stream<Step> streamStepsBackwards() {
+    List<Step> steps = stepSupplier.get();
+    return IntStream.range(0, steps.size()).mapToObj(index -> steps.get(steps.size() - 1 - index));
+  }
+}

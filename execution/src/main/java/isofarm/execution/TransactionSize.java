@@ -1,0 +1,36 @@
+package isofarm.execution;
+
+import isofarm.config.Limit;
+import isofarm.history.step.KeyPrefix;
+import isofarm.history.step.Request;
+import isofarm.history.step.Verb;
+import java.util.EnumMap;
+import java.util.Map;
+
+/** The quantities of one transaction that its requests determine. */
+final class TransactionSize {
+  /** Room for the key prefix that stands in for RESET, which the driver adds. */
+  private static final int KEY_PREFIX_BYTES =
+      KeyPrefix.forReset(KeyPrefix.MAX_RESET_COUNT).text().length();
+
+  private final Map<Limit, Long> quantities = new EnumMap<>(Limit.class);
+
+  void addOperation(Request operation) {
+    long keyBytes = (long) operation.first().length() + KEY_PREFIX_BYTES;
+    long secondBytes = operation.second().length();
+    quantities.merge(Limit.TRANSACTION_OPERATIONS, 1L, Long::sum);
+    quantities.merge(Limit.KEY_BYTES, keyBytes, Math::max);
+    if (operation.verb() == Verb.SCAN) {
+      quantities.merge(Limit.KEY_BYTES, secondBytes + KEY_PREFIX_BYTES, Math::max);
+    } else if (operation.verb().isWrite()) {
+      quantities.merge(Limit.TRANSACTION_WRITES, 1L, Long::sum);
+      quantities.merge(Limit.TRANSACTION_BYTES, keyBytes + secondBytes, Long::sum);
+      quantities.merge(Limit.VALUE_BYTES, secondBytes, Math::max);
+    }
+  }
+
+  boolean exceedsAnyLimit(Map<Limit, Long> limits) {
+    return limits.entrySet().stream()
+        .anyMatch(limit -> quantities.getOrDefault(limit.getKey(), 0L) > limit.getValue());
+  }
+}

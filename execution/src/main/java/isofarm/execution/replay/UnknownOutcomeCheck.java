@@ -1,0 +1,169 @@
+package isofarm.execution.replay;
+
+import isofarm.execution.Executor;
+import isofarm.execution.UnknownOutcome;
+import isofarm.history.step.Action;
+import isofarm.history.step.KeyPrefix;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import isofarm.target.Instance;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Decides which {@link UnknownOutcome}s of an ended run are failures: those that replay. It repeats
+ * the steps before each on the same instance, with new sessions and keys, until Wald's sequential
+ * test tells a defect from chance (journal/target-failures.md).
+ *
+ * <p>A repetition is a hit if the same step is the first to have the outcome. An outage that fails
+ * every statement therefore gives misses, and so does an idle timeout, since sleeps are left out.
+ */
+public final class UnknownOutcomeCheck {
+  /** The hit rate of a defect, which is P3's, and the highest that counts as chance. */
+  private static final double DEFECT_RATE = 0.9;
+
+  private static final double CHANCE_RATE = 0.5;
+
+  /** Two rounds of the generator, so that the steps include those that wrote the round's rows. */
+  private static final int SLICE_STEP_COUNT = 200;
+
+  /** The likelihood ratios at which the test rejects and accepts a defect. */
+  private record Bounds(double lower, double upper) {}
+
+  /** A night has up to a million runs. A miss may end the test early, since other runs follow. */
+  private static final Bounds RUN_BOUNDS = new Bounds(1, 1e6);
+
+  /** The outcome has passed the test of a run and has recurred, so three more hits suffice. */
+  private static final Bounds REPLAY_BOUNDS = new Bounds(0.01, 5);
+
+  /** Steps to repeat, and the index of each in the run. */
+  private record Slice(List<Step> steps, List<Integer> runIndexes, int endIndex) {}
+
+  private final Instance instance;
+  private final Executor executor;
+  private final Bounds bounds;
+  private final Runnable progressListener;
+  private Executor latestExecutor;
+
+  private UnknownOutcomeCheck(
+      Instance instance, Executor executor, Bounds bounds, Runnable progressListener) {
+    this.instance = instance;
+    this.executor = executor;
+    this.bounds = bounds;
+    this.progressListener = progressListener;
+    latestExecutor = executor;
+  }
+
+  /**
+   * Adds the outcomes that replay to the failures of {@code executor}, which cannot continue
+   * afterwards.
+   */
+  public static void checkRun(Instance instance, Executor executor, Runnable progressListener)
+      throws InterruptedException {
+    UnknownOutcomeCheck check =
+        new UnknownOutcomeCheck(instance, executor, RUN_BOUNDS, progressListener);
+    List<UnknownOutcome> outcomes = new ArrayList<>(executor.listUnknownOutcomes());
+    if (executor.hasUnansweredBatch()) {
+      // Single statements show which step of the batch closed its connection.
+      outcomes.addAll(
+          check.repeatSlice(
+              check.createSlice(executor.getStepCount() - 1, executor.getStepCount())));
+    }
+    for (UnknownOutcome outcome : outcomes) {
+      check.checkOutcome(outcome);
+    }
+  }
+
+  /** Like {@link #checkRun}, for those outcomes of a replay that its recording has too. */
+  static void checkReplay(
+      Instance instance, Executor executor, List<Step> schedule, int[] sourceIndexes)
+      throws InterruptedException {
+    UnknownOutcomeCheck check =
+        new UnknownOutcomeCheck(instance, executor, REPLAY_BOUNDS, () -> {});
+    for (UnknownOutcome outcome : executor.listUnknownOutcomes()) {
+      int sourceIndex = sourceIndexes[outcome.stepIndex()];
+      Reply recorded =
+          sourceIndex == ScheduleSource.ADDED_STEP ? Reply.OK : schedule.get(sourceIndex).reply();
+      if (Reply.isUnknown(recorded) || recorded.equals(Reply.CLOSED)) {
+        check.checkOutcome(outcome);
+      }
+    }
+  }
+
+  private void checkOutcome(UnknownOutcome outcome) throws InterruptedException {
+    Slice slice = createSlice(outcome.stepIndex(), outcome.stepCount());
+    double ratio = 1;
+    while (bounds.lower() <= ratio && ratio < bounds.upper()) {
+      ratio *=
+          repeatSlice(slice).contains(outcome)
+              ? DEFECT_RATE / CHANCE_RATE
+              : (1 - DEFECT_RATE) / (1 - CHANCE_RATE);
+    }
+    if (ratio >= bounds.upper()) {
+      executor.addFailure(outcome.failure(), outcome.stepCount());
+    }
+  }
+
+  /**
+   * Returns the sessions' steps from shortly before {@code stepIndex} up to {@code endIndex}, with
+   * the earlier steps of their transactions and those that set up their connections.
+   */
+  private Slice createSlice(int stepIndex, int endIndex) {
+    List<Step> steps = executor.getSteps();
+    Deque<Integer> indexes = new ArrayDeque<>();
+    Map<Integer, Boolean> lacksBeginBySession = new HashMap<>();
+    for (int index = endIndex - 1; index >= 0; index--) {
+      Step step = steps.get(index);
+      boolean isSetup = step.hasVerb(Verb.YIELDS) || step.action() instanceof Action.Connect;
+      if ((step.session() != 0 && index > stepIndex - SLICE_STEP_COUNT)
+          || lacksBeginBySession.getOrDefault(step.session(), false)
+          || (isSetup && lacksBeginBySession.containsKey(step.session()))) {
+        indexes.addFirst(index);
+        lacksBeginBySession.put(
+            step.session(), !isSetup && !step.hasVerb(Verb.BEGIN) && !step.hasVerb(Verb.MAINTAIN));
+      }
+    }
+    return new Slice(indexes.stream().map(steps::get).toList(), List.copyOf(indexes), endIndex);
+  }
+
+  /** Returns the outcomes of one repetition, with the run's step indexes. */
+  private List<UnknownOutcome> repeatSlice(Slice slice) throws InterruptedException {
+    if (latestExecutor.hasTerminalFailure() || latestExecutor.isDisrupted()) {
+      return List.of();
+    }
+    int firstSession = latestExecutor.closeSessions() + 1;
+    KeyPrefix prefix = new KeyPrefix("_r" + firstSession + "_");
+    List<Integer> sessions = slice.steps().stream().map(Step::session).distinct().toList();
+    List<Step> steps =
+        slice.steps().stream()
+            .map(
+                step ->
+                    new Step(
+                        firstSession + sessions.indexOf(step.session()),
+                        prefix.addToAction(step.action()),
+                        step.reply(),
+                        step.delay(),
+                        step.raced(),
+                        null))
+            .toList();
+    ScheduleSource source = new ScheduleSource(steps, ReplayObserver.NONE, false);
+    latestExecutor = new Executor(instance, source);
+    latestExecutor.executeAllSteps();
+    progressListener.run();
+    int[] sliceIndexes = source.buildSourceIndexes();
+    return latestExecutor.listUnknownOutcomes().stream()
+        .filter(outcome -> sliceIndexes[outcome.stepIndex()] != ScheduleSource.ADDED_STEP)
+        .map(
+            outcome ->
+                new UnknownOutcome(
+                    outcome.failure(),
+                    slice.runIndexes().get(sliceIndexes[outcome.stepIndex()]),
+                    slice.endIndex()))
+        .toList();
+  }
+}

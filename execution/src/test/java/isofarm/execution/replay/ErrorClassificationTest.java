@@ -1,0 +1,160 @@
+package isofarm.execution.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import isofarm.base.InconclusiveException;
+import isofarm.config.CampaignFile;
+import isofarm.config.Limit;
+import isofarm.execution.Executor;
+import isofarm.execution.LimitGuard;
+import isofarm.execution.StatementSource;
+import isofarm.execution.TestTargets;
+import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import isofarm.target.Instance;
+import isofarm.target.Target;
+import isofarm.target.Targets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which errors, unknown outcomes and delays are failures of the target. */
+@Timeout(120)
+class ErrorClassificationTest {
+  private static final String TWO_COMMITS =
+      "1 BEGIN\n1 PUT x 1\n1 COMMIT\n1 BEGIN\n1 PUT x 2\n1 PUT y 2\n1 DELETE z\n1 COMMIT";
+
+  @TempDir Path directory;
+  private Target target;
+  private Instance instance;
+
+  private void startServer(String mode, String targetKeys) throws Exception {
+    Path script = Path.of(getClass().getResource("/error_server.py").toURI());
+    String text =
+        "target: {command: [python3, -S, '%s', '{port}', '%s'], %s}\nisolation: serializable"
+            .formatted(script, mode, targetKeys);
+    target =
+        Targets.openTarget(
+            CampaignFile.readCampaign(Files.writeString(directory.resolve("c.yaml"), text))
+                .target(),
+            directory);
+    instance = target.startInstance();
+  }
+
+  @AfterEach
+  void stopServer() {
+    instance.close();
+    target.close();
+  }
+
+  private Executor executeRun(String lines, Map<Limit, Long> guardedLimits)
+      throws InterruptedException {
+    StatementSource source =
+        new ScheduleSource(TestTargets.parseSteps(lines), ReplayObserver.NONE, false);
+    Executor executor = new Executor(instance, LimitGuard.guardSource(source, guardedLimits));
+    executor.executeAllSteps();
+    UnknownOutcomeCheck.checkRun(instance, executor, () -> {});
+    return executor;
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "multi-key-unknown, UNKNOWN no record ?, the target answered a valid statement with -UNKNOWN no record ?",
+    "close-at-delete, CLOSED at DELETE, the target closed the connection at a valid DELETE",
+    "third-unknown, UNKNOWN no record ?,",
+    "outage, UNKNOWN no record ?,"
+  })
+  void unknownOutcomeIsCountedAndFailsOnlyIfItReplays(String mode, String text, String cause)
+      throws Exception {
+    startServer(mode, "");
+    Executor executor = executeRun(TWO_COMMITS, Map.of());
+    assertThat(executor.getErrorCounts()).isEqualTo(Map.of(text, 1L));
+    assertThat(executor.getFailure())
+        .isEqualTo(cause == null ? null : new TargetFailure.ErrorReply(cause));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"multi-key-unknown, 1", "third-unknown, 0"})
+  void recordedOutcomeMustRecurToReproduce(String mode, int failureCount) throws Exception {
+    startServer(mode, "");
+    List<Step> schedule = TestTargets.parseSteps(TWO_COMMITS + " -> -UNKNOWN no record 17");
+    Replay replay = ScheduleReplay.replaySchedule(instance, schedule, ReplayObserver.NONE);
+    assertThat(replay.steps()).isEqualTo(schedule);
+    assertThat(replay.failures()).hasSize(failureCount);
+  }
+
+  @Test
+  void idleTimeoutWithMessageIsNoFailure() throws Exception {
+    startServer("idle-timeout", "");
+    Executor executor = executeRun("1 BEGIN\n0 sleep 1500\n1 PUT x 1\n2 BEGIN", Map.of());
+    assertThat(executor.getErrorCounts()).containsOnlyKeys("CLOSED at PUT");
+    assertThat(executor.listFailures()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "COMMIT -ERR too large, , PUT k%d 1, 30, 0",
+    "COMMIT -ERR too large, , PUT k%d 1, 2, 1",
+    "COMMIT -ERR corrupt page, , PUT k%d 1, 30, 1",
+    "COMMIT -ERR 2101, transaction_writes: 29, PUT k%d 1, 30, 0",
+    "COMMIT -ERR too large, transaction_writes: 30, PUT k%d 1, 30, 1",
+    "COMMIT -ERR 2103, value_bytes: 9, APPEND k %d, 10, 0",
+    "COMMIT -ERR 2103, value_bytes: 10, APPEND k %d, 10, 1",
+    "SCAN -ERR 2104, scan_rows: 2, PUT k%d 1, 3, 0",
+    "SCAN -ERR 2104, scan_rows: 3, PUT k%d 1, 3, 1"
+  })
+  void errorBeyondLimitIsNoFailure(
+      String mode, String limit, String write, int writeCount, int failureCount) throws Exception {
+    startServer(mode, limit == null ? "" : "limits: {" + limit + "}");
+    Executor executor = executeRun(formatTransaction(write, writeCount), Map.of());
+    assertThat(executor.getErrorCounts()).hasSize(1);
+    assertThat(executor.listFailures()).hasSize(failureCount);
+  }
+
+  @Test
+  void guardRollsBackAtDeclaredLimit() throws Exception {
+    startServer("correct", "");
+    Executor executor =
+        executeRun("1 BEGIN\n1 PUT x 1\n1 GET x\n1 PUT y 1", Map.of(Limit.TRANSACTION_WRITES, 1L));
+    assertThat(executor.getSteps())
+        .extracting(step -> step.request().verb())
+        .containsExactly(Verb.BEGIN, Verb.PUT, Verb.GET, Verb.ROLLBACK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"slow-commit", "slow-commit-with-waits"})
+  void largeCommitMayExceedStatementTimeout(String mode) throws Exception {
+    startServer(mode, "statement_timeout: 1s");
+    Executor executor = executeRun(formatTransaction("PUT k%d 1", 700), Map.of());
+    assertThat(executor.listFailures()).isEmpty();
+    assertThat(executor.getSteps().get(executor.getStepCount() - 1).reply()).isEqualTo(Reply.OK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"full-disk", "PUT -ERR No space left on device"})
+  void fullDiskIsInconclusive(String mode) throws Exception {
+    startServer(mode, "");
+    assertThatThrownBy(() -> executeRun(TWO_COMMITS, Map.of()))
+        .isExactlyInstanceOf(InconclusiveException.class)
+        .hasMessageContaining("no space left");
+  }
+
+  private static String formatTransaction(String write, int writeCount) {
+    return IntStream.range(0, writeCount)
+        .mapToObj(index -> "1 " + write.formatted(index))
+        .collect(Collectors.joining("\n", "1 BEGIN\n", "\n1 SCAN a z\n1 COMMIT"));
+  }
+}

@@ -1,0 +1,73 @@
+"""A RESP server that stores nothing, and fails in the way that its mode names.
+
+Usage: error_server.py PORT MODE
+"""
+
+import itertools
+import os
+import socketserver
+import sys
+import threading
+import time
+
+MODE = sys.argv[2]
+REPLIES = {
+    "PING": "+PONG",
+    "BUILD": "$1\r\n1",
+    "FEATURES": "*3\r\n$6\r\nappend\r\n$6\r\ndelete\r\n$4\r\nscan",
+    "GET": "$-1",
+    "SCAN": "*0",
+    "SESSION": ":1",
+    "WAITS": "*0",
+}
+if MODE == "slow-commit-with-waits":
+    REPLIES["FEATURES"] = "*1\r\n$5\r\nwaits"
+commit_numbers = itertools.count(1)
+mutex = threading.Lock()
+
+
+def answer_request(verb, write_count):
+    """Returns the reply, or None to close the connection."""
+    commit_number = next(commit_numbers) if verb == "COMMIT" else 0
+    if MODE == "close-at-delete" and verb == "DELETE":
+        return None
+    if MODE == "full-disk" and verb == "COMMIT":
+        print("cannot write the log: No space left on device", flush=True)
+        os._exit(1)
+    if MODE.startswith("slow-commit") and verb == "COMMIT":
+        time.sleep(0.002 * write_count)
+    if (
+        (MODE == "multi-key-unknown" and commit_number and write_count > 1)
+        or (MODE == "third-unknown" and commit_number % 3 == 2)
+        or (MODE == "outage" and commit_number > 1)
+    ):
+        return "-UNKNOWN no record 17"
+    if MODE.startswith(f"{verb} -"):
+        return MODE.split(" ", 1)[1]
+    return REPLIES.get(verb, "+OK")
+
+
+class Session(socketserver.StreamRequestHandler):
+    timeout = 0.3 if MODE == "idle-timeout" else None
+
+    def handle(self):
+        write_count = 0
+        try:
+            while header := self.rfile.readline():
+                verb = [self.read_word() for _ in range(int(header[1:]))][0].decode()
+                write_count = 0 if verb == "BEGIN" else write_count + (verb == "PUT")
+                with mutex:
+                    reply = answer_request(verb, write_count)
+                if reply is None:
+                    return
+                self.wfile.write(f"{reply}\r\n".encode())
+        except TimeoutError:
+            self.wfile.write(b"-ERR idle timeout\r\n")
+        except ConnectionError:
+            return
+
+    def read_word(self):
+        return self.rfile.read(int(self.rfile.readline()[1:]) + 2)[:-2]
+
+
+socketserver.ThreadingTCPServer(("127.0.0.1", int(sys.argv[1])), Session).serve_forever()
