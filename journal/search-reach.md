@@ -66,3 +66,18 @@ gave a confirmed case of 4 operations and a sleep. Longer or more frequent sleep
 Geometric means of the median statements to a proof, before and after: 515 and 468 on 26 development bugs of the stand-in
 (21 campaigns each), and 985 and 1,067 on 876 mutants (3 each). Single triggers looked up to 2.5 times worse. Nine of the
 worst were measured again with 15 new campaigns, and most of that was noise: `key-was-deleted` stayed at 1.6, and the next was 1.3.
+
+## The last run of `reach`
+
+The benchmark was deleted with the server of the in-process mutants; 2ad86e63 has both. At bba84f93 it ran one campaign on each of 24
+mutants. All were sighted, and the times to a published case were:
+
+| kind | mutants | seconds |
+| --- | ---: | --- |
+| values, client behavior, order (`--duration 15s`) | 15 | 6 to 16 |
+| 2,048 commits; 128 open transactions | 2 | 25; 35 |
+| idle timers of 100 (on 4 cores), 250 and 500 ms | 3 | 57, 80, 102 |
+| 2,048 operations (3 cores, before 1134431d) | 1 | 36 |
+| 512 to 2,048 rows | 3 | no case in 120 |
+
+Every replay repeats a sleep.

@@ -138,7 +138,7 @@ final class OptionValues {
 
   private static Bug parseBug(String name) throws UsageException {
     for (Bug bug : Bug.values()) {
-      if (bug.getOptionName().equalsIgnoreCase(name)) {
+      if (bug.getOptionName().equalsIgnoreCase(name) || bug.getAlias().equalsIgnoreCase(name)) {
         return bug;
       }
     }

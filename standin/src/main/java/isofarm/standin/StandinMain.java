@@ -59,7 +59,7 @@ public final class StandinMain {
               bug.getEngine().getOptionName(),
               level,
               bug.getEngine().isPersistent() ? "strict-serializable" : level,
-              bug.isReserved() ? "reserved" : "development",
+              bug.getAlias(),
               Integer.toString(bug.getOperationCount()),
               Integer.toString(bug.getTransactionCount())));
     }

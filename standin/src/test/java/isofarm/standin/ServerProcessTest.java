@@ -123,13 +123,13 @@ class ServerProcessTest {
   }
 
   @Test
-  void listsEveryBugAndReservesOneThird() throws IOException {
+  void listsEveryBugWithItsAlias() throws IOException {
     try (StandinProcess standin = new StandinProcess(dataDirectory, "--list-bugs")) {
       List<String> lines = standin.process.inputReader(UTF_8).lines().toList();
       assertThat(lines)
           .hasSize(66)
-          .contains("write-skew\tserializable\tserializable\tserializable\tdevelopment\t4\t2");
-      assertThat(lines).filteredOn(line -> line.contains("\treserved\t")).hasSize(22);
+          .contains("write-skew\tserializable\tserializable\tserializable\twrite-skew\t4\t2");
+      assertThat(lines).anyMatch(line -> line.matches("log-gap-padded\t.*\treserved-22\t.*"));
     }
   }
 }

@@ -2,8 +2,6 @@ package isofarm.benchmarks.grouping;
 
 import isofarm.base.Json;
 import isofarm.benchmarks.grouping.BuildResult.ClassifiedCase;
-import isofarm.benchmarks.search.Subject;
-import isofarm.benchmarks.search.mutant.Trigger;
 import isofarm.cli.replay.LocalTarget;
 import isofarm.execution.replay.Replay;
 import isofarm.history.finding.Counterexample;
@@ -32,7 +30,6 @@ import java.util.concurrent.Future;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -45,9 +42,6 @@ public final class GroupingBenchmark implements Callable<Integer> {
       paramLabel = "CAMPAIGN",
       description = "A build with one bug; or A+B.yaml, with A.yaml and B.yaml beside it.")
   private List<Path> campaignFiles = new ArrayList<>();
-
-  @Option(names = "--mutants", description = "Add the in-process mutants that match this regex.")
-  private String mutantPattern = "";
 
   @Option(names = "--cases", description = "Sightings per bug (default: ${DEFAULT-VALUE}).")
   private int casesPerBug = 40;
@@ -72,14 +66,11 @@ public final class GroupingBenchmark implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException, ExecutionException {
-    Stream<Build> mutants =
-        Subject.listMutants(Trigger.listTriggers()).stream()
-            .filter(mutant -> mutant.name().matches(mutantPattern))
-            .map(each -> new Build(each.name(), each.campaign(), each.factory(), List.of()));
     ExecutorService threads = Executors.newFixedThreadPool(jobCount);
     try {
       List<Future<BuildResult>> futures =
-          Stream.concat(campaignFiles.stream().map(Build::readBuild), mutants)
+          campaignFiles.stream()
+              .map(Build::readBuild)
               .map(build -> threads.submit(() -> measureBuild(build)))
               .toList();
       System.out.println(

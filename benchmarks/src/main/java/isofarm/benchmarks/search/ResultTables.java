@@ -4,7 +4,6 @@ import isofarm.history.run.RunStatistics;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
@@ -14,9 +13,6 @@ import java.util.stream.Collectors;
  * Prints trial results as Markdown tables with a row for each bug and a column for each variant.
  */
 final class ResultTables {
-  /** Above this many bugs, only the summary rows are printed. */
-  private static final int MAXIMUM_ROW_COUNT = 60;
-
   private final List<Subject> subjects;
   private final List<Variant> variants;
 
@@ -24,18 +20,7 @@ final class ResultTables {
   private final Map<List<String>, List<TrialResult>> results;
 
   ResultTables(List<Subject> subjects, List<Variant> variants, List<TrialResult> results) {
-    // A bug that every campaign misses may be inexpressible, and would only dilute the ratios.
-    Set<String> foundBugs =
-        results.stream()
-            .filter(result -> !result.isMiss())
-            .map(TrialResult::bug)
-            .collect(Collectors.toSet());
-    this.subjects =
-        subjects.stream()
-            .filter(
-                subject ->
-                    subjects.size() <= MAXIMUM_ROW_COUNT || foundBugs.contains(subject.name()))
-            .toList();
+    this.subjects = subjects;
     this.variants = variants;
     this.results =
         results.stream()
@@ -47,7 +32,7 @@ final class ResultTables {
     System.out.printf("%n%s: median / worst (misses)%n%n", title);
     printRow("bug", Variant::name);
     printRow("---", variant -> "---:");
-    for (Subject subject : subjects.size() > MAXIMUM_ROW_COUNT ? List.<Subject>of() : subjects) {
+    for (Subject subject : subjects) {
       printRow(
           subject.name() + (subject.isDeep() ? " *" : ""),
           variant -> formatCell(selectTrials(subject, variant), format, metric));

@@ -1,7 +1,6 @@
 package isofarm.benchmarks.search;
 
 import isofarm.base.InvalidInputException;
-import isofarm.benchmarks.search.mutant.Trigger;
 import isofarm.config.Campaign;
 import isofarm.config.CampaignFile;
 import java.io.IOException;
@@ -26,12 +25,6 @@ public final class SearchBenchmark implements Callable<Integer> {
       split = ",",
       description = "STRATEGY[/no-steering][/race][/PARAMETER=W:W:...]; ratios are to the first.")
   private List<String> variantNames = List.of("portfolio", "jepsen", "free", "uniform", "pct");
-
-  @Option(
-      names = "--set",
-      description =
-          "development or reserved: bugs of the stand-in. mutants: in-process bugs. correct: the mutants' engines with no bug.")
-  private String bugSet = "development";
 
   @Option(names = "--bugs", description = "A regular expression that selects bugs by name.")
   private String bugPattern = ".*";
@@ -102,9 +95,7 @@ public final class SearchBenchmark implements Callable<Integer> {
     }
     ResultTables tables = new ResultTables(subjects, variants, results);
     tables.printTable("Statements to a proof", "%,.0f", TrialResult::statementCount);
-    if (subjects.get(0).factory() == null) {
-      tables.printTable("Seconds to a proof", "%.2f", TrialResult::proofSeconds);
-    }
+    tables.printTable("Seconds to a proof", "%.2f", TrialResult::proofSeconds);
     if (sightingCount > 1) {
       tables.printTable("Coverage patterns", "%,.0f", TrialResult::patternCount);
     }
@@ -124,21 +115,14 @@ public final class SearchBenchmark implements Callable<Integer> {
   private List<Subject> listSubjects() throws IOException {
     if (campaignFile != null) {
       Campaign campaign = CampaignFile.readCampaign(campaignFile);
-      return List.of(new Subject(campaign.name(), bugSet, true, campaign, null));
+      return List.of(new Subject(campaign.name(), true, campaign, null));
     }
-    List<Subject> candidates =
-        switch (bugSet) {
-          case "mutants" -> Subject.listMutants(Trigger.listTriggers());
-          case "correct" -> Subject.listMutants(List.of(Trigger.NEVER));
-          default ->
-              Subject.listStandinBugs(standinArguments).stream()
-                  .filter(subject -> subject.set().equals(bugSet))
-                  .toList();
-        };
     List<Subject> subjects =
-        candidates.stream().filter(subject -> subject.name().matches(bugPattern)).toList();
+        Subject.listStandinBugs(standinArguments).stream()
+            .filter(subject -> subject.name().matches(bugPattern))
+            .toList();
     if (subjects.isEmpty()) {
-      throw new InvalidInputException("no bug of set " + bugSet + " matches " + bugPattern);
+      throw new InvalidInputException("no bug of the stand-in matches " + bugPattern);
     }
     return subjects;
   }

@@ -2,18 +2,11 @@ package isofarm.benchmarks.search;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import isofarm.base.EnumNames;
-import isofarm.benchmarks.search.mutant.Fault;
-import isofarm.benchmarks.search.mutant.MutantDriver;
-import isofarm.benchmarks.search.mutant.Trigger;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.IsolationLevel;
-import isofarm.config.SearchSettings;
-import isofarm.config.SessionRange;
 import isofarm.config.TargetSpec;
 import isofarm.standin.StandinCommand;
-import isofarm.target.Instance;
 import isofarm.target.InstanceFactory;
 import isofarm.target.Target;
 import isofarm.target.Targets;
@@ -26,50 +19,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A target with one bug.
  *
- * @param set {@code development}, {@code reserved} or {@code mutants}
  * @param isDeep whether the bug needs more than 2 transactions or 4 operations
  * @param factory starts in-process instances; null to start the campaign's target
  */
 public record Subject(
-    String name, String set, boolean isDeep, Campaign campaign, @Nullable InstanceFactory factory) {
-  /** An in-process run is too fast for the time-based choice of run lengths. */
-  private static final int MUTANT_OPERATION_COUNT = 20_000;
-
-  /** Gives the largest threshold about the run length of a campaign on the stand-in. */
-  private static final int OPERATIONS_PER_THRESHOLD = 24;
-
-  /** Returns every fault under every one of {@code triggers}. */
-  public static List<Subject> listMutants(List<Trigger> triggers) {
-    List<Subject> subjects = new ArrayList<>();
-    for (Fault fault : Fault.values()) {
-      for (Trigger trigger : triggers) {
-        String name = EnumNames.formatName(fault) + "/" + trigger.getName();
-        subjects.add(
-            new Subject(
-                name,
-                "mutants",
-                false,
-                createMutantCampaign(fault, trigger),
-                () -> new Instance(new MutantDriver(fault, trigger))));
-      }
-    }
-    return subjects;
-  }
-
-  private static Campaign createMutantCampaign(Fault fault, Trigger trigger) {
-
-    int operationCount =
-        Math.max(MUTANT_OPERATION_COUNT, OPERATIONS_PER_THRESHOLD * trigger.getThreshold());
-    return Campaign.forTarget(
-            "mutant",
-            TargetSpec.forCommand(List.of("unused")),
-            fault.getLevel(),
-            fault.getViolatedModel())
-        .withSearch(
-            new SearchSettings(
-                SessionRange.DEFAULT, "portfolio", 0.0, operationCount, List.of(), List.of()));
-  }
-
+    String name, boolean isDeep, Campaign campaign, @Nullable InstanceFactory factory) {
   public Target openTarget(Path workDirectory) {
     return factory == null
         ? Targets.openTarget(campaign.target(), workDirectory)
@@ -98,7 +52,6 @@ public record Subject(
     arguments.addAll(extraArguments);
     return new Subject(
         fields.get(0),
-        fields.get(4),
         Integer.parseInt(fields.get(5)) > 4 || Integer.parseInt(fields.get(6)) > 2,
         createStandinCampaign(
             fields.get(1),

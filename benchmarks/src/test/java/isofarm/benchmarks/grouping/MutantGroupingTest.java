@@ -2,6 +2,7 @@ package isofarm.benchmarks.grouping;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import isofarm.benchmarks.search.MutantSubjects;
 import isofarm.benchmarks.search.Subject;
 import isofarm.benchmarks.search.mutant.Trigger;
 import isofarm.cli.replay.LocalTarget;
@@ -29,7 +30,7 @@ class MutantGroupingTest {
   })
   void fuzzedCasesOfOneMutantShareKey(String name, String expectedKey) throws Exception {
     Subject mutant =
-        Subject.listMutants(Trigger.listTriggers()).stream()
+        MutantSubjects.listMutants(Trigger.listTriggers()).stream()
             .filter(each -> each.name().equals(name))
             .findFirst()
             .orElseThrow();

@@ -49,7 +49,7 @@ class MutantFindingTest {
   @TempDir Path workDirectory;
 
   private static Subject getMutant(String name) {
-    return Subject.listMutants(Trigger.listTriggers()).stream()
+    return MutantSubjects.listMutants(Trigger.listTriggers()).stream()
         .filter(each -> each.name().equals(name))
         .findFirst()
         .orElseThrow();

@@ -39,7 +39,7 @@ class MutantSearchTest {
   private int deleteCount;
 
   static Stream<String> listCorrectEngines() {
-    return Subject.listMutants(List.of(Trigger.NEVER)).stream().map(Subject::name);
+    return MutantSubjects.listMutants(List.of(Trigger.NEVER)).stream().map(Subject::name);
   }
 
   private TrialResult runTrial(String name, long statementLimit, List<String> disabledFeatures)
@@ -47,7 +47,7 @@ class MutantSearchTest {
     List<Trigger> triggers =
         Stream.concat(Stream.of(Trigger.NEVER), Trigger.listTriggers().stream()).toList();
     Subject subject =
-        Subject.listMutants(triggers).stream()
+        MutantSubjects.listMutants(triggers).stream()
             .filter(candidate -> candidate.name().equals(name))
             .findFirst()
             .orElseThrow();
@@ -143,7 +143,7 @@ class MutantSearchTest {
                     Proxy.newProxyInstance(
                         getClass().getClassLoader(), new Class<?>[] {Driver.class}, hangsAtDelete)),
             Duration.ZERO,
-            Subject.listMutants(List.of(Trigger.NEVER)).get(0).campaign(),
+            MutantSubjects.listMutants(List.of(Trigger.NEVER)).get(0).campaign(),
             1,
             new RunParameters(
                 RunParameters.FORMAT,

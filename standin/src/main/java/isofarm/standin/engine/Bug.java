@@ -10,9 +10,7 @@ import static isofarm.standin.engine.EngineKind.SNAPSHOT;
  * The switchable faults. All are off by default because each makes its engine violate isolation;
  * turn one on to test or measure the farm (journal/standin-bug-set.md).
  *
- * <p>The set is frozen, because search measurements are comparable only on the same bugs. Reserved
- * bugs have opaque option names and are for final measurements only: whoever tunes the search must
- * not read this module. docs/standin.md and docs/standin-reserved-bugs.md describe each fault.
+ * <p>docs/standin.md describes each fault.
  */
 public enum Bug {
   LOST_UPDATE("lost-update", SNAPSHOT, 4, 2),
@@ -60,28 +58,29 @@ public enum Bug {
   RETRY_APPLIED_TWICE("retry-applied-twice", REPLICATED, 2, 2),
   UNILATERAL_ABORT("unilateral-abort", REPLICATED, 3, 2),
 
-  LARGE_VALUE_OVERWRITE("reserved-1", SNAPSHOT, 4, 3),
-  COLLATED_STAMP_LOOKUP("reserved-2", SNAPSHOT, 4, 2),
-  FLUSH_DROPS_STAMPS("reserved-3", SNAPSHOT, 4, 2),
-  BOUNDED_CHAIN_WALK("reserved-4", SNAPSHOT, 10, 9),
-  UNLOCK_AFTER_VALIDATION("reserved-5", SNAPSHOT, 4, 2),
-  SUMMARY_DROPS_CONFLICT("reserved-6", SERIALIZABLE, 5, 11),
-  LOCKING_READ_UNMARKED("reserved-7", SERIALIZABLE, 4, 2),
-  DELETE_COUNTS_AS_READ_ONLY("reserved-8", SERIALIZABLE, 6, 3),
-  READ_ONLY_SKIPS_LATCH("reserved-9", SERIALIZABLE, 5, 3),
-  UPGRADE_ON_ANY_RELEASE("reserved-10", LOCKING, 5, 3),
-  REHASH_DROPS_SHARERS("reserved-11", LOCKING, 4, 2),
-  READ_BEFORE_LOCK("reserved-12", LOCKING, 4, 3),
-  VICTIM_RESETS_LEVEL("reserved-13", LOCKING, 7, 3),
-  UNLOCK_BEFORE_FLUSH("reserved-14", DURABLE, 4, 4),
-  REPLAYED_ROWS_CLEAN("reserved-15", DURABLE, 2, 2),
-  DELETE_CANCELS_DIRTY_ROW("reserved-16", DURABLE, 4, 4),
-  SCAN_VALIDATED_LOCALLY("reserved-17", REPLICATED, 4, 2),
-  LAST_ID_REUSED("reserved-18", REPLICATED, 3, 3),
-  LEASE_COUNTS_TICKS("reserved-19", REPLICATED, 2, 2),
-  RECEIVED_ROWS_IGNORED("reserved-20", REPLICATED, 2, 2),
-  LATE_COMMIT_ACCEPTED("reserved-21", REPLICATED, 3, 2),
-  LOG_GAP_PADDED("reserved-22", REPLICATED, 2, 2);
+  // Keep the order from here to LOG_GAP_PADDED, which numbers the aliases.
+  LARGE_VALUE_OVERWRITE("large-value-overwrite", SNAPSHOT, 4, 3),
+  COLLATED_STAMP_LOOKUP("collated-stamp-lookup", SNAPSHOT, 4, 2),
+  FLUSH_DROPS_STAMPS("flush-drops-stamps", SNAPSHOT, 4, 2),
+  BOUNDED_CHAIN_WALK("bounded-chain-walk", SNAPSHOT, 10, 9),
+  UNLOCK_AFTER_VALIDATION("unlock-after-validation", SNAPSHOT, 4, 2),
+  SUMMARY_DROPS_CONFLICT("summary-drops-conflict", SERIALIZABLE, 5, 11),
+  LOCKING_READ_UNMARKED("locking-read-unmarked", SERIALIZABLE, 4, 2),
+  DELETE_COUNTS_AS_READ_ONLY("delete-counts-as-read-only", SERIALIZABLE, 6, 3),
+  READ_ONLY_SKIPS_LATCH("read-only-skips-latch", SERIALIZABLE, 5, 3),
+  UPGRADE_ON_ANY_RELEASE("upgrade-on-any-release", LOCKING, 5, 3),
+  REHASH_DROPS_SHARERS("rehash-drops-sharers", LOCKING, 4, 2),
+  READ_BEFORE_LOCK("read-before-lock", LOCKING, 4, 3),
+  VICTIM_RESETS_LEVEL("victim-resets-level", LOCKING, 7, 3),
+  UNLOCK_BEFORE_FLUSH("unlock-before-flush", DURABLE, 4, 4),
+  REPLAYED_ROWS_CLEAN("replayed-rows-clean", DURABLE, 2, 2),
+  DELETE_CANCELS_DIRTY_ROW("delete-cancels-dirty-row", DURABLE, 4, 4),
+  SCAN_VALIDATED_LOCALLY("scan-validated-locally", REPLICATED, 4, 2),
+  LAST_ID_REUSED("last-id-reused", REPLICATED, 3, 3),
+  LEASE_COUNTS_TICKS("lease-counts-ticks", REPLICATED, 2, 2),
+  RECEIVED_ROWS_IGNORED("received-rows-ignored", REPLICATED, 2, 2),
+  LATE_COMMIT_ACCEPTED("late-commit-accepted", REPLICATED, 3, 2),
+  LOG_GAP_PADDED("log-gap-padded", REPLICATED, 2, 2);
 
   private final String optionName;
   private final EngineKind engine;
@@ -113,7 +112,9 @@ public enum Bug {
     return transactionCount;
   }
 
-  public boolean isReserved() {
-    return optionName.startsWith("reserved-");
+  /** Returns the other name that {@code --bug} accepts, because stored cases may contain it. */
+  public String getAlias() {
+    int number = ordinal() - LARGE_VALUE_OVERWRITE.ordinal() + 1;
+    return number >= 1 && compareTo(LOG_GAP_PADDED) <= 0 ? "reserved-" + number : optionName;
   }
 }
