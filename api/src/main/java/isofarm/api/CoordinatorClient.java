@@ -55,6 +55,9 @@ import org.jspecify.annotations.Nullable;
  * after the retry timeout, and {@link ApiException} if the leader refuses the request.
  */
 public final class CoordinatorClient implements WorkerApi, ReportSource {
+  /** The caller's clock in epoch milliseconds, by which a leader corrects its own for deadlines. */
+  public static final String TIME_HEADER = "Isofarm-Time";
+
   private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(30);
 
   private final LeaderTransport transport;

@@ -194,6 +194,7 @@ final class LeaderTransport {
   private HttpRequest buildRequest(URI endpoint, Call call, Duration timeout) {
     return HttpRequest.newBuilder(endpoint.resolve(call.path() + querySuffix))
         .header("Authorization", authorization)
+        .header(CoordinatorClient.TIME_HEADER, Long.toString(System.currentTimeMillis()))
         .timeout(timeout)
         .method(call.method(), call.body())
         .build();

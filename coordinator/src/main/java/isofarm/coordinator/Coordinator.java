@@ -30,12 +30,15 @@ public final class Coordinator implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
 
   private final Replica replica;
-  private final ScheduledExecutorService leaderLoop;
+  private final ScheduledExecutorService scheduler;
+  private final Future<?> leaderLoop;
   private final ApiServer server;
 
-  private Coordinator(Replica replica, ScheduledExecutorService leaderLoop, ApiServer server) {
+  private Coordinator(
+      Replica replica, ScheduledExecutorService scheduler, LeaderLoop loop, ApiServer server) {
     this.replica = replica;
-    this.leaderLoop = leaderLoop;
+    this.scheduler = scheduler;
+    this.leaderLoop = startLoop(scheduler, loop);
     this.server = server;
   }
 
@@ -63,10 +66,13 @@ public final class Coordinator implements AutoCloseable {
                 tls,
                 settings.tuning()),
             machine);
+    ScheduledExecutorService scheduler =
+        Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "scheduler"));
     try {
       Services services =
           Services.createServices(
-              new ReplicatedState(replica, machine, config, TimeSource.SYSTEM, settings.timeouts()),
+              new ReplicatedState(
+                  replica, machine, config, TimeSource.SYSTEM, settings.timeouts(), scheduler),
               config,
               directory.openClient(Role.TRIAGE));
       ApiServer server =
@@ -76,16 +82,15 @@ public final class Coordinator implements AutoCloseable {
               settings.apiAddress(),
               config.tls() ? tls.loadContext() : null);
       LOG.info("replica {} listens at {}", member.id(), config.formatEndpoint(member));
-      return new Coordinator(replica, startLoop(new LeaderLoop(services)), server);
+      return new Coordinator(replica, scheduler, new LeaderLoop(services), server);
     } catch (IOException | RuntimeException e) {
       replica.close();
+      scheduler.shutdown();
       throw e;
     }
   }
 
-  private static ScheduledExecutorService startLoop(LeaderLoop loop) {
-    ScheduledExecutorService executor =
-        Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "leader-loop"));
+  private static Future<?> startLoop(ScheduledExecutorService scheduler, LeaderLoop loop) {
     Runnable iteration =
         () -> {
           try {
@@ -94,10 +99,8 @@ public final class Coordinator implements AutoCloseable {
             LOG.error("the leader loop failed, and continues", e);
           }
         };
-    Future<?> unused =
-        executor.scheduleWithFixedDelay(
-            iteration, 0, LeaderLoop.PERIOD.toMillis(), TimeUnit.MILLISECONDS);
-    return executor;
+    return scheduler.scheduleWithFixedDelay(
+        iteration, 0, LeaderLoop.PERIOD.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   public Replica getReplica() {
@@ -109,10 +112,11 @@ public final class Coordinator implements AutoCloseable {
    * second to stop its idle log thread, which a process that exits need not await.
    */
   public void prepareExit() {
-    leaderLoop.shutdownNow();
+    leaderLoop.cancel(false);
     server.close();
     boolean isSaved = replica.prepareExit().handle((reply, failure) -> failure == null).join();
-    CompletableFuture<Void> closing = CompletableFuture.runAsync(replica::close);
+    CompletableFuture<Void> closing =
+        CompletableFuture.runAsync(replica::close).thenRun(scheduler::shutdown);
     if (!isSaved) {
       closing.join();
     }
@@ -120,8 +124,10 @@ public final class Coordinator implements AutoCloseable {
 
   @Override
   public void close() {
-    leaderLoop.shutdownNow();
+    leaderLoop.cancel(false);
     server.close();
     replica.close();
+    // Requests wait for futures that the scheduler completes, so it stops last.
+    scheduler.shutdown();
   }
 }

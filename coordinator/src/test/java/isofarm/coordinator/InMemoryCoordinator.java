@@ -35,7 +35,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletionException;
 
 /**
@@ -51,6 +53,7 @@ public final class InMemoryCoordinator implements WorkerApi, TimeSource {
   private volatile Services services;
   private volatile long nanos;
   private volatile Duration wallClockSkew = Duration.ZERO;
+  private final Queue<Runnable> schedulerTasks = new ArrayDeque<>();
   private LeaderLoop loop;
 
   public InMemoryCoordinator(Path blobDirectory) {
@@ -65,9 +68,12 @@ public final class InMemoryCoordinator implements WorkerApi, TimeSource {
     // A single replica asks no peer, so it needs no client.
     services =
         Services.createServices(
-            new ReplicatedState(replica, machine, config, this, Timeouts.DEFAULT), config, null);
+            new ReplicatedState(
+                replica, machine, config, this, Timeouts.DEFAULT, this::runOnScheduler),
+            config,
+            null);
     loop = new LeaderLoop(services);
-    loop.runIteration();
+    runOnScheduler(loop::runIteration);
   }
 
   /** Advances the clocks, and runs the leader's loop at the end and at least once a second. */
@@ -75,11 +81,32 @@ public final class InMemoryCoordinator implements WorkerApi, TimeSource {
     long endNanos = nanos + duration.toNanos();
     do {
       nanos = Math.min(endNanos, getNanos() + 1_000_000_000);
-      loop.runIteration();
+      runOnScheduler(loop::runIteration);
     } while (nanos < endNanos);
   }
 
-  /** Moves the wall clock by {@code offset}, without the passage of time. */
+  /** The calling thread acts as the scheduler. A task that another submits runs after that one. */
+  private synchronized void runOnScheduler(Runnable task) {
+    schedulerTasks.add(task);
+    if (schedulerTasks.size() > 1) {
+      return;
+    }
+    while (!schedulerTasks.isEmpty()) {
+      try {
+        schedulerTasks.element().run();
+      } finally {
+        schedulerTasks.remove();
+      }
+    }
+  }
+
+  /** Lets {@code duration} pass without a leader. */
+  public synchronized void simulateOutage(Duration duration) {
+    nanos = getNanos() + duration.toNanos();
+    changeLeader();
+  }
+
+  /** Moves the leader's wall clock by {@code offset}, without the passage of time. */
   public synchronized void shiftWallClock(Duration offset) {
     wallClockSkew = wallClockSkew.plus(offset);
   }
@@ -120,6 +147,7 @@ public final class InMemoryCoordinator implements WorkerApi, TimeSource {
 
   @Override
   public HeartbeatReply sendHeartbeat(Heartbeat heartbeat) {
+    services.clocks().recordReading(heartbeat.worker().id(), START.plusNanos(nanos));
     Heartbeat immediate =
         new Heartbeat(
             heartbeat.worker(),

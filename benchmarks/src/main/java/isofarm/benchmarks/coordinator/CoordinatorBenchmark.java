@@ -66,7 +66,7 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
   @Option(
       names = "--keys",
       description = "flood: the fingerprint keys of the common bug (default: ${DEFAULT-VALUE}).")
-  private int keyCount = 8;
+  private int keyCount = 160;
 
   @Option(
       names = "--warm-up",
@@ -115,9 +115,8 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
         scenario == Scenario.FLOOD && repeatCount > 0
             ? FloodScenario.recordRareHistory(seed)
             : null;
-    WorkerFleet.RunAction action =
-        scenario == Scenario.STEADY ? (client, task) -> {} : flood::offerCommonSightings;
-    try (WorkerFleet fleet = new WorkerFleet(cluster.directory, workerCount, runTime, action)) {
+    try (WorkerFleet fleet =
+        new WorkerFleet(cluster.directory, workerCount, runTime, flood::offerCommonSightings)) {
       System.out.println("start to first lease: " + fleet.startWorkers().formatQuantiles());
       System.out.println(
           "after the start: "
@@ -125,9 +124,10 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
               + " calls; replies by status "
               + cluster.countReplies());
       if (scenario == Scenario.FAILOVER) {
+        flood.startFlood();
         measureFailovers(cluster, fleet);
       } else {
-        measureSteadyLoad(cluster, fleet);
+        measureLoad(cluster, fleet, flood, campaignId);
       }
       if (rareHistory != null) {
         flood.measureRareFindings(
@@ -146,14 +146,21 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
     }
   }
 
-  private void measureSteadyLoad(CoordinatorProcesses cluster, WorkerFleet fleet)
+  private void measureLoad(
+      CoordinatorProcesses cluster, WorkerFleet fleet, FloodScenario flood, String campaignId)
       throws IOException, InterruptedException {
     Thread.sleep(warmUp.toMillis());
     String leaderId = cluster.findLeader().id();
     fleet.leaseLatencies.clearSamples();
     double startCpuSeconds = cluster.readCpuSeconds(leaderId);
-    Thread.sleep(duration.toMillis());
-    double seconds = duration.toMillis() / 1000.0;
+    long startNanos = System.nanoTime();
+    if (scenario == Scenario.FLOOD) {
+      flood.startFlood();
+      flood.measureFlood(cluster.admin, campaignId, duration);
+    } else {
+      Thread.sleep(duration.toMillis());
+    }
+    double seconds = (System.nanoTime() - startNanos) / 1e9;
     System.out.printf(
         "%.0f results/s; leader %.2f cores, resident %.0f MB; result and next lease: %s%n",
         fleet.leaseLatencies.getCount() / seconds,

@@ -4,13 +4,18 @@ import isofarm.api.CoordinatorClient;
 import isofarm.api.finding.FindingUpload;
 import isofarm.api.finding.Offer;
 import isofarm.api.finding.OfferReply.Decision;
+import isofarm.api.report.GroupSummary;
 import isofarm.api.work.Task;
 import isofarm.base.InconclusiveException;
+import isofarm.base.TimeSource;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Fingerprint;
 import isofarm.target.CpuAffinity;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
@@ -23,9 +28,10 @@ final class FloodScenario {
   /** An upper bound: a real worker does not repeat the offer of a key that was sampled out. */
   private static final double OFFER_PROBABILITY = 0.25;
 
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final int FINGERPRINT_COUNT = 10_000;
 
-  private static final int COMMON_OPERATION_COUNT = 2_000;
+  private static final int COMMON_OPERATION_COUNT = 200;
   private static final int RARE_OPERATION_COUNT = 500_000;
 
   private final Counterexample commonHistory = SyntheticData.createHistory(COMMON_OPERATION_COUNT);
@@ -34,6 +40,8 @@ final class FloodScenario {
   private final LongAdder sightingCount = new LongAdder();
   private final LongAdder uploadCount = new LongAdder();
   private final LongAdder uploadedBytes = new LongAdder();
+  private final Latencies acknowledgements = new Latencies();
+  private volatile boolean isFlooding;
 
   /** The keys of the common bug follow a skewed distribution. */
   FloodScenario(int keyCount) {
@@ -58,8 +66,36 @@ final class FloodScenario {
     return recording.get();
   }
 
+  void startFlood() {
+    isFlooding = true;
+  }
+
+  /** Times single commits, and polls the report as {@code submit --wait} does. */
+  void measureFlood(CoordinatorClient client, String campaignId, Duration duration)
+      throws InterruptedException {
+    Latencies commits = new Latencies();
+    Latencies firstCases = new Latencies();
+    Set<String> publishedGroupIds = new HashSet<>();
+    long startNanos = System.nanoTime();
+    while (!TimeSource.SYSTEM.hasElapsed(startNanos, duration)) {
+      long commitNanos = System.nanoTime();
+      client.deregisterWorker("unregistered");
+      commits.addSince(commitNanos);
+      for (GroupSummary group : client.getReport(campaignId).groups()) {
+        if (!group.caseIds().isEmpty() && publishedGroupIds.add(group.id())) {
+          firstCases.addSince(startNanos);
+        }
+      }
+      Thread.sleep(POLL_INTERVAL.toMillis());
+    }
+    System.out.println("one commit: " + commits.formatQuantiles());
+    System.out.println("upload to acknowledgement: " + acknowledgements.formatQuantiles());
+    System.out.println(
+        "start of the flood to a group's first case: " + firstCases.formatQuantiles());
+  }
+
   void offerCommonSightings(CoordinatorClient client, Task.Fuzz task) throws InterruptedException {
-    if (ThreadLocalRandom.current().nextDouble() >= OFFER_PROBABILITY) {
+    if (!isFlooding || ThreadLocalRandom.current().nextDouble() >= OFFER_PROBABILITY) {
       return;
     }
     List<Fingerprint> fingerprints =
@@ -73,7 +109,9 @@ final class FloodScenario {
       if (decisions.get(index) == Decision.UPLOAD) {
         FindingUpload upload =
             SyntheticData.createUpload(fingerprints.get(index), task.seed(), commonHistory);
+        long startNanos = System.nanoTime();
         client.uploadFinding(task.campaignId(), upload);
+        acknowledgements.addSince(startNanos);
         uploadCount.increment();
         uploadedBytes.add(upload.finding().length);
       }

@@ -2,29 +2,29 @@ package isofarm.benchmarks.coordinator;
 
 import isofarm.api.CoordinatorClient;
 import isofarm.api.work.Heartbeat;
+import isofarm.api.work.HeartbeatReply;
 import isofarm.api.work.LeaseReply;
 import isofarm.api.work.LeaseRequest;
 import isofarm.api.work.ResultStatus;
-import isofarm.api.work.ShrunkCase;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskReport;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.WorkerIdentity;
 import isofarm.coordinator.setup.ClusterDirectory;
 import isofarm.coordinator.setup.Role;
-import isofarm.history.finding.Label;
-import isofarm.history.finding.Minimality;
-import isofarm.history.finding.ReplayCounts;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +32,6 @@ import org.jspecify.annotations.Nullable;
 final class WorkerFleet implements AutoCloseable {
   /** The long poll of a real slot. */
   private static final Duration LEASE_WAIT = Duration.ofSeconds(5);
-
-  private static final Duration REDUCE_TIME = Duration.ofMillis(100);
-  private static final Duration PUBLISH_TIME = Duration.ofSeconds(3);
 
   final Latencies leaseLatencies = new Latencies();
   final LongAdder recordedCount = new LongAdder();
@@ -114,6 +111,7 @@ final class WorkerFleet implements AutoCloseable {
     private final CoordinatorClient client;
     private volatile List<Heartbeat.HeldTask> heldTasks = List.of();
     private volatile Duration heartbeatInterval = Duration.ZERO;
+    private final BlockingQueue<Long> expiringTaskIds = new LinkedBlockingQueue<>();
     private long answeredProbeNanos;
 
     SimulatedWorker(WorkerIdentity identity, CoordinatorClient client) {
@@ -151,10 +149,10 @@ final class WorkerFleet implements AutoCloseable {
     }
 
     private void sendHeartbeat() throws InterruptedException {
-      heartbeatInterval =
-          client
-              .sendHeartbeat(new Heartbeat(identity, heldTasks, 0, 0, heartbeatInterval))
-              .interval();
+      HeartbeatReply reply =
+          client.sendHeartbeat(new Heartbeat(identity, heldTasks, 0, 0, heartbeatInterval));
+      heartbeatInterval = reply.interval();
+      expiringTaskIds.addAll(reply.expiringTaskIds());
       callCount.increment();
     }
 
@@ -162,7 +160,10 @@ final class WorkerFleet implements AutoCloseable {
       long remainingMillis = ThreadLocalRandom.current().nextLong(2 * runTime.toMillis() + 1);
       do {
         long sleepMillis = Math.min(remainingMillis, heartbeatInterval.toMillis());
-        Thread.sleep(sleepMillis);
+        Long expiringId = expiringTaskIds.poll(sleepMillis, TimeUnit.MILLISECONDS);
+        if (isStopping || (expiringId != null && expiringId == task.taskId())) {
+          return;
+        }
         remainingMillis -= sleepMillis;
         action.reportSightings(client, task);
       } while (remainingMillis > 0);
@@ -170,28 +171,11 @@ final class WorkerFleet implements AutoCloseable {
 
     private TaskReport runTask(Task task) throws InterruptedException {
       heldTasks = List.of(new Heartbeat.HeldTask(task.taskId(), task.taskId(), 0));
-      ReplayCounts replays = new ReplayCounts(10, 10);
-      TaskResult result = new TaskResult.Replayed(Label.CONFIRMED, replays);
+      TaskResult result = SyntheticData.SEED_RESULT;
       if (task instanceof Task.Fuzz fuzz) {
         runSeed(fuzz);
-        result = SyntheticData.SEED_RESULT;
-      } else if (task instanceof Task.Reduce reduce) {
-        Thread.sleep(REDUCE_TIME.toMillis());
-        result =
-            new TaskResult.Reduced(
-                SyntheticData.createHistory(0), SyntheticData.createCause(reduce.findingId()));
-      } else if (task instanceof Task.Publish publish) {
-        Thread.sleep(PUBLISH_TIME.toMillis());
-        ShrunkCase shrunk =
-            new ShrunkCase(
-                SyntheticData.createHistory(0),
-                Label.CONFIRMED,
-                new ReplayCounts(20, 20),
-                new Minimality(0.5, 1e-6),
-                "");
-        result =
-            new TaskResult.Shrunk(
-                shrunk, SyntheticData.createCause(publish.findingId()), null, null);
+      } else {
+        result = new SimulatedTasks(client, identity.id()).runTask(task);
       }
       return new TaskReport(identity.id(), task.taskId(), result);
     }

@@ -1,5 +1,6 @@
 package isofarm.coordinator.command;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -9,7 +10,7 @@ import isofarm.api.campaign.Submission;
 import isofarm.api.work.Heartbeat;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
-import isofarm.coordinator.queue.Priority;
+import isofarm.coordinator.queue.JobClass;
 import isofarm.coordinator.queue.Slot;
 import isofarm.history.finding.Fingerprint;
 import isofarm.history.finding.ReplayCounts;
@@ -70,10 +71,15 @@ public sealed interface Command {
    * if the job no longer exists.
    *
    * @param newSeed whether the campaign's next seed replaces that of {@code task}
-   * @param priority the class to which the lease's core time is added
+   * @param jobClass the class to which the lease's core time is added
    */
   record GrantLease(
-      Slot slot, String requestId, Task task, boolean newSeed, Priority priority, int coreCount)
+      Slot slot,
+      String requestId,
+      Task task,
+      boolean newSeed,
+      @JsonAlias("priority") JobClass jobClass,
+      int coreCount)
       implements Command {}
 
   /** Ends a lease without a result. With a {@code failureCause} it counts as a failed attempt. */

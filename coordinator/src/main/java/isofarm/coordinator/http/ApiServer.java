@@ -86,7 +86,7 @@ public final class ApiServer implements AutoCloseable {
     config.jetty.threadPool = threads;
     RequestMetrics requests = new RequestMetrics();
     config.requestLogger.http(requests::recordReply);
-    Router router = new Router(config.routes, services.state(), authenticator, threads, isStopping);
+    Router router = new Router(config.routes, services, authenticator, threads, isStopping);
     new WorkerRoutes(services, router).addRoutes();
     new ReadRoutes(services, router).addRoutes(new Metrics(services, requests));
     new AdminRoutes(services, router).addRoutes();

@@ -45,8 +45,8 @@ public final class Authenticator {
     return new Authenticator(tokens);
   }
 
-  /** Throws unless the request's bearer token has one of {@code roles}. */
-  void requireRole(Context context, Set<Role> roles) {
+  /** Returns the role of the request's bearer token, which must include one of {@code roles}. */
+  Role requireRole(Context context, Set<Role> roles) {
     String header = Objects.requireNonNullElse(context.header("Authorization"), "");
     boolean isBearer = header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length());
     Role role =
@@ -57,6 +57,7 @@ public final class Authenticator {
       throw new ApiException(
           ErrorCode.FORBIDDEN, "the " + role + " token does not permit this request");
     }
+    return role;
   }
 
   Optional<Role> findRole(String token) {

@@ -8,22 +8,27 @@ import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
 import isofarm.api.ApiError;
 import isofarm.api.ApiException;
+import isofarm.api.CoordinatorClient;
 import isofarm.api.ErrorCode;
 import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
+import isofarm.coordinator.leader.ClockConsensus;
 import isofarm.coordinator.leader.ReplicatedState;
+import isofarm.coordinator.leader.Services;
 import isofarm.coordinator.setup.Role;
 import isofarm.replication.ReplicationException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,8 +37,11 @@ import org.slf4j.LoggerFactory;
 final class Router {
   private static final Logger LOG = LoggerFactory.getLogger(Router.class);
 
+  private static final Pattern EPOCH_MILLIS = Pattern.compile("\\d{1,15}");
+
   private final RoutesConfig routes;
   private final ReplicatedState state;
+  private final ClockConsensus clocks;
   private final Authenticator authenticator;
   private final Executor executor;
   private final BooleanSupplier isStopping;
@@ -50,13 +58,14 @@ final class Router {
 
   Router(
       RoutesConfig routes,
-      ReplicatedState state,
+      Services services,
       Authenticator authenticator,
       Executor executor,
       BooleanSupplier isStopping) {
     this.isStopping = isStopping;
     this.routes = routes;
-    this.state = state;
+    this.state = services.state();
+    this.clocks = services.clocks();
     this.authenticator = authenticator;
     this.executor = executor;
     routes.exception(Exception.class, (failure, context) -> writeFailure(context, failure));
@@ -87,7 +96,9 @@ final class Router {
         method,
         path,
         context -> {
-          authenticator.requireRole(context, roles);
+          if (authenticator.requireRole(context, roles) == Role.ADMIN) {
+            recordClock(context, "admin " + context.ip());
+          }
           return action.handleRequest(context);
         });
   }
@@ -110,6 +121,19 @@ final class Router {
             writeJson(context, reply);
           }
         });
+  }
+
+  /** Passes the caller's time, if the request has one, to the {@link ClockConsensus}. */
+  void recordClock(Context context, String clockId) {
+    String millis = context.header(CoordinatorClient.TIME_HEADER);
+    if (millis == null) {
+      return;
+    }
+    if (!EPOCH_MILLIS.matcher(millis).matches()) {
+      throw new ApiException(
+          ErrorCode.INVALID, CoordinatorClient.TIME_HEADER + " must be milliseconds since 1970");
+    }
+    clocks.recordReading(clockId, Instant.ofEpochMilli(Long.parseLong(millis)));
   }
 
   /** Streams a file on the calling thread, so that an admission limit covers the transfer. */

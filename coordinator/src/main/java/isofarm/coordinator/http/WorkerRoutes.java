@@ -59,7 +59,11 @@ final class WorkerRoutes {
         POST,
         "/v1/heartbeats",
         ROLES,
-        context -> services.heartbeats().acceptHeartbeat(readSmallJson(context, Heartbeat.class)));
+        context -> {
+          Heartbeat heartbeat = readSmallJson(context, Heartbeat.class);
+          router.recordClock(context, "worker " + heartbeat.worker().id());
+          return services.heartbeats().acceptHeartbeat(heartbeat);
+        });
     addMessageRoute(
         "/v1/leases", context -> dispatcher.leaseTask(readLargeJson(context, LeaseRequest.class)));
     addMessageRoute(

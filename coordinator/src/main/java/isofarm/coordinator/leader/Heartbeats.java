@@ -2,23 +2,29 @@ package isofarm.coordinator.leader;
 
 import isofarm.api.work.Heartbeat;
 import isofarm.api.work.HeartbeatReply;
+import isofarm.coordinator.command.Command;
 import isofarm.coordinator.queue.RunningJob;
 import isofarm.coordinator.state.StateView;
+import isofarm.coordinator.state.WorkerInstructions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps each worker's latest heartbeat until a tick carries it into the log, and holds its reply
- * until there is a new instruction.
+ * until there is a new instruction. Replies come from a view that the scheduler thread publishes,
+ * so a heartbeat never waits for the state's lock.
  */
 public final class Heartbeats {
   /** Bounds a tick's size: each heartbeat counts as ten tasks. */
@@ -27,10 +33,17 @@ public final class Heartbeats {
   private final ReplicatedState state;
   private final WaitQueue<Heartbeat> polls;
   private final Map<String, Heartbeat> pending = new LinkedHashMap<>();
+  private final Map<String, Heartbeat> latestHeartbeats = new ConcurrentHashMap<>();
   private final Map<String, HeartbeatReply> lastReplies = new ConcurrentHashMap<>();
 
-  /** By task id, the cluster time at which a run was told to end early. */
-  private final Map<Long, Long> preemptionMillis = new ConcurrentHashMap<>();
+  /**
+   * By task id, the cluster time at which a run was told to end early. Only the scheduler thread
+   * uses it.
+   */
+  private final Map<Long, Long> preemptionMillis = new HashMap<>();
+
+  /** A leader publishes its first view before it accepts a request. */
+  private volatile @Nullable WorkerInstructions instructions;
 
   Heartbeats(ReplicatedState state) {
     this.state = state;
@@ -42,7 +55,8 @@ public final class Heartbeats {
     synchronized (this) {
       pending.put(heartbeat.worker().id(), heartbeat);
     }
-    HeartbeatReply current = createReply(heartbeat);
+    latestHeartbeats.put(heartbeat.worker().id(), heartbeat);
+    HeartbeatReply current = getReply(heartbeat);
     Duration maxWait =
         isNew(heartbeat, current)
             ? Duration.ZERO
@@ -51,7 +65,7 @@ public final class Heartbeats {
         .addWaiter(heartbeat, maxWait)
         .thenApply(
             unused -> {
-              HeartbeatReply reply = createReply(heartbeat);
+              HeartbeatReply reply = getReply(heartbeat);
               lastReplies.put(heartbeat.worker().id(), reply);
               return reply;
             });
@@ -65,7 +79,11 @@ public final class Heartbeats {
       preemptionMillis.put(run.task().taskId(), nowMillis);
       workerIds.add(run.slot().worker().id());
     }
-    polls.wakeWaiters(heartbeat -> workerIds.contains(heartbeat.worker().id()));
+    if (!runs.isEmpty()) {
+      publishInstructions();
+      polls.wakeWaiters(heartbeat -> workerIds.contains(heartbeat.worker().id()));
+    }
+    polls.expireWaiters();
   }
 
   Map<Long, Long> getPreemptionMillis() {
@@ -74,13 +92,20 @@ public final class Heartbeats {
 
   /** Answers the polls for which the state has a new instruction, and forgets what has ended. */
   void deliverInstructions() {
-    preemptionMillis.keySet().removeIf(taskId -> !state.readLocal(view -> view.isLeased(taskId)));
-    lastReplies
-        .keySet()
-        .removeIf(
-            workerId ->
-                !state.readLocal(view -> view.isRegistered(workerId)) && !isPending(workerId));
-    polls.wakeWaiters(heartbeat -> isNew(heartbeat, createReply(heartbeat)));
+    state.readLocal(
+        view -> {
+          preemptionMillis.keySet().removeIf(taskId -> !view.isLeased(taskId));
+          return latestHeartbeats.keySet().removeIf(id -> !view.isRegistered(id) && !isPending(id));
+        });
+    lastReplies.keySet().retainAll(latestHeartbeats.keySet());
+    publishInstructions();
+    polls.wakeWaiters(heartbeat -> isNew(heartbeat, getReply(heartbeat)));
+  }
+
+  /** Commits {@code decisions}, and then tells the workers what those have changed. */
+  CompletableFuture<Void> commitAndDeliver(List<Command> decisions) {
+    CompletableFuture<Void> committed = state.submitCommands(decisions);
+    return decisions.isEmpty() ? committed : committed.thenRun(this::deliverInstructions);
   }
 
   /** Ends every long poll. The next heartbeat of each worker is answered at once. */
@@ -114,9 +139,15 @@ public final class Heartbeats {
     return pending.containsKey(workerId);
   }
 
-  private HeartbeatReply createReply(Heartbeat heartbeat) {
-    return state.readScheduling(
-        policy -> policy.answerHeartbeat(heartbeat, preemptionMillis.keySet()));
+  private void publishInstructions() {
+    instructions =
+        state.readScheduling(
+            policy ->
+                policy.createInstructions(latestHeartbeats.values(), preemptionMillis.keySet()));
+  }
+
+  private HeartbeatReply getReply(Heartbeat heartbeat) {
+    return Objects.requireNonNull(instructions).getReply(heartbeat.worker().id());
   }
 
   private boolean isNew(Heartbeat heartbeat, HeartbeatReply reply) {

@@ -6,6 +6,8 @@ import isofarm.coordinator.state.TimeoutPolicy;
 import isofarm.replication.ReplicaStatus;
 import isofarm.replication.ReplicationException;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +38,7 @@ public final class LeaderLoop {
     this.timeoutPolicy = new TimeoutPolicy(state.getTimeouts());
   }
 
-  /** Does the work that is due. Calls must not overlap. */
+  /** Does the work that is due. Only the scheduler thread may call it. */
   public void runIteration() {
     ReplicaStatus status = state.getReplica().getStatus();
     long term = status.isOpenLeader() ? status.term() : -1;
@@ -59,6 +61,7 @@ public final class LeaderLoop {
     timeoutPolicy = new TimeoutPolicy(state.getTimeouts());
     // The time before this term is not cluster time.
     long unused = state.takeElapsedMillis();
+    services.clocks().startTerm(state.readLocal(StateView::getLoggedTime));
     answerAllPolls();
     if (term >= 0) {
       LOG.info("leading in term {}", term);
@@ -78,6 +81,12 @@ public final class LeaderLoop {
     return lastTick.isDone() && state.getClock().getNanos() - lastTickNanos >= interval.toNanos();
   }
 
+  private CompletableFuture<Void> submitDecisions(TimeoutPolicy policy) {
+    Instant agreedTime = services.clocks().computeTime().orElse(null);
+    List<Command> decisions = state.readLocal(view -> policy.listDecisions(view, agreedTime));
+    return services.heartbeats().commitAndDeliver(decisions);
+  }
+
   private void submitTick() {
     long term = leaderTerm;
     long nanos = state.getClock().getNanos();
@@ -91,9 +100,9 @@ public final class LeaderLoop {
     lastTick =
         state
             .submitCommand(tick, Boolean.class)
-            .thenRun(() -> state.confirmLeadership(term, nanos))
-            .thenCompose(unused -> state.submitCommands(state.readLocal(policy::listDecisions)))
             .thenRun(services.heartbeats()::deliverInstructions)
+            .thenRun(() -> state.confirmLeadership(term, nanos))
+            .thenCompose(unused -> submitDecisions(policy))
             .whenComplete(
                 (unused, failure) -> {
                   if (failure != null && !(failure.getCause() instanceof ReplicationException)) {

@@ -7,19 +7,22 @@ import isofarm.api.work.TaskResult;
 import isofarm.base.TimeSource;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * The content and the results of replay jobs, in bounded memory. Their leases are logged like any
- * other, but their content is not: the owner runs a lost replay itself.
+ * other, but their content is not: the owner runs a lost replay itself. Only the scheduler thread
+ * uses an instance.
  */
 final class ReplayExchange {
   static final long MAX_BYTES = 128L << 20;
@@ -28,110 +31,132 @@ final class ReplayExchange {
   /** Schedules below this encoded size have the same rank. */
   private static final int SHORT_SCHEDULE_BYTES = 4096;
 
-  /**
-   * With equal shares, no publication would finish before the last; see journal/spread-replay.md.
-   */
-  private static final Comparator<Task.Replay> ORDER =
-      Comparator.comparingInt(
-              (Task.Replay replay) ->
-                  Integer.highestOneBit(replay.content().length / SHORT_SCHEDULE_BYTES))
-          .thenComparingLong(Task.Replay::ownerTaskId);
-
   private final WaitQueue<ReplayBatch> polls;
-  private final Map<Key, Task.Replay> jobs = new LinkedHashMap<>();
-  private final Map<Key, byte[]> results = new HashMap<>();
+  private final Map<Long, Owner> ownersByTaskId = new TreeMap<>();
   private long byteCount;
 
-  private record Key(long ownerTaskId, long replayId) {}
+  /** The replays of one task, by their ids. */
+  private final class Owner {
+    final Map<Long, Task.Replay> jobs = new LinkedHashMap<>();
+    final Map<Long, byte[]> results = new HashMap<>();
+
+    boolean isKnown(long replayId) {
+      return jobs.containsKey(replayId) || results.containsKey(replayId);
+    }
+
+    int computeSizeRank() {
+      return Integer.highestOneBit(
+          jobs.values().iterator().next().content().length / SHORT_SCHEDULE_BYTES);
+    }
+
+    void removeReplay(long replayId) {
+      Task.Replay job = jobs.remove(replayId);
+      byte[] content = job == null ? results.remove(replayId) : job.content();
+      if (content != null) {
+        byteCount -= ENTRY_OVERHEAD_BYTES + content.length;
+      }
+    }
+  }
 
   ReplayExchange(TimeSource clock) {
     this.polls = new WaitQueue<>(clock);
   }
 
-  synchronized void applyChanges(String campaignId, ReplayBatch batch) {
-    batch.cancelledIds().forEach(id -> removeReplay(new Key(batch.taskId(), id)));
+  void applyChanges(String campaignId, ReplayBatch batch) {
+    Owner owner = getOwner(batch.taskId());
+    batch.cancelledIds().forEach(owner::removeReplay);
     for (ReplayBatch.Entry entry : batch.added()) {
-      Key key = new Key(batch.taskId(), entry.id());
-      if (!isKnown(key) && reserveBytes(entry.content(), MAX_BYTES)) {
-        jobs.put(key, new Task.Replay(0, campaignId, batch.taskId(), entry.id(), entry.content()));
+      if (!owner.isKnown(entry.id()) && reserveBytes(entry.content(), MAX_BYTES)) {
+        owner.jobs.put(
+            entry.id(),
+            new Task.Replay(0, campaignId, batch.taskId(), entry.id(), entry.content()));
       }
     }
   }
 
   /** Returns a future that completes once a replay that {@code batch} awaits is settled. */
-  synchronized CompletableFuture<Boolean> awaitResults(ReplayBatch batch) {
+  CompletableFuture<Boolean> awaitResults(ReplayBatch batch) {
     return polls.addWaiter(batch, hasSettledReplay(batch) ? Duration.ZERO : batch.maxWait());
   }
 
-  synchronized ReplayBatchReply takeResults(ReplayBatch batch, int helperCount) {
+  ReplayBatchReply takeResults(ReplayBatch batch, int helperCount) {
+    Owner owner = getOwner(batch.taskId());
     List<Long> lostIds =
         Stream.concat(
                 batch.awaitedIds().stream(), batch.added().stream().map(ReplayBatch.Entry::id))
             .distinct()
-            .filter(id -> !isKnown(new Key(batch.taskId(), id)))
+            .filter(id -> !owner.isKnown(id))
             .toList();
     List<ReplayBatch.Entry> taken = new ArrayList<>();
     for (long id : batch.awaitedIds()) {
-      Key key = new Key(batch.taskId(), id);
-      byte[] content = results.get(key);
+      byte[] content = owner.results.get(id);
       if (content != null) {
         taken.add(new ReplayBatch.Entry(id, content));
-        removeReplay(key);
+        owner.removeReplay(id);
       }
     }
     return new ReplayBatchReply(taken, lostIds, helperCount);
   }
 
-  /** Returns the replays without a result, leased or not, in the order in which they start. */
-  synchronized List<Task.Replay> listJobs() {
-    return jobs.values().stream().sorted(ORDER).toList();
+  /**
+   * Returns views of the replays without a result, leased or not, by the task id of their owner.
+   * Owners of short schedules are first, and then older ones. With equal shares, no publication
+   * would finish before the last; see journal/spread-replay.md.
+   */
+  Map<Long, Collection<Task.Replay>> listJobs() {
+    Map<Long, Collection<Task.Replay>> jobs = new LinkedHashMap<>();
+    ownersByTaskId.entrySet().stream()
+        .filter(entry -> !entry.getValue().jobs.isEmpty())
+        .sorted(Comparator.comparingInt(entry -> entry.getValue().computeSizeRank()))
+        .forEachOrdered(entry -> jobs.put(entry.getKey(), entry.getValue().jobs.values()));
+    return jobs;
   }
 
   /** Returns the logged task {@code leased} with its content, unless the job has ended. */
-  synchronized Optional<Task> restoreContent(Task.Replay leased) {
-    return Optional.ofNullable(jobs.get(new Key(leased.ownerTaskId(), leased.replayId())))
+  Optional<Task> restoreContent(Task.Replay leased) {
+    return Optional.ofNullable(getOwner(leased.ownerTaskId()).jobs.get(leased.replayId()))
         .map(job -> job.withTaskId(leased.taskId()));
   }
 
   /** Ends the job of {@code task}. It is lost unless {@code result} is an output. */
   void settleReplay(Task.Replay task, TaskResult result) {
-    Key key = new Key(task.ownerTaskId(), task.replayId());
-    synchronized (this) {
-      if (!jobs.containsKey(key)) {
-        return;
-      }
-      removeReplay(key);
-      // Results have a reserve beyond the limit on jobs, so that a full exchange still drains.
-      if (result instanceof TaskResult.ReplayOutput output
-          && reserveBytes(output.content(), 2 * MAX_BYTES)) {
-        results.put(key, output.content());
-      }
+    Owner owner = getOwner(task.ownerTaskId());
+    if (!owner.jobs.containsKey(task.replayId())) {
+      return;
     }
-    answerPolls();
+    owner.removeReplay(task.replayId());
+    // Results have a reserve beyond the limit on jobs, so that a full exchange still drains.
+    if (result instanceof TaskResult.ReplayOutput output
+        && reserveBytes(output.content(), 2 * MAX_BYTES)) {
+      owner.results.put(task.replayId(), output.content());
+    }
+    polls.wakeWaiters(batch -> batch.taskId() == task.ownerTaskId() && hasSettledReplay(batch));
   }
 
-  /** Forgets the replays whose owner's task id does not satisfy {@code isLeased}. */
+  /**
+   * Forgets the replays whose owner's task id does not satisfy {@code isLeased}, and answers the
+   * polls that have timed out.
+   */
   void retainOwners(Predicate<Long> isLeased) {
-    synchronized (this) {
-      Stream.concat(jobs.keySet().stream(), results.keySet().stream())
-          .filter(key -> !isLeased.test(key.ownerTaskId()))
-          .toList()
-          .forEach(this::removeReplay);
+    for (long taskId : List.copyOf(ownersByTaskId.keySet())) {
+      if (!isLeased.test(taskId)) {
+        Owner owner = getOwner(taskId);
+        Stream.concat(owner.jobs.keySet().stream(), owner.results.keySet().stream())
+            .toList()
+            .forEach(owner::removeReplay);
+        ownersByTaskId.remove(taskId);
+      }
     }
-    answerPolls();
-  }
-
-  private void answerPolls() {
     polls.wakeWaiters(this::hasSettledReplay);
+    polls.expireWaiters();
   }
 
-  private synchronized boolean hasSettledReplay(ReplayBatch batch) {
-    return batch.awaitedIds().stream()
-        .anyMatch(id -> !jobs.containsKey(new Key(batch.taskId(), id)));
+  private boolean hasSettledReplay(ReplayBatch batch) {
+    return !getOwner(batch.taskId()).jobs.keySet().containsAll(batch.awaitedIds());
   }
 
-  private boolean isKnown(Key key) {
-    return jobs.containsKey(key) || results.containsKey(key);
+  private Owner getOwner(long taskId) {
+    return ownersByTaskId.computeIfAbsent(taskId, unused -> new Owner());
   }
 
   private boolean reserveBytes(byte[] content, long maxByteCount) {
@@ -140,13 +165,5 @@ final class ReplayExchange {
       byteCount = newCount;
     }
     return newCount <= maxByteCount;
-  }
-
-  private void removeReplay(Key key) {
-    Task.Replay job = jobs.remove(key);
-    byte[] content = job == null ? results.remove(key) : job.content();
-    if (content != null) {
-      byteCount -= ENTRY_OVERHEAD_BYTES + content.length;
-    }
   }
 }

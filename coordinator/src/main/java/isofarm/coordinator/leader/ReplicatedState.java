@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ public final class ReplicatedState {
 
   private final TimeSource clock;
   private final Timeouts timeouts;
+  private final Executor scheduler;
   private long lastStepMillis;
   private final Replica replica;
   private final StateMachine machine;
@@ -48,12 +50,15 @@ public final class ReplicatedState {
 
   private record Confirmation(long term, long nanos) {}
 
+  /** {@code scheduler} must run its tasks one at a time, in the order of their submission. */
   public ReplicatedState(
       Replica replica,
       StateMachine machine,
       ClusterConfig config,
       TimeSource clock,
-      Timeouts timeouts) {
+      Timeouts timeouts,
+      Executor scheduler) {
+    this.scheduler = scheduler;
     this.clock = clock;
     this.timeouts = timeouts;
     this.replica = replica;
@@ -67,6 +72,11 @@ public final class ReplicatedState {
 
   TimeSource getClock() {
     return clock;
+  }
+
+  /** Returns the scheduler thread, which makes all decisions. Its tasks must not block. */
+  Executor getScheduler() {
+    return scheduler;
   }
 
   Timeouts getTimeouts() {
@@ -111,7 +121,10 @@ public final class ReplicatedState {
     return submitCommand(command, List.of(), resultType);
   }
 
-  /** Commits {@code command} after making {@code blobs} durable on a majority. */
+  /**
+   * Commits {@code command} after making {@code blobs} durable on a majority. The future completes
+   * on the scheduler thread, so that no dependent stage delays the thread that applies the log.
+   */
   <T> CompletableFuture<T> submitCommand(Command command, List<String> blobs, Class<T> resultType) {
     // Replicating blobs can take any time, which would delay the step.
     long elapsedMillis = blobs.isEmpty() ? takeElapsedMillis() : 0;
@@ -128,7 +141,9 @@ public final class ReplicatedState {
         blobs.isEmpty()
             ? replica.submitCommand(entry)
             : replica.submitCommand(entry, blobs.stream().distinct().map(BlobHash::new).toList());
-    return result.thenApply(bytes -> parseResult(bytes, resultType));
+    return result
+        .whenCompleteAsync((unusedBytes, unusedFailure) -> {}, scheduler)
+        .thenApply(bytes -> parseResult(bytes, resultType));
   }
 
   /** Records that a command submitted at {@code nanos} in {@code term} was committed. */

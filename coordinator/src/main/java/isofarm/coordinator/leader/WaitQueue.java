@@ -2,58 +2,70 @@ package isofarm.coordinator.leader;
 
 import isofarm.base.TimeSource;
 import java.time.Duration;
-import java.util.LinkedHashSet;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 
-/** Long polls, oldest first. They hold no thread, and time out when {@link #wakeWaiters} runs. */
+/** Long polls, which hold no thread and no lock. They time out when {@link #expireWaiters} runs. */
 final class WaitQueue<T> {
   private static final Duration MAX_WAIT = Duration.ofSeconds(30);
 
   private final TimeSource clock;
-  private final Set<Waiter<T>> waiters = new LinkedHashSet<>();
+  private final AtomicLong nextWaiterId = new AtomicLong();
 
-  private record Waiter<T>(T request, long endNanos, CompletableFuture<Boolean> wakeUp) {}
+  /** In the order of their timeouts. */
+  private final Set<Waiter<T>> waiters =
+      new ConcurrentSkipListSet<>(
+          Comparator.<Waiter<T>>comparingLong(Waiter::endNanos).thenComparingLong(Waiter::id));
+
+  private record Waiter<T>(long id, T request, long endNanos, CompletableFuture<Boolean> wakeUp) {}
 
   WaitQueue(TimeSource clock) {
     this.clock = clock;
   }
 
   /** Returns a future that is true if the waiter was woken, and false after {@code maxWait}. */
-  synchronized CompletableFuture<Boolean> addWaiter(T request, Duration maxWait) {
+  CompletableFuture<Boolean> addWaiter(T request, Duration maxWait) {
     if (maxWait.isNegative() || maxWait.isZero()) {
       return CompletableFuture.completedFuture(false);
     }
     CompletableFuture<Boolean> wakeUp = new CompletableFuture<>();
     Duration timeout = maxWait.compareTo(MAX_WAIT) < 0 ? maxWait : MAX_WAIT;
-    waiters.add(new Waiter<>(request, clock.getNanos() + timeout.toNanos(), wakeUp));
+    waiters.add(
+        new Waiter<>(
+            nextWaiterId.getAndIncrement(), request, clock.getNanos() + timeout.toNanos(), wakeUp));
     return wakeUp;
   }
 
-  synchronized List<T> listRequests() {
+  List<T> listRequests() {
     return waiters.stream().map(Waiter::request).toList();
   }
 
-  /** Ends the waits whose request satisfies {@code condition}, and those that have timed out. */
+  /** Ends the waits whose request satisfies {@code condition}. */
   void wakeWaiters(Predicate<T> condition) {
-    long nowNanos = clock.getNanos();
-    for (Waiter<T> waiter : copyWaiters()) {
-      boolean isWoken = condition.test(waiter.request());
-      if (isWoken || nowNanos - waiter.endNanos() >= 0) {
-        removeWaiter(waiter);
-        waiter.wakeUp().complete(isWoken);
+    for (Iterator<Waiter<T>> iterator = waiters.iterator(); iterator.hasNext(); ) {
+      Waiter<T> waiter = iterator.next();
+      if (condition.test(waiter.request)) {
+        iterator.remove();
+        waiter.wakeUp.complete(true);
       }
     }
   }
 
-  /** Conditions and continuations take other locks, so they run on a copy, without this one. */
-  private synchronized List<Waiter<T>> copyWaiters() {
-    return List.copyOf(waiters);
-  }
-
-  private synchronized void removeWaiter(Waiter<T> waiter) {
-    waiters.remove(waiter);
+  void expireWaiters() {
+    long nowNanos = clock.getNanos();
+    for (Iterator<Waiter<T>> iterator = waiters.iterator(); iterator.hasNext(); ) {
+      Waiter<T> waiter = iterator.next();
+      if (waiter.endNanos > nowNanos) {
+        break;
+      }
+      iterator.remove();
+      waiter.wakeUp.complete(false);
+    }
   }
 }

@@ -51,7 +51,6 @@ record StateConversion(LegacyState state) {
             "counters",
             "finding_ids",
             "case_ids");
-    node.put("wall_offset_millis", state.clock.wallTime().toEpochMilli() - state.getNow());
     ObjectNode counters = node.withObjectProperty("counters");
     counters
         .put("target_failure_count", campaign.counters.crashes.totalCount)

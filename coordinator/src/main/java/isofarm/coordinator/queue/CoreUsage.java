@@ -18,6 +18,10 @@ public record CoreUsage(int coreCount, long offsetMillis) {
     return new CoreUsage(coreCount + addedCount, offsetMillis - addedCount * nowMillis);
   }
 
+  public CoreUsage addUsage(CoreUsage other) {
+    return new CoreUsage(coreCount + other.coreCount, offsetMillis + other.offsetMillis);
+  }
+
   public long computeCoreMillis(long nowMillis) {
     return offsetMillis + coreCount * nowMillis;
   }

@@ -3,111 +3,134 @@ package isofarm.coordinator.queue;
 import isofarm.api.work.Task;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiPredicate;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
- * The priority function: which waiting job a free slot gets, and which running jobs yield their
- * slots. An instance describes one moment, and counts the jobs taken from it as started.
+ * Decides which waiting job a free slot gets, and which running jobs yield their slots. An instance
+ * serves one batch of decisions, and counts the jobs taken from it as started.
  *
  * <p>The campaign that holds the fewest cores goes first, and within it the highest {@link
- * Priority} that has budget left.
+ * JobClass} that has budget left.
  */
 public final class JobQueue {
+  /**
+   * A campaign without a slot ends another's run of this age to start a seed. It is the start time
+   * of the slowest supported target.
+   */
+  private static final long STARVATION_TIMEOUT_MILLIS = 30_000;
+
   private final List<CampaignQueue> campaigns;
-  private final BiPredicate<Slot, Job> mayRun;
+  private final Placement placement;
 
   /**
    * Creates the queue.
    *
    * @param campaigns least recently served first
-   * @param mayRun whether a slot is permitted to run a job
    */
-  public JobQueue(List<CampaignQueue> campaigns, BiPredicate<Slot, Job> mayRun) {
+  public JobQueue(List<CampaignQueue> campaigns, Placement placement) {
     this.campaigns = campaigns;
-    this.mayRun = mayRun;
+    this.placement = placement;
   }
 
   /** Removes the best job that {@code slot} may run and that satisfies {@code filter}. */
-  public Optional<Job> takeJob(Slot slot, Predicate<Job> filter) {
+  public Optional<Assignment> takeJob(Slot slot, Predicate<Job> filter) {
+    return takeJob(slot, Urgency.OPTIONAL, filter);
+  }
+
+  private Optional<Assignment> takeJob(Slot slot, Urgency minUrgency, Predicate<Job> filter) {
     List<CampaignQueue> ordered = new ArrayList<>(campaigns);
-    ordered.sort(Comparator.comparingInt(CampaignQueue::countLeasedCores));
+    ordered.sort(Comparator.comparingInt(campaign -> campaign.budget.countLeasedCores()));
     for (CampaignQueue campaign : ordered) {
-      Optional<Job> job = campaign.takeJob(filter.and(each -> mayRun.test(slot, each)));
-      if (job.isPresent()) {
-        return job;
+      Optional<Assignment> assignment =
+          campaign.takeJob(
+              slot, minUrgency, each -> filter.test(each.job()) && placement.isPermitted(each));
+      if (assignment.isPresent()) {
+        placement.addAssignment(assignment.get());
+        return assignment;
       }
     }
     return Optional.empty();
   }
 
   public boolean hasStartableJob() {
-    return campaigns.stream().anyMatch(campaign -> !campaign.listStartableClasses().isEmpty());
+    return campaigns.stream()
+        .anyMatch(campaign -> campaign.streamStartableJobs().findAny().isPresent());
+  }
+
+  /** Returns whether a waiting job may end a running one that is old enough. */
+  public boolean hasPreemptingJob() {
+    return computeMinVictimAgeMillis() != Long.MAX_VALUE;
   }
 
   /** Returns the age below which no running job is preempted; {@code Long.MAX_VALUE} if none is. */
-  public long computeMinVictimAgeMillis() {
+  private long computeMinVictimAgeMillis() {
     return campaigns.stream()
-        .flatMapToLong(
-            campaign ->
-                campaign.listStartableClasses().stream()
-                    .mapToLong(priority -> computeMinVictimAgeMillis(campaign, priority)))
+        .flatMap(CampaignQueue::streamStartableJobs)
+        .mapToLong(this::computeMinVictimAgeMillis)
         .min()
         .orElse(Long.MAX_VALUE);
   }
 
-  private static long computeMinVictimAgeMillis(CampaignQueue campaign, Priority priority) {
-    if (!priority.isRequired()
-        || (priority == Priority.FUZZ && campaign.isFuzzing && campaign.countLeasedCores() > 0)) {
-      return Long.MAX_VALUE;
+  private long computeMinVictimAgeMillis(Job job) {
+    CoreBudget budget = getBudget(job.campaignId());
+    if (!budget.isFuzzing() && job.isRequired()) {
+      return 0;
+    } else if (job.jobClass() == JobClass.FUZZING) {
+      return budget.countLeasedCores() == 0 ? STARVATION_TIMEOUT_MILLIS : Long.MAX_VALUE;
     }
-    return campaign.isFuzzing ? priority.getMinVictimAgeMillis() : 0;
+    return job.urgency().minVictimAgeMillis;
   }
 
   /**
-   * Returns the jobs of {@code running} that must end, so that waiting ones can start. Slots that
-   * are about to be free are counted first. Then runs yield, which loses no result, and last
-   * optional jobs.
+   * Returns the running jobs that must end, so that waiting ones can start.
+   *
+   * @param candidateSource gives the running jobs that are ending or have a minimum age, best first
    */
-  public List<RunningJob> selectVictims(List<RunningJob> running) {
-    List<RunningJob> candidates = new ArrayList<>(running);
-    candidates.sort(
-        Comparator.comparing((RunningJob each) -> !each.isEnding())
-            .thenComparing(each -> each.priority() != Priority.FUZZ)
-            .thenComparingLong(each -> -each.ageMillis()));
+  public List<RunningJob> selectVictims(LongFunction<Stream<RunningJob>> candidateSource) {
     List<RunningJob> victims = new ArrayList<>();
-    for (RunningJob candidate : candidates) {
-      if (candidate.isEnding()) {
-        Optional<Job> unused = takeJob(candidate.slot(), job -> true);
-      } else if (candidate.ageMillis() >= computeMinVictimAgeMillis()
-          && takeJob(candidate.slot(), job -> mayPreempt(job, candidate)).isPresent()) {
-        victims.add(candidate);
+    long minAgeMillis = computeMinVictimAgeMillis();
+    Iterator<RunningJob> candidates = candidateSource.apply(minAgeMillis).iterator();
+    while (minAgeMillis != Long.MAX_VALUE && candidates.hasNext()) {
+      RunningJob candidate = candidates.next();
+      if ((candidate.isEnding() || candidate.ageMillis() >= minAgeMillis)
+          && takeJob(
+                  candidate.slot(),
+                  Urgency.REQUIRED,
+                  job -> candidate.isEnding() || mayPreempt(job, candidate))
+              .isPresent()) {
+        minAgeMillis = computeMinVictimAgeMillis();
+        if (!candidate.isEnding()) {
+          victims.add(candidate);
+        }
       }
     }
     return victims;
   }
 
   private boolean mayPreempt(Job job, RunningJob victim) {
-    CampaignQueue campaign = getCampaign(job.campaignId());
-    CampaignQueue victimCampaign = getCampaign(victim.task().campaignId());
+    CoreBudget victimBudget = getBudget(victim.task().campaignId());
     // A revoked job loses its work since its last checkpoint, whereas a replay's owner can run it.
-    boolean isRevocable =
-        !victim.priority().isRequired()
-            && !(victim.task() instanceof Task.Replay)
-            && !(job.task() instanceof Task.Replay);
-    boolean isInterruptibleRun = victim.priority() == Priority.FUZZ && victimCampaign.isFuzzing;
-    boolean isStarved = campaign.countLeasedCores() == 0 && victimCampaign.countLeasedCores() > 1;
-    return (isRevocable || isInterruptibleRun)
-        && (campaign.campaignId.equals(victimCampaign.campaignId) || isStarved)
-        && victim.ageMillis() >= computeMinVictimAgeMillis(campaign, job.priority());
+    boolean isInterruptible =
+        victim.task() instanceof Task.Fuzz
+            ? victimBudget.isFuzzing()
+            : !(job.task() instanceof Task.Replay);
+    boolean isStarved =
+        getBudget(job.campaignId()).countLeasedCores() == 0 && victimBudget.countLeasedCores() > 1;
+    return isInterruptible
+        && (job.campaignId().equals(victim.task().campaignId()) || isStarved)
+        && victim.ageMillis() >= computeMinVictimAgeMillis(job);
   }
 
-  public CampaignQueue getCampaign(String campaignId) {
+  private CoreBudget getBudget(String campaignId) {
     return campaigns.stream()
         .filter(campaign -> campaign.campaignId.equals(campaignId))
         .findFirst()
-        .orElseThrow();
+        .orElseThrow()
+        .budget;
   }
 }

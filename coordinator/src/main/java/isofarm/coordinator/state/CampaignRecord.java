@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.campaign.Submission;
@@ -16,21 +17,24 @@ import isofarm.api.work.TaskResult;
 import isofarm.base.Json;
 import isofarm.config.Campaign;
 import isofarm.coordinator.queue.CoreUsage;
-import isofarm.coordinator.queue.Priority;
+import isofarm.coordinator.queue.JobClass;
 import isofarm.replication.BlobHash;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One campaign. Times that end in {@code Millis} are {@link ClusterClock} milliseconds. */
 @Stored
-@JsonIgnoreProperties("missed_samples") // Stored by format 2.
+@JsonIgnoreProperties({"missed_samples", "wall_offset_millis"}) // Stored by format 2.
 final class CampaignRecord {
   private static final Pattern ID_FORMAT = Pattern.compile("c[1-9]\\d{0,8}");
   private static final int BUILD_ID_DIGIT_COUNT = 12;
@@ -52,16 +56,13 @@ final class CampaignRecord {
   /** The id of the latest lease, or 0. */
   long lastTaskId;
 
-  /** The {@link ClusterClock#getWallOffsetMillis} at the submission. */
-  long wallOffsetMillis;
-
   /** Whether the campaign was resumed after its end, which lifts its deadline. */
   boolean resumed;
 
   /** By {@link Task#getJobId}, the unfinished jobs that have had a lease. */
   final NavigableMap<String, JobRecord> jobs = new TreeMap<>();
 
-  final NavigableMap<Priority, CoreUsage> usage = new TreeMap<>();
+  final NavigableMap<JobClass, CoreUsage> usage = new TreeMap<>();
 
   /**
    * By host and worker id, the slots that have had a lease; empty without {@code max_instances}.
@@ -95,6 +96,9 @@ final class CampaignRecord {
   /** The cache of {@link FarmState#getBacklog}. */
   @JsonIgnore @Nullable Backlog backlog;
 
+  /** The findings whose jobs {@link #backlog} must derive again. */
+  @JsonIgnore final Set<String> changedFindingIds = new LinkedHashSet<>();
+
   /** By worker id, for the workers whose last task could not be set up. */
   final NavigableMap<String, SetupFailure> setupFailures = new TreeMap<>();
 
@@ -110,6 +114,21 @@ final class CampaignRecord {
   @JsonCreator
   CampaignRecord(@JsonProperty("header") Header header) {
     this.header = header;
+  }
+
+  /** Adds up the priorities of format 2 that have become one class. */
+  @JsonSetter("usage")
+  void readUsage(Map<String, CoreUsage> usageByName) {
+    usageByName.forEach(
+        (name, added) -> usage.merge(JobClass.parseName(name), added, CoreUsage::addUsage));
+  }
+
+  /** Notes a change of a finding, or of this campaign's jobs on it. */
+  void markChanged(String findingId) {
+    members = null;
+    if (backlog != null) {
+      changedFindingIds.add(findingId);
+    }
   }
 
   /** Returns the index of the campaign with this id, or -1 if the text is not an id. */

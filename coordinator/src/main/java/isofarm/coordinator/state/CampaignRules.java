@@ -33,7 +33,7 @@ final class CampaignRules {
     int index = state.campaigns.size();
     CampaignRecord campaign =
         new CampaignRecord(new CampaignRecord.Header(index, submission, time));
-    campaign.wallOffsetMillis = state.clock.getWallOffsetMillis();
+
     campaign.baselineId =
         submission.campaign().baseline() == null
             ? submit.previousCampaignId()

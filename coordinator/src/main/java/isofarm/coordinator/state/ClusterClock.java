@@ -18,14 +18,9 @@ final class ClusterClock {
     return millis;
   }
 
-  /** Returns the leader's wall clock, which serves only deadlines, retention and display. */
+  /** Returns the leader's wall clock, which serves only retention and display. */
   Instant getWallTime() {
     return wallTime;
-  }
-
-  /** Returns the wall clock's epoch milliseconds minus {@link #getMillis}. */
-  long getWallOffsetMillis() {
-    return wallTime.toEpochMilli() - millis;
   }
 
   /** Only a tick sets the wall clock back: an upload is stamped before its blobs are replicated. */

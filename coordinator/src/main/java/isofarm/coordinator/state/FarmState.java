@@ -81,6 +81,7 @@ final class FarmState {
     if (campaign.backlog == null) {
       campaign.backlog = new Backlog(this, campaign);
     }
+    campaign.backlog.updateJobs();
     return campaign.backlog;
   }
 

@@ -33,7 +33,7 @@ final class FindingRules {
     if (upload.reduction() != null) {
       saveReduction(state, finding, upload.reduction());
     }
-    campaign.backlog = null;
+    campaign.markChanged(finding.id);
     return id;
   }
 
@@ -53,7 +53,7 @@ final class FindingRules {
         finding.offerConfirmed(
             new CaseRef(checkpoint.schedule(), Label.CONFIRMED, checkpoint.confirmation(), false));
       }
-      campaign.backlog = null;
+      campaign.markChanged(finding.id);
     }
     return finding.getBestSchedule().size();
   }
@@ -99,6 +99,8 @@ final class FindingRules {
       finding.publishedAfterSeconds = campaign.getElapsedSeconds(state.getNow());
       finding.publishedAt = state.clock.getWallTime();
       campaign.caseIds.add(finding.id);
+      // A later campaign may be retesting the finding.
+      state.listActiveCampaigns().forEach(each -> each.markChanged(finding.id));
       GroupRules.recordCase(state, campaign, finding);
       LeaseRules.completeJob(state, task);
     }

@@ -5,7 +5,7 @@ import isofarm.api.work.Task;
 import isofarm.api.work.WorkerIdentity;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.queue.CoreUsage;
-import isofarm.coordinator.queue.Priority;
+import isofarm.coordinator.queue.JobClass;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -48,7 +48,7 @@ final class LeaseRules {
                 grant.requestId(),
                 task,
                 grant.newSeed(),
-                grant.priority(),
+                grant.jobClass(),
                 grant.coreCount()),
             state.getNow());
     state.leases.put(task.taskId(), lease);
@@ -195,12 +195,12 @@ final class LeaseRules {
 
   private static void addCores(FarmState state, Lease lease, int coreCount) {
     CampaignRecord campaign = state.getCampaign(lease.getTask().campaignId());
-    Priority priority = lease.grant.priority();
+    JobClass jobClass = lease.grant.jobClass();
     campaign.usage.put(
-        priority,
-        campaign.usage.getOrDefault(priority, CoreUsage.ZERO).addCores(coreCount, state.getNow()));
-    if (lease.getTask() instanceof Task.FindingTask) {
-      campaign.backlog = null;
+        jobClass,
+        campaign.usage.getOrDefault(jobClass, CoreUsage.ZERO).addCores(coreCount, state.getNow()));
+    if (lease.getTask() instanceof Task.FindingTask task) {
+      campaign.markChanged(task.findingId());
     }
   }
 

@@ -1,59 +1,48 @@
 package isofarm.coordinator.state;
 
-import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNull;
 
 import isofarm.api.campaign.CampaignState;
+import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.coordinator.command.Command;
-import isofarm.coordinator.queue.CoreUsage;
-import isofarm.coordinator.queue.Priority;
+import isofarm.coordinator.queue.Job;
+import isofarm.coordinator.queue.JobClass;
+import isofarm.coordinator.queue.Urgency;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Decides when campaigns stop fuzzing, end and continue. An instance serves one leader's term.
- *
- * <p>Only a deadline depends on the wall clock. The clock's offset is the median of a window, so a
- * brief jump has no effect. After a longer one, a campaign whose time is not used up fuzzes again.
- */
+/** Decides when campaigns stop fuzzing, end and continue. Only a deadline depends on wall time. */
 final class PhasePolicy {
   /** This share of the time between the start and the deadline is left for draining. */
   private static final double DRAIN_SHARE = 0.1;
 
-  private static final long OFFSET_WINDOW_MILLIS = 30_000;
+  /**
+   * A drain that wrong clocks started early returns to fuzzing if this much time is left for it.
+   */
+  private static final long MIN_RESUMED_FUZZ_MILLIS = 30_000;
 
   /** A crash or a history with hundreds of necessary commits takes up to 50 times the mean. */
   private static final int STRAGGLER_FACTOR = 50;
 
   private static final long MIN_STRAGGLER_MILLIS = 60_000;
 
-  /**
-   * A drain waits this long for repeated reductions; on a slow target, 1/4 of the cost of a case.
-   */
-  private static final long MIN_RETRY_TIMEOUT_MILLIS = 25_000;
-
   /** A drain waits this long for the spool of a silent worker. A later upload reopens it. */
   private static final long SPOOL_TIMEOUT_MILLIS = 10_000;
 
-  /**
-   * By cluster time, the wall clock's offset. Once the window is full, the first entry precedes it.
-   */
-  private final NavigableMap<Long, Long> offsets = new TreeMap<>();
+  private PhasePolicy() {}
 
-  List<Command> listPhaseChanges(FarmState state) {
-    offsets.put(state.getNow(), state.clock.getWallOffsetMillis());
-    // A restored backup can set the cluster clock back.
-    offsets.tailMap(state.getNow(), false).clear();
-    offsets
-        .headMap(requireNonNullElse(offsets.floorKey(state.getNow() - OFFSET_WINDOW_MILLIS), 0L))
-        .clear();
+  /**
+   * While {@code agreedTime} is null, no deadline passes and no campaign that has one goes back.
+   */
+  static List<Command> listPhaseChanges(FarmState state, @Nullable Instant agreedTime) {
     List<Command> changes = new ArrayList<>();
     for (CampaignRecord campaign : state.campaigns) {
-      CampaignState phase = choosePhase(state, campaign);
+      CampaignState phase = choosePhase(state, campaign, agreedTime);
       if (phase != campaign.state) {
         TaskResult.Failed failure =
             phase.hasEnded() ? SetupPolicy.findFailure(campaign).orElse(null) : null;
@@ -78,68 +67,82 @@ final class PhasePolicy {
   static boolean hasRequiredWork(FarmState state, CampaignRecord campaign) {
     return !campaign.seeds.pending.isEmpty()
         || campaign.seeds.countLeased() > 0
-        || streamRequiredJobs(state, campaign)
-            .anyMatch(entry -> !isStraggler(state, campaign, entry));
-  }
-
-  static Stream<Backlog.Entry> streamRequiredJobs(FarmState state, CampaignRecord campaign) {
-    boolean awaitsRetries = !hasRetryTimeoutExpired(state, campaign);
-    return state.getBacklog(campaign).listEntries().stream()
-        .filter(entry -> entry.priority().isRequired())
-        .filter(entry -> awaitsRetries || entry.priority() != Priority.FIRST_RETRY);
+        || streamRequiredJobs(state, campaign).anyMatch(job -> !isStraggler(state, campaign, job));
   }
 
   /**
-   * Once a campaign has a case, most findings that do not reproduce are consequences of its bug.
+   * Once a campaign has ended, a finding that has had an attempt is pending, but not unfinished.
    */
-  private static boolean hasRetryTimeoutExpired(FarmState state, CampaignRecord campaign) {
-    if (campaign.resumed || campaign.caseIds.isEmpty()) {
-      return false;
-    }
-    long caseMillis =
-        campaign
-                .usage
-                .getOrDefault(Priority.FIRST_CASE, CoreUsage.ZERO)
-                .computeCoreMillis(state.getNow())
-            / campaign.caseIds.size();
-    return state.getNow() - campaign.fuzzEndMillis
-        > Math.max(MIN_RETRY_TIMEOUT_MILLIS, caseMillis / 4);
+  static Stream<Job> streamRequiredJobs(FarmState state, CampaignRecord campaign) {
+    return state.getBacklog(campaign).listJobs().stream()
+        .filter(Job::isRequired)
+        .filter(
+            job ->
+                !campaign.state.hasEnded()
+                    || job.jobClass() != JobClass.BACKGROUND
+                    || campaign.getJob(job.getId()).missCount == 0);
   }
 
   /** Returns whether a further sample of a key with a cause has run far longer than is usual. */
-  private static boolean isStraggler(
-      FarmState state, CampaignRecord campaign, Backlog.Entry entry) {
-    if (entry.priority() != Priority.SAMPLE || campaign.resumed) {
+  private static boolean isStraggler(FarmState state, CampaignRecord campaign, Job job) {
+    boolean isFurtherSample =
+        job.task() instanceof Task.Reduce reduce
+            && reduce.missCount() == 0
+            && job.urgency() == Urgency.REQUIRED;
+    if (!isFurtherSample || campaign.resumed) {
       return false;
     }
     long meanMillis =
         campaign.sightings.reduceMillis.values().stream().mapToLong(millis -> millis).sum()
             / campaign.findingIds.size();
+    JobRecord attempts = campaign.getJob(job.getId());
     long runMillis =
-        entry.job().taskIds.stream()
+        attempts.taskIds.stream()
             .mapToLong(taskId -> state.getNow() - state.getLease(taskId).startMillis)
             .min()
-            .orElse(entry.job().interruptedMillis);
+            .orElse(attempts.interruptedMillis);
     return runMillis > Math.max(MIN_STRAGGLER_MILLIS, STRAGGLER_FACTOR * meanMillis);
   }
 
-  private CampaignState choosePhase(FarmState state, CampaignRecord campaign) {
+  /**
+   * Returns whether a finding arrived after the campaign's end, or a case just before it. Other
+   * jobs of an ended campaign, such as those that only a later release requires, do not reopen it.
+   */
+  private static boolean hasLateWork(FarmState state, CampaignRecord campaign) {
+    List<String> ids = campaign.findingIds;
+    return !ids.isEmpty()
+        && (state.getFinding(ids.get(ids.size() - 1)).acknowledgedAfterSeconds
+                >= campaign.getElapsedSeconds(state.getNow())
+            || streamRequiredJobs(state, campaign)
+                .anyMatch(job -> job.task() instanceof Task.Backdate));
+  }
+
+  private static CampaignState choosePhase(
+      FarmState state, CampaignRecord campaign, @Nullable Instant agreedTime) {
     long now = state.getNow();
-    long durationEndMillis = campaign.startMillis + campaign.getCampaign().duration().toMillis();
-    boolean canContinue =
+    Instant deadline = campaign.resumed ? null : campaign.getCampaign().deadline();
+    boolean isDeadlineKnown = deadline == null || agreedTime != null;
+
+    boolean canReopen =
         campaign.state == CampaignState.FINISHED
-            && campaign.startedAt != null
-            && now < Math.max(durationEndMillis, campaign.drainEndMillis);
-    if (campaign.state.hasEnded() && !canContinue) {
+            && now < campaign.drainEndMillis
+            && isDeadlineKnown
+            && (deadline == null || requireNonNull(campaign.endedAt).isBefore(deadline))
+            && hasLateWork(state, campaign);
+    if (campaign.state.hasEnded() && !canReopen) {
       return campaign.state;
     }
-    long deadlineMillis = computeDeadlineMillis(campaign, now);
+    long deadlineMillis =
+        deadline == null || agreedTime == null
+            ? Long.MAX_VALUE
+            : now + Duration.between(agreedTime, deadline).toMillis();
     if (now >= deadlineMillis || SetupPolicy.startsNowhere(state, campaign)) {
       return CampaignState.FINISHED;
     }
     if (campaign.state == CampaignState.QUEUED) {
       return CampaignState.QUEUED;
     }
+    long durationEndMillis = campaign.startMillis + campaign.getCampaign().duration().toMillis();
     long reserveMillis =
         Math.min(
             (long) (DRAIN_SHARE * (deadlineMillis - campaign.startMillis)),
@@ -151,12 +154,10 @@ final class PhasePolicy {
     if (campaign.state == CampaignState.FUZZING) {
       return now < fuzzEndMillis ? CampaignState.FUZZING : CampaignState.DRAINING;
     }
-    if (deadlineMillis != Long.MAX_VALUE) {
-      if (isWindowFull(now) && now + OFFSET_WINDOW_MILLIS < fuzzEndMillis) {
-        return CampaignState.FUZZING;
-      } else if (!isWindowFull(now) && campaign.state.hasEnded()) {
-        return campaign.state;
-      }
+    if (campaign.state == CampaignState.DRAINING
+        && deadlineMillis != Long.MAX_VALUE
+        && now + MIN_RESUMED_FUZZ_MILLIS < fuzzEndMillis) {
+      return CampaignState.FUZZING;
     }
     boolean awaitsUploads =
         campaign.state == CampaignState.DRAINING
@@ -168,22 +169,5 @@ final class PhasePolicy {
     return now < campaign.drainEndMillis && (awaitsUploads || hasRequiredWork(state, campaign))
         ? CampaignState.DRAINING
         : CampaignState.FINISHED;
-  }
-
-  /** Returns the deadline in cluster time, or {@code Long.MAX_VALUE} if there is none. */
-  private long computeDeadlineMillis(CampaignRecord campaign, long now) {
-    Instant deadline = campaign.getCampaign().deadline();
-    if (deadline == null || campaign.resumed) {
-      return Long.MAX_VALUE;
-    }
-    long offsetMillis =
-        isWindowFull(now)
-            ? offsets.values().stream().sorted().toList().get(offsets.size() / 2)
-            : campaign.wallOffsetMillis;
-    return deadline.toEpochMilli() - offsetMillis;
-  }
-
-  private boolean isWindowFull(long now) {
-    return now - offsets.firstKey() >= OFFSET_WINDOW_MILLIS;
   }
 }

@@ -1,11 +1,13 @@
 package isofarm.coordinator.state;
 
 import isofarm.api.work.Task;
+import isofarm.api.work.WorkerIdentity;
 import isofarm.coordinator.command.Command;
+import isofarm.coordinator.queue.Assignment;
 import isofarm.coordinator.queue.Job;
-import isofarm.coordinator.queue.Priority;
+import isofarm.coordinator.queue.Placement;
 import isofarm.coordinator.queue.Slot;
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,36 +15,65 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Decides whether a slot may run a job. */
-final class PlacementPolicy {
+final class PlacementPolicy implements Placement {
   /** From this count on, a job is suspected of killing workers. */
   private static final int SUSPECT_FAILURE_COUNT = 2;
 
   private final FarmState state;
-  private final Collection<Command.GrantLease> pendingGrants;
 
-  /** Creates the policy. {@code pendingGrants} are submitted, but perhaps not applied yet. */
-  PlacementPolicy(FarmState state, Collection<Command.GrantLease> pendingGrants) {
-    this.state = state;
-    this.pendingGrants = pendingGrants;
+  /** By host, the assignments that have no lease yet. */
+  private final Map<String, List<Assignment>> pendingByHost = new HashMap<>();
+
+  /** A lease or an assignment of one worker. */
+  private record HeldJob(int slotIndex, int coreCount, String campaignId, String jobId) {
+    static HeldJob fromAssignment(Assignment assignment) {
+      Job job = assignment.job();
+      return new HeldJob(
+          assignment.slot().index(), assignment.coreCount(), job.campaignId(), job.getId());
+    }
+
+    static HeldJob fromGrant(Command.GrantLease grant) {
+      Task task = grant.task();
+      return new HeldJob(
+          grant.slot().index(), grant.coreCount(), task.campaignId(), task.getJobId());
+    }
+
+    boolean isSameJob(HeldJob other) {
+      return !jobId.isEmpty() && jobId.equals(other.jobId) && campaignId.equals(other.campaignId);
+    }
   }
 
-  boolean mayRun(Slot slot, Job job) {
+  PlacementPolicy(FarmState state) {
+    this.state = state;
+  }
+
+  @Override
+  public void addAssignment(Assignment assignment) {
+    pendingByHost
+        .computeIfAbsent(assignment.slot().worker().host(), unused -> new ArrayList<>())
+        .add(assignment);
+  }
+
+  @Override
+  public boolean isPermitted(Assignment assignment) {
+    Slot slot = assignment.slot();
+    Job job = assignment.job();
     CampaignRecord campaign = state.getCampaign(job.campaignId());
     if (SetupPolicy.isBackingOff(state, campaign, slot.worker().id())
         || !mayStartInstance(slot, campaign)) {
       return false;
     }
-    if (job.priority() == Priority.RETEST && isReservedForFuzzing(slot, campaign)) {
+    if (job.task() instanceof Task.Retest && isReservedForFuzzing(slot, campaign)) {
       return false;
     }
-    List<Command.GrantLease> held = listGrants(slot.worker().id());
+    HeldJob added = HeldJob.fromAssignment(assignment);
+    List<HeldJob> held = listHeldJobs(slot.worker());
     // With one suspect per worker, a job that kills workers does not use up other jobs' attempts.
-    return hasFreeCores(slot, job, held)
-        && (job.failureCount() < SUSPECT_FAILURE_COUNT || held.stream().noneMatch(this::isSuspect))
-        && held.stream().noneMatch(grant -> isSameJob(grant.task(), job.task()));
+    return hasFreeCores(slot.worker(), added, held)
+        && (!isSuspect(added) || held.stream().noneMatch(this::isSuspect))
+        && held.stream().noneMatch(added::isSameJob);
   }
 
   /** Retests exist from the start, and could otherwise take all of a short campaign's time. */
@@ -79,9 +110,8 @@ final class PlacementPolicy {
                     indexes.forEach(index -> used.add(Map.entry(workerId, index))));
       }
     }
-    for (Command.GrantLease grant : pendingGrants) {
-      if (grant.slot().worker().host().equals(host)
-          && sharingIds.contains(grant.task().campaignId())) {
+    for (Assignment grant : pendingByHost.getOrDefault(host, List.of())) {
+      if (sharingIds.contains(grant.job().campaignId())) {
         used.add(Map.entry(grant.slot().worker().id(), grant.slot().index()));
       }
     }
@@ -89,31 +119,27 @@ final class PlacementPolicy {
   }
 
   /** Only a slot's newest lease runs. A job with more cores than the worker has runs alone. */
-  private static boolean hasFreeCores(Slot slot, Job job, List<Command.GrantLease> held) {
+  private static boolean hasFreeCores(WorkerIdentity worker, HeldJob added, List<HeldJob> held) {
     Map<Integer, Integer> coreCounts = new HashMap<>();
-    held.forEach(grant -> coreCounts.put(grant.slot().index(), grant.coreCount()));
-    coreCounts.put(slot.index(), job.coreCount());
+    held.forEach(job -> coreCounts.put(job.slotIndex, job.coreCount));
+    coreCounts.put(added.slotIndex, added.coreCount);
     return coreCounts.size() == 1
-        || coreCounts.values().stream().mapToInt(count -> count).sum() <= slot.worker().slotCount();
+        || coreCounts.values().stream().mapToInt(count -> count).sum() <= worker.slotCount();
   }
 
-  private List<Command.GrantLease> listGrants(String workerId) {
+  private List<HeldJob> listHeldJobs(WorkerIdentity worker) {
     return Stream.concat(
-            Stream.ofNullable(state.workers.get(workerId))
-                .flatMap(worker -> worker.taskIds.stream())
-                .map(taskId -> state.getLease(taskId).grant),
-            pendingGrants.stream().filter(grant -> grant.slot().worker().id().equals(workerId)))
+            Stream.ofNullable(state.workers.get(worker.id()))
+                .flatMap(holder -> holder.taskIds.stream())
+                .map(taskId -> HeldJob.fromGrant(state.getLease(taskId).grant)),
+            pendingByHost.getOrDefault(worker.host(), List.of()).stream()
+                .filter(assignment -> assignment.slot().worker().id().equals(worker.id()))
+                .map(HeldJob::fromAssignment))
         .toList();
   }
 
-  private boolean isSuspect(Command.GrantLease grant) {
-    return state.getCampaign(grant.task().campaignId()).getJob(grant.task().getJobId()).failureCount
+  private boolean isSuspect(HeldJob job) {
+    return state.getCampaign(job.campaignId).getJob(job.jobId).failureCount
         >= SUSPECT_FAILURE_COUNT;
-  }
-
-  private static boolean isSameJob(Task task, @Nullable Task other) {
-    return other != null
-        && task.campaignId().equals(other.campaignId())
-        && task.getJobId().equals(other.getJobId());
   }
 }

@@ -6,11 +6,14 @@ import isofarm.api.work.HeartbeatReply;
 import isofarm.api.work.Task;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Timeouts;
+import isofarm.coordinator.queue.Assignment;
 import isofarm.coordinator.queue.CampaignQueue;
+import isofarm.coordinator.queue.CoreBudget;
 import isofarm.coordinator.queue.Job;
+import isofarm.coordinator.queue.JobClass;
 import isofarm.coordinator.queue.JobQueue;
-import isofarm.coordinator.queue.Priority;
 import isofarm.coordinator.queue.RunningJob;
+import isofarm.coordinator.queue.Urgency;
 import isofarm.history.run.RunParameters;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +24,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Derives the leader's {@link JobQueue} and its instructions to workers from the state. */
 public final class SchedulingPolicy {
@@ -45,9 +51,14 @@ public final class SchedulingPolicy {
 
   private final FarmState state;
   private final long heartbeatMillis;
+  private final Map<String, CampaignRecord> drainingCampaigns;
 
   SchedulingPolicy(FarmState state, Timeouts timeouts) {
     this.state = state;
+    this.drainingCampaigns =
+        state.listActiveCampaigns().stream()
+            .filter(campaign -> campaign.state == CampaignState.DRAINING)
+            .collect(Collectors.toMap(CampaignRecord::getId, campaign -> campaign));
     this.heartbeatMillis =
         Math.min(
             Math.max(
@@ -66,28 +77,22 @@ public final class SchedulingPolicy {
         .toList();
   }
 
-  public boolean hasStartableCampaign() {
-    return state.listActiveCampaigns().stream().anyMatch(this::isStartable);
-  }
-
   /**
    * Returns the waiting jobs. The queue reads the state, so it must not outlive this view.
    *
    * @param pendingGrants the decisions that are submitted, but perhaps not applied yet
-   * @param replays the replay jobs without a result
+   * @param replays by the task id of their owner, the replay jobs without a result
    */
   public JobQueue createQueue(
-      Collection<Command.GrantLease> pendingGrants, List<Task.Replay> replays) {
-    List<CampaignRecord> started =
-        state.listActiveCampaigns().stream()
-            .filter(campaign -> campaign.state != CampaignState.QUEUED || isStartable(campaign))
-            .sorted(Comparator.comparingLong(campaign -> campaign.lastTaskId))
-            .toList();
+      Collection<Assignment> pendingGrants, Map<Long, Collection<Task.Replay>> replays) {
+    PlacementPolicy placement = new PlacementPolicy(state);
+    pendingGrants.forEach(placement::addAssignment);
     return new JobQueue(
-        started.stream()
-            .map(campaign -> createCampaignQueue(campaign, started.size(), pendingGrants, replays))
+        streamStartedCampaigns()
+            .sorted(Comparator.comparingLong(campaign -> campaign.lastTaskId))
+            .map(campaign -> createCampaignQueue(campaign, pendingGrants, replays))
             .toList(),
-        new PlacementPolicy(state, pendingGrants)::mayRun);
+        placement);
   }
 
   /** Returns how many other slots may run the replays of the lease {@code taskId}. */
@@ -97,44 +102,53 @@ public final class SchedulingPolicy {
       return 0;
     }
     int coreLimit =
-        createQueue(List.of(), List.of())
-            .getCampaign(lease.getTask().campaignId())
-            .computeCoreLimit(getPriority(lease));
+        createBudget(state.getCampaign(lease.getTask().campaignId()))
+            .computeCoreLimit(getJob(lease).jobClass());
     return Math.max(0, coreLimit / lease.grant.coreCount() - 1);
   }
 
   /**
-   * Returns the leases whose slots {@code queue} can expect to get, now or by preemption.
+   * Returns the leases whose slots a waiting job can get, best first: runs that are about to end,
+   * other runs from the oldest, which lose no result, and optional jobs. The stream reads the state
+   * on demand.
    *
    * @param preemptionMillis by task id, the cluster time at which a run was told to end
    */
-  public List<RunningJob> listPreemptibleJobs(JobQueue queue, Map<Long, Long> preemptionMillis) {
-    long minAgeMillis = queue.computeMinVictimAgeMillis();
-    List<RunningJob> running = new ArrayList<>();
-    if (minAgeMillis == Long.MAX_VALUE) {
-      return running;
-    }
+  public Stream<RunningJob> streamPreemptibleJobs(
+      long minAgeMillis, Map<Long, Long> preemptionMillis) {
+    List<Lease> ending = new ArrayList<>();
+    List<Lease> runs = new ArrayList<>();
+    List<Lease> findingLeases = new ArrayList<>();
     for (Lease lease : state.leases.values()) {
-      long ageMillis = state.getNow() - lease.startMillis;
       Long endMillis =
           hasFuzzingEnded(lease)
               ? Long.valueOf(state.getCampaign(lease.getTask().campaignId()).fuzzEndMillis)
               : preemptionMillis.get(lease.getTask().taskId());
-      boolean isCandidate =
-          endMillis == null
-              ? ageMillis >= minAgeMillis
-              : state.getNow() - endMillis < PREEMPTION_TIMEOUT_MILLIS;
-      if (isCandidate && !isSilent(lease) && occupiesSlot(lease)) {
-        running.add(
-            new RunningJob(
-                lease.getTask(),
-                getPriority(lease),
-                lease.grant.slot(),
-                ageMillis,
-                endMillis != null));
+      boolean isOldEnough = endMillis == null && state.getNow() - lease.startMillis >= minAgeMillis;
+      if (endMillis != null && state.getNow() - endMillis < PREEMPTION_TIMEOUT_MILLIS) {
+        ending.add(lease);
+      } else if (isOldEnough && lease.getTask() instanceof Task.Fuzz) {
+        runs.add(lease);
+      } else if (isOldEnough && lease.getTask() instanceof Task.FindingTask) {
+        findingLeases.add(lease);
       }
     }
-    return running;
+    Stream<Lease> optional = findingLeases.stream().filter(lease -> !getJob(lease).isRequired());
+    return Stream.concat(
+        streamRunningJobs(ending.stream(), true),
+        streamRunningJobs(Stream.concat(runs.stream(), optional), false));
+  }
+
+  private Stream<RunningJob> streamRunningJobs(Stream<Lease> leases, boolean isEnding) {
+    return leases
+        .filter(lease -> !isSilent(lease) && occupiesSlot(lease))
+        .map(
+            lease ->
+                new RunningJob(
+                    lease.getTask(),
+                    lease.grant.slot(),
+                    state.getNow() - lease.startMillis,
+                    isEnding));
   }
 
   /** Returns the task for a seed that is leased now. */
@@ -151,34 +165,65 @@ public final class SchedulingPolicy {
     return new Task.Fuzz(0, campaignId, seed, parameters, Duration.ofMillis(limitMillis));
   }
 
-  /** Answers a heartbeat. A lease never restarts, so stale state cannot drop a valid task. */
-  public HeartbeatReply answerHeartbeat(Heartbeat heartbeat, Set<Long> preemptedIds) {
-    WorkerRecord worker = state.workers.get(heartbeat.worker().id());
-    List<Long> droppedIds =
-        heartbeat.tasks().stream()
-            .map(Heartbeat.HeldTask::taskId)
-            .filter(id -> id < state.nextTaskId && !state.leases.containsKey(id))
-            .filter(id -> worker == null || !worker.wasRecorded(id))
-            .toList();
-    List<Long> expiringIds =
-        worker == null
-            ? List.of()
-            : worker.taskIds.stream()
-                .filter(id -> preemptedIds.contains(id) || hasFuzzingEnded(state.getLease(id)))
-                .toList();
+  /** Returns the replies to the workers' latest {@code heartbeats}. */
+  public WorkerInstructions createInstructions(
+      Collection<Heartbeat> heartbeats, Set<Long> preemptedIds) {
     List<CampaignRecord> active = state.listActiveCampaigns();
-    return new HeartbeatReply(
-        droppedIds,
-        expiringIds,
+    List<String> fuzzingIds =
         active.stream()
             .filter(campaign -> campaign.state == CampaignState.FUZZING)
             .map(CampaignRecord::getId)
-            .toList(),
+            .toList();
+    int slotLimit =
         active.stream()
             .mapToInt(campaign -> campaign.getCampaign().target().getMaxInstanceCount())
             .max()
-            .orElse(Integer.MAX_VALUE),
-        Duration.ofMillis(heartbeatMillis));
+            .orElse(Integer.MAX_VALUE);
+    Duration interval = Duration.ofMillis(heartbeatMillis);
+    Map<String, List<Long>> expiringIds =
+        state.leases.values().stream()
+            .filter(
+                lease -> preemptedIds.contains(lease.getTask().taskId()) || hasFuzzingEnded(lease))
+            .collect(
+                Collectors.groupingBy(
+                    Lease::getWorkerId,
+                    Collectors.mapping(
+                        lease -> lease.getTask().taskId(), Collectors.toUnmodifiableList())));
+    Map<String, HeartbeatReply> replies = new HashMap<>();
+    expiringIds.forEach(
+        (workerId, ids) ->
+            replies.put(
+                workerId, new HeartbeatReply(List.of(), ids, fuzzingIds, slotLimit, interval)));
+    for (Heartbeat heartbeat : heartbeats) {
+      String workerId = heartbeat.worker().id();
+      List<Long> droppedIds = listDroppedIds(heartbeat);
+      if (!droppedIds.isEmpty()) {
+        replies.put(
+            workerId,
+            new HeartbeatReply(
+                droppedIds,
+                expiringIds.getOrDefault(workerId, List.of()),
+                fuzzingIds,
+                slotLimit,
+                interval));
+      }
+    }
+    return new WorkerInstructions(
+        new HeartbeatReply(List.of(), List.of(), fuzzingIds, slotLimit, interval),
+        Map.copyOf(replies));
+  }
+
+  private List<Long> listDroppedIds(Heartbeat heartbeat) {
+    List<Long> droppedIds = new ArrayList<>();
+    for (Heartbeat.HeldTask held : heartbeat.tasks()) {
+      if (held.taskId() < state.nextTaskId && !state.leases.containsKey(held.taskId())) {
+        WorkerRecord worker = state.workers.get(heartbeat.worker().id());
+        if (worker == null || !worker.wasRecorded(held.taskId())) {
+          droppedIds.add(held.taskId());
+        }
+      }
+    }
+    return droppedIds;
   }
 
   /** Returns the number of slots that may run the tasks of {@code campaign}. */
@@ -195,84 +240,117 @@ public final class SchedulingPolicy {
             || campaign.header.index() == state.activeIndexes.first());
   }
 
+  private Stream<CampaignRecord> streamStartedCampaigns() {
+    return state.listActiveCampaigns().stream()
+        .filter(campaign -> campaign.state != CampaignState.QUEUED || isStartable(campaign));
+  }
+
+  /** A campaign starts at the next lease request, and until then can preempt to cause one. */
+  private boolean isFuzzing(CampaignRecord campaign) {
+    return campaign.isFuzzing(state.getNow()) || isStartable(campaign);
+  }
+
+  private CoreBudget createBudget(CampaignRecord campaign) {
+    int slotCount =
+        Math.min(
+            countUsableSlots(state, campaign),
+            state.liveSlotCount / (int) streamStartedCampaigns().count());
+    return new CoreBudget(
+        new CoreBudget.Progress(
+            isFuzzing(campaign),
+            state.getNow(),
+            campaign.getCampaign().duration().toMillis(),
+            slotCount,
+            !campaign.caseIds.isEmpty()),
+        campaign.usage);
+  }
+
   private CampaignQueue createCampaignQueue(
       CampaignRecord campaign,
-      int campaignCount,
-      Collection<Command.GrantLease> pendingGrants,
-      List<Task.Replay> replays) {
+      Collection<Assignment> pendingGrants,
+      Map<Long, Collection<Task.Replay>> replays) {
     String id = campaign.getId();
-    int slotCount =
-        Math.min(countUsableSlots(state, campaign), state.liveSlotCount / campaignCount);
     int coreCount = campaign.getCampaign().target().getCoreCount();
-    // A campaign starts at the next lease request, and until then can preempt to cause one.
-    boolean isFuzzing = campaign.isFuzzing(state.getNow()) || isStartable(campaign);
-    CampaignQueue queue =
-        new CampaignQueue(
-            id,
-            new CampaignQueue.Progress(
-                isFuzzing,
-                state.getNow(),
-                campaign.getCampaign().duration().toMillis(),
-                slotCount,
-                campaign.caseIds.size(),
-                campaign.usage,
-                !campaign.getCampaign().target().faults().isEmpty()));
+    CoreBudget budget = createBudget(campaign);
     Set<String> grantedIds = new HashSet<>();
-    for (Command.GrantLease grant : pendingGrants) {
-      if (grant.task().campaignId().equals(id)) {
-        queue.addNewLease(grant.task(), grant.priority(), grant.coreCount());
-        if (!grant.newSeed()) {
-          grantedIds.add(grant.task().getJobId());
-        }
+    for (Assignment grant : pendingGrants) {
+      if (grant.job().campaignId().equals(id)) {
+        budget.addAssignment(grant);
+        grantedIds.add(grant.job().getId());
       }
     }
-    for (Backlog.Entry entry : listJobs(campaign, replays)) {
-      if (entry.task() instanceof Task.FindingTask && isRunning(entry.job())) {
-        queue.addFindingLease(entry.priority(), coreCount);
-      } else if (isWaiting(entry)
-          && (grantedIds.isEmpty() || !grantedIds.contains(entry.task().getJobId()))) {
-        queue.addJob(
-            new Job(id, entry.task(), entry.priority(), coreCount, entry.job().failureCount));
+    Backlog backlog = state.getBacklog(campaign);
+    List<Job> silentJobs = new ArrayList<>();
+    for (Job job : backlog.listLeasedJobs()) {
+      if (isRunning(campaign.getJob(job.getId()))) {
+        budget.addFindingLease(job.jobClass(), coreCount);
+      } else {
+        silentJobs.add(job);
       }
     }
-    if (isFuzzing) {
-      queue.addJob(new Job(id, null, Priority.FUZZ, coreCount, 0));
+    Predicate<Job> isWaiting =
+        job ->
+            job.task() == null || (isWaiting(campaign, job) && !grantedIds.contains(job.getId()));
+    CampaignQueue queue = new CampaignQueue(id, budget, coreCount);
+    for (JobClass jobClass : JobClass.values()) {
+      Stream<Job> findingJobs = backlog.getWaitingJobs(jobClass).stream();
+      if (!silentJobs.isEmpty()) {
+        findingJobs =
+            Stream.concat(
+                    findingJobs, silentJobs.stream().filter(job -> job.jobClass() == jobClass))
+                .sorted(Job.ORDER);
+      }
+      Stream<Job> shortJobs =
+          jobClass == JobClass.FUZZING
+              ? streamSeeds(campaign)
+              : streamReplays(id, jobClass, replays);
+      queue.addClass(jobClass, findingJobs.filter(isWaiting), shortJobs.filter(isWaiting));
     }
     return queue;
   }
 
-  /** Returns every unfinished job but new seeds. A replay has the priority of its owner. */
-  List<Backlog.Entry> listJobs(CampaignRecord campaign, List<Task.Replay> replays) {
-    List<Backlog.Entry> entries = new ArrayList<>(state.getBacklog(campaign).listEntries());
-    Map<Long, Priority> ownerPriorities = new HashMap<>();
-    for (Task.Replay replay : replays) {
-      Lease owner = state.leases.get(replay.ownerTaskId());
-      if (owner != null && replay.campaignId().equals(campaign.getId())) {
-        Priority priority =
-            ownerPriorities.computeIfAbsent(replay.ownerTaskId(), unused -> getPriority(owner));
-        entries.add(new Backlog.Entry(replay, priority, campaign.getJob(replay.getJobId())));
-      }
+  /** Returns the seeds that await another lease, and then a new one if the campaign fuzzes. */
+  Stream<Job> streamSeeds(CampaignRecord campaign) {
+    return Stream.concat(
+        campaign.seeds.pending.entrySet().stream()
+            .map(seed -> createFuzzTask(campaign.getId(), seed.getKey(), seed.getValue()))
+            .map(task -> Job.forTask(task, JobClass.FUZZING, Urgency.REQUIRED, Job.Rank.DEFAULT)),
+        isFuzzing(campaign) ? Stream.of(Job.forNewSeed(campaign.getId())) : Stream.empty());
+  }
+
+  /** A replay has the class, the urgency and the rank of its owner. */
+  private Stream<Job> streamReplays(
+      String campaignId, JobClass jobClass, Map<Long, Collection<Task.Replay>> replays) {
+    record Owner(Job job, Collection<Task.Replay> replays) {}
+    return replays.entrySet().stream()
+        .filter(entry -> state.leases.containsKey(entry.getKey()))
+        .map(entry -> new Owner(getJob(state.getLease(entry.getKey())), entry.getValue()))
+        .filter(
+            owner -> owner.job.jobClass() == jobClass && owner.job.campaignId().equals(campaignId))
+        .sorted(
+            Comparator.comparing((Owner owner) -> owner.job.urgency())
+                .thenComparing(owner -> !owner.job.rank().isIntroduced()))
+        .flatMap(
+            owner ->
+                owner.replays.stream()
+                    .map(
+                        replay ->
+                            Job.forTask(replay, jobClass, owner.job.urgency(), owner.job.rank())));
+  }
+
+  /** A job's class can change during its lease, for example when its cause gets a case. */
+  private Job getJob(Lease lease) {
+    return state
+        .getBacklog(state.getCampaign(lease.getTask().campaignId()))
+        .getJob(lease.getTask());
+  }
+
+  private boolean isWaiting(CampaignRecord campaign, Job job) {
+    if (state.getNow() < job.earliestMillis()) {
+      return false;
     }
-    campaign.seeds.pending.forEach(
-        (seed, parameters) -> {
-          Task task = createFuzzTask(campaign.getId(), seed, parameters);
-          entries.add(new Backlog.Entry(task, Priority.FUZZ, campaign.getJob(task.getJobId())));
-        });
-    return entries;
-  }
-
-  /** A job's priority can change during its lease, for example when its group gets a case. */
-  private Priority getPriority(Lease lease) {
-    Task task = lease.getTask();
-    return task instanceof Task.FindingTask
-        ? state.getBacklog(state.getCampaign(task.campaignId())).getLeasePriority(task.taskId())
-        : lease.grant.priority();
-  }
-
-  private boolean isWaiting(Backlog.Entry entry) {
-    return state.getNow() >= entry.getEarliestMillis()
-        && !Backlog.hasFailed(entry.job())
-        && !isRunning(entry.job());
+    JobRecord attempts = campaign.getJob(job.getId());
+    return !Backlog.hasFailed(attempts) && !isRunning(attempts);
   }
 
   private boolean isRunning(JobRecord job) {
@@ -292,9 +370,9 @@ public final class SchedulingPolicy {
   }
 
   private boolean hasFuzzingEnded(Lease lease) {
-    CampaignRecord campaign = state.getCampaign(lease.getTask().campaignId());
-    return lease.getTask() instanceof Task.Fuzz
-        && campaign.state == CampaignState.DRAINING
+    CampaignRecord campaign = drainingCampaigns.get(lease.getTask().campaignId());
+    return campaign != null
+        && lease.getTask() instanceof Task.Fuzz
         && lease.startMillis < campaign.fuzzEndMillis;
   }
 }

@@ -118,8 +118,18 @@ public final class StateMachine implements Application {
       return FindingRules.saveCheckpoint(state, checkpoint);
     } else if (command instanceof Command.AddFinding upload) {
       return new Identifier(FindingRules.addFinding(state, upload));
+    } else if (command instanceof Command.RevokeLease revoke) {
+      Optional.ofNullable(state.leases.get(revoke.taskId()))
+          .ifPresent(lease -> LeaseRules.revokeLease(state, lease, revoke.failureCause()));
+      return true;
+    } else if (command instanceof Command.ExpireWorker expire) {
+      LeaseRules.expireWorker(state, expire.workerId(), expire.cause());
+      return true;
+    } else if (command instanceof Command.RemoveWorker remove) {
+      LeaseRules.removeWorker(state, remove.workerId());
+      return true;
     }
-    // The frequent commands above invalidate only the backlogs that they change.
+    // The frequent commands above mark the findings that they change.
     state.campaigns.forEach(campaign -> campaign.backlog = null);
     if (command instanceof Command.Submit submit) {
       return new Identifier(CampaignRules.submitCampaign(state, submit));
@@ -133,10 +143,7 @@ public final class StateMachine implements Application {
   }
 
   private void applyWithoutResult(Command command) {
-    if (command instanceof Command.RevokeLease revoke) {
-      Optional.ofNullable(state.leases.get(revoke.taskId()))
-          .ifPresent(lease -> LeaseRules.revokeLease(state, lease, revoke.failureCause()));
-    } else if (command instanceof Command.AbandonJob abandon) {
+    if (command instanceof Command.AbandonJob abandon) {
       ResultRules.abandonJob(state, abandon);
     } else if (command instanceof Command.StartCampaign start) {
       CampaignRules.startCampaign(state, start);
@@ -146,10 +153,6 @@ public final class StateMachine implements Application {
       CampaignRules.changePhase(state, change);
     } else if (command instanceof Command.RemoveBundles remove) {
       CampaignRules.removeBundles(state, remove.hashes());
-    } else if (command instanceof Command.ExpireWorker expire) {
-      LeaseRules.expireWorker(state, expire.workerId(), expire.cause());
-    } else if (command instanceof Command.RemoveWorker remove) {
-      LeaseRules.removeWorker(state, remove.workerId());
     } else if (command instanceof Command.DeleteFinding delete) {
       FindingRules.deleteFinding(state, delete.findingId());
     } else if (command instanceof Command.AddBundle bundle) {

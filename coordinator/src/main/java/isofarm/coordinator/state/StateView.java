@@ -8,6 +8,7 @@ import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.ScheduleRef;
 import isofarm.coordinator.command.Timeouts;
 import java.net.URI;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -55,6 +56,11 @@ public final class StateView {
     return state.getNow();
   }
 
+  /** Returns what the leader's wall clock showed at the last applied entry. */
+  public Instant getLoggedTime() {
+    return state.clock.getWallTime();
+  }
+
   public long getNextSeed(String campaignId) {
     CampaignRecord campaign = state.getCampaign(campaignId);
     return campaign.header.submission().baseSeed() + campaign.seeds.issuedCount;
@@ -73,7 +79,7 @@ public final class StateView {
         .anyMatch(
             campaign ->
                 PhasePolicy.hasRequiredWork(state, campaign)
-                    || !state.getBacklog(campaign).listEntries().isEmpty()
+                    || !state.getBacklog(campaign).listJobs().isEmpty()
                     || campaign.jobs.values().stream().anyMatch(Backlog::hasFailed));
   }
 

@@ -4,12 +4,16 @@ import isofarm.base.Durations;
 import isofarm.config.TargetSpec;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Timeouts;
+import isofarm.coordinator.queue.Job;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The decisions that the passage of time causes. An instance serves one leader's term. */
 public final class TimeoutPolicy {
@@ -17,7 +21,7 @@ public final class TimeoutPolicy {
   private static final long LOST_WORKER_RETENTION_MILLIS = 3_600_000;
 
   private final Timeouts timeouts;
-  private final PhasePolicy phases = new PhasePolicy();
+
   private final RegroupingPolicy regrouping = new RegroupingPolicy();
   private final RetentionPolicy retention;
 
@@ -26,8 +30,12 @@ public final class TimeoutPolicy {
     this.retention = new RetentionPolicy(timeouts.bundleRetention());
   }
 
-  /** Returns the commands that are due after a tick. They can be applied in any order. */
-  public List<Command> listDecisions(StateView view) {
+  /**
+   * Returns the commands that are due after a tick. They can be applied in any order.
+   *
+   * @param agreedTime the time for deadlines; null while the leader does not know it
+   */
+  public List<Command> listDecisions(StateView view, @Nullable Instant agreedTime) {
     FarmState state = view.state;
     List<Command> decisions = new ArrayList<>();
     for (WorkerRecord worker : state.workers.values()) {
@@ -48,13 +56,12 @@ public final class TimeoutPolicy {
       if (decisions.addAll(regrouping.listEdits(state, campaign))) {
         regroupedIds.add(campaign.getId());
       }
-      for (Backlog.Entry entry : view.getScheduling(timeouts).listJobs(campaign, List.of())) {
-        if (Backlog.hasFailed(entry.job())) {
-          decisions.add(new Command.AbandonJob(entry.task(), entry.job().describeFailures()));
-        }
-      }
+      Stream.concat(
+              state.getBacklog(campaign).listJobs().stream(),
+              view.getScheduling(timeouts).streamSeeds(campaign))
+          .forEach(job -> findAbandonment(campaign, job).ifPresent(decisions::add));
     }
-    decisions.addAll(phases.listPhaseChanges(state));
+    decisions.addAll(PhasePolicy.listPhaseChanges(state, agreedTime));
     // One edit of groups can call for another, which an ended campaign would not get.
     decisions.removeIf(
         decision ->
@@ -66,6 +73,13 @@ public final class TimeoutPolicy {
       decisions.add(new Command.RemoveBundles(expiredHashes));
     }
     return decisions;
+  }
+
+  private static Optional<Command> findAbandonment(CampaignRecord campaign, Job job) {
+    JobRecord attempts = campaign.getJob(job.getId());
+    return Optional.ofNullable(job.task())
+        .filter(unused -> Backlog.hasFailed(attempts))
+        .map(task -> new Command.AbandonJob(task, attempts.describeFailures()));
   }
 
   private Optional<Command> findRevocation(FarmState state, Lease lease) {

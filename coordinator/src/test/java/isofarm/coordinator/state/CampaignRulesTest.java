@@ -69,6 +69,7 @@ class CampaignRulesTest {
   }
 
   private int readSlotLimit() {
+    farm.advanceSeconds(1, "a");
     return farm.sendHeartbeat("a").slotLimit();
   }
 
@@ -211,18 +212,78 @@ class CampaignRulesTest {
     }
   }
 
-  @Test
-  void fuzzingContinuesOnceALongClockJumpIsCorrected() {
-    String id = startCampaignWithDeadlineInTwoHours();
-    farm.coordinator.shiftWallClock(Duration.ofHours(3));
-    farm.advanceSeconds(60, "a");
-    assertThat(getState(id)).isEqualTo(CampaignState.FINISHED);
+  @ParameterizedTest
+  @CsvSource({"2, false", "2, true", "-2, false", "-2, true"})
+  void deadlineHoldsAlthoughTheLeadersClockIsWrong(int skewHours, boolean changesLeader) {
+    String id = startCampaignWithDeadlineIn200Seconds();
+    farm.advanceSeconds(10, "a");
+    farm.coordinator.shiftWallClock(Duration.ofHours(skewHours));
+    if (changesLeader) {
+      farm.coordinator.changeLeader();
+    }
 
-    farm.coordinator.shiftWallClock(Duration.ofHours(-3));
-    farm.advanceSeconds(20, "a");
+    for (int second = 11; second <= 260; second++) {
+      farm.advanceSeconds(1, "a");
+      assertThat(getState(id))
+          .as("second %d", second)
+          .isEqualTo(
+              second < 180
+                  ? CampaignState.FUZZING
+                  : second < 200 ? CampaignState.DRAINING : CampaignState.FINISHED);
+    }
+  }
+
+  @Test
+  void campaignThatIsSubmittedToALeaderWithAWrongClockFuzzes() {
+    farm.coordinator.shiftWallClock(Duration.ofHours(2));
+    farm.advanceSeconds(30);
+    farm.advanceSeconds(1, "a", "b");
+
+    String id = startCampaignWithDeadlineIn200Seconds();
+    farm.advanceSeconds(170, "a", "b");
 
     assertThat(getState(id)).isEqualTo(CampaignState.FUZZING);
-    assertThat(((Task.Fuzz) farm.leaseTask("a")).seed()).isEqualTo(FarmDriver.BASE_SEED);
+  }
+
+  @Test
+  void outagesCountTowardsTheDeadline() {
+    String id = startCampaignWithDeadlineIn200Seconds();
+    for (int outage = 0; outage < 2; outage++) {
+      farm.advanceSeconds(35, "a");
+      farm.coordinator.simulateOutage(Duration.ofSeconds(60));
+    }
+
+    farm.advanceSeconds(9, "a");
+    assertThat(getState(id)).isEqualTo(CampaignState.DRAINING);
+    farm.advanceSeconds(1, "a");
+    assertThat(getState(id)).isEqualTo(CampaignState.FINISHED);
+  }
+
+  @Test
+  void finishedCampaignStaysFinishedUnderALoneLeaderWhoseClockIsBehind() {
+    String id = startCampaignWithDeadlineIn200Seconds();
+    farm.advanceSeconds(200, "a");
+
+    farm.coordinator.shiftWallClock(Duration.ofHours(-2));
+    farm.coordinator.changeLeader();
+    farm.advanceSeconds(90);
+
+    assertThat(getState(id)).isEqualTo(CampaignState.FINISHED);
+  }
+
+  /** The campaign has a job that never ends, so only its deadline ends its drain. */
+  private String startCampaignWithDeadlineIn200Seconds() {
+    String id =
+        farm.submitCampaign(
+            Samples.createCampaign(
+                Duration.ofHours(1),
+                FarmDriver.START.plusNanos(farm.coordinator.getNanos()).plusSeconds(200),
+                null),
+            null,
+            false);
+    farm.addFinding(id, "key");
+    farm.leaseTask("a");
+    return id;
   }
 
   private String startCampaignWithDeadlineInTwoHours() {

@@ -23,7 +23,7 @@ import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
 import isofarm.coordinator.command.ScheduleRef;
 import isofarm.coordinator.command.Timeouts;
-import isofarm.coordinator.queue.Priority;
+import isofarm.coordinator.queue.JobClass;
 import isofarm.coordinator.queue.Slot;
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.Fingerprint;
@@ -118,7 +118,7 @@ final class FarmDriver {
     reportOutcome(
         workerId,
         apply(
-                new Command.GrantLease(slot, workerId, task, false, Priority.FIRST_CASE, 1),
+                new Command.GrantLease(slot, workerId, task, false, JobClass.FIRST_CASE, 1),
                 LeaseReply.class)
             .task(),
         outcome);

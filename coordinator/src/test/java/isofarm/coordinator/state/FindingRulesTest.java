@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import isofarm.api.report.CaseSummary;
 import isofarm.api.report.FindingState;
 import isofarm.api.report.FindingSummary;
+import isofarm.api.report.GroupSummary;
 import isofarm.api.work.FailureKind;
 import isofarm.api.work.ResultStatus;
 import isofarm.api.work.Task;
@@ -156,6 +157,9 @@ class FindingRulesTest {
     farm.reportOutcome(
         "a", farm.leaseTask("a"), new Outcome.Shrunk(shrunk, "signature", CAUSE, null, null, null));
 
+    assertThat(farm.getReport(campaignId).groups())
+        .extracting(GroupSummary::title)
+        .contains("title of rare");
     assertThat(((Task.Publish) farm.leaseTask("a")).findingId()).isEqualTo(expectedId);
   }
 

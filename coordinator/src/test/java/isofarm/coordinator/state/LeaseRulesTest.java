@@ -53,6 +53,7 @@ class LeaseRulesTest {
     Task.Fuzz second = (Task.Fuzz) farm.leaseTask("b");
     assertThat(second.seed()).isEqualTo(first.seed());
     assertThat(second.parameters()).isEqualTo(first.parameters());
+    farm.advanceSeconds(1, "a");
     assertThat(farm.sendHeartbeat("a").droppedTaskIds()).containsExactly(first.taskId());
     assertThat(farm.reportOutcome("a", first, SEED_OUTCOME)).isEqualTo(ResultStatus.FENCED);
     assertThat(farm.reportOutcome("a", second, SEED_OUTCOME)).isEqualTo(ResultStatus.FENCED);

@@ -18,7 +18,7 @@ import isofarm.coordinator.Samples;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
 import isofarm.coordinator.leader.LeaderLoop;
-import isofarm.coordinator.queue.Priority;
+import isofarm.coordinator.queue.JobClass;
 import isofarm.coordinator.queue.Slot;
 import isofarm.history.finding.Fingerprint;
 import isofarm.history.finding.Label;
@@ -41,7 +41,7 @@ class SchedulingTest {
   @Test
   void firstFindingPreemptsTheOldestRunWithoutWaitingForAHeartbeat() {
     Task oldest = farm.leaseTask("a");
-    farm.advanceSeconds(1, "a");
+    farm.advanceSeconds(2, "a");
     farm.leaseTasks("a", 7);
     CompletableFuture<HeartbeatReply> poll =
         farm.coordinator.getServices().heartbeats().acceptHeartbeat(farm.createHeartbeat("a", 0));
@@ -74,7 +74,8 @@ class SchedulingTest {
 
     addReplays(owner, 2);
 
-    assertThat(poll).isDone();
+    assertThat(((Task.Replay) poll.getNow(null).task()).replayId()).isEqualTo(2);
+    farm.coordinator.advanceTime(LeaderLoop.PERIOD);
     assertThat(farm.sendHeartbeat("a").expiringTaskIds()).isEmpty();
   }
 
@@ -84,11 +85,12 @@ class SchedulingTest {
     farm.leaseTasks("a", 7);
 
     assertThat(addReplays(owner, 1, 2, 3).helperCount()).isEqualTo(7);
+    farm.coordinator.advanceTime(LeaderLoop.PERIOD);
     assertThat(farm.sendHeartbeat("a").expiringTaskIds()).hasSize(3);
   }
 
   @Test
-  void floodLeavesMostSlotsFuzzingAndTheMostNovelFindingGoesFirst() {
+  void floodLeavesMostSlotsFuzzingAndANewKeyGoesFirst() {
     farm.publishCase(campaignId, "common", "g");
     List<String> ids =
         IntStream.range(0, 50)
@@ -107,8 +109,8 @@ class SchedulingTest {
     assertThat(tasks)
         .filteredOn(Task.Reduce.class::isInstance)
         .extracting(task -> ((Task.Reduce) task).findingId())
-        .containsExactly(rare, ids.get(30), ids.get(0));
-    assertThat(tasks).filteredOn(Task.Fuzz.class::isInstance).hasSize(4);
+        .containsExactly(rare, ids.get(30));
+    assertThat(tasks).filteredOn(Task.Fuzz.class::isInstance).hasSize(5);
   }
 
   @Test
@@ -250,7 +252,7 @@ class SchedulingTest {
 
     farm.apply(
         new Command.GrantLease(
-            new Slot(farm.createIdentity("a"), 7), "wide", task, false, Priority.FIRST_CASE, 6),
+            new Slot(farm.createIdentity("a"), 7), "wide", task, false, JobClass.FIRST_CASE, 6),
         LeaseReply.class);
 
     assertThat(farm.leaseTasks("a", 4)).filteredOn(Objects::nonNull).hasSize(2);
@@ -262,6 +264,9 @@ class SchedulingTest {
     List<Task> tasks = farm.leaseTasks("a", 8);
     assertThat(tasks).filteredOn(Task.Fuzz.class::isInstance).hasSize(6);
 
+    addReplays(tasks.get(0), 1, 2, 3, 4, 5, 6);
+    tasks.subList(2, 8).forEach(run -> farm.reportOutcome("a", run, FarmDriver.SEED_OUTCOME));
+    assertThat(farm.leaseTasks("a", 6)).hasOnlyElementsOfType(Task.Replay.class);
     farm.advanceSeconds(80, "a");
     farm.reportOutcome(
         "a",
@@ -272,15 +277,39 @@ class SchedulingTest {
   }
 
   @Test
-  void drainWaitsForOnlyAFewRepeatedReductions() {
+  void drainGivesEveryFindingItsAttemptsInParallel() {
     farm.publishCase(campaignId, "key", "g");
-    for (int index = 0; index < 20; index++) {
-      farm.runTask(
-          new Task.Reduce(0, campaignId, farm.addFinding(campaignId, "key"), false, 0),
-          new Outcome.Plain(FarmDriver.NOT_REPRODUCED));
+    farm.slotCount = 20;
+    farm.advanceSeconds(599, "a");
+    IntStream.range(0, 20).forEach(index -> farm.addFinding(campaignId, "key"));
+    farm.advanceSeconds(1, "a");
+
+    for (int effort = 0; effort < Backlog.REQUIRED_ATTEMPT_COUNT; effort++) {
+      List<Task> tasks = farm.leaseTasks("a", 20);
+      farm.advanceSeconds(10 << effort, "a");
+      assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.DRAINING);
+      assertThat(tasks).extracting(task -> ((Task.Reduce) task).missCount()).containsOnly(effort);
+      tasks.forEach(task -> farm.reportResult("a", task, FarmDriver.NOT_REPRODUCED));
     }
 
-    assertThat(farm.getSummary(campaignId).unfinishedTaskCount()).isEqualTo(3);
+    farm.advanceSeconds(1, "a");
+    assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.FINISHED);
+  }
+
+  @Test
+  void introducedCauseGoesFirstAndEveryCausePrecedesASecondCase() {
+    farm.publishCase(campaignId, "first", "published");
+    String variantId = farm.addReducedFinding(campaignId, "second", "published");
+    String oldId = farm.addReducedFinding(campaignId, "v", "old");
+    farm.advanceSeconds(1);
+    String introducedId =
+        farm.addReducedFinding(
+            campaignId, "v", FarmDriver.createCause("new", "v").asIntroduced().key());
+    farm.advanceSeconds(1, "a");
+
+    assertThat(farm.leaseTasks("a", 3))
+        .extracting(task -> ((Task.Publish) task).findingId())
+        .containsExactly(introducedId, oldId, variantId);
   }
 
   @ParameterizedTest
@@ -322,21 +351,6 @@ class SchedulingTest {
       assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.FINISHED);
     }
     assertThat(farm.getSummary(campaignId).unfinishedTaskCount()).isEqualTo(1);
-  }
-
-  @Test
-  void drainWithACaseWaitsOnlyBrieflyForARepeatedReduction() {
-    farm.publishCase(campaignId, "key", "g");
-    farm.runTask(
-        new Task.Reduce(0, campaignId, farm.addFinding(campaignId, "key"), false, 0),
-        new Outcome.Plain(FarmDriver.NOT_REPRODUCED));
-    farm.advanceSeconds(620, "a");
-    assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.DRAINING);
-
-    farm.advanceSeconds(10, "a");
-
-    assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.FINISHED);
-    assertThat(farm.getReport(campaignId).pending()).hasSize(1);
   }
 
   @Test

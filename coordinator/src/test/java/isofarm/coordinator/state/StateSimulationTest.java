@@ -18,6 +18,7 @@ import isofarm.api.work.Verdict;
 import isofarm.config.Campaign;
 import isofarm.coordinator.Samples;
 import isofarm.coordinator.command.Outcome;
+import isofarm.coordinator.queue.Job;
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
@@ -190,6 +191,16 @@ class StateSimulationTest {
             recordingTasksBySeed.keySet().stream()
                 .filter(key -> key.startsWith(campaignId + " "))
                 .collect(Collectors.toSet()));
+    farm.machine.readState(
+        view -> {
+          CampaignRecord campaign = view.state.getCampaign(campaignId);
+          Backlog updated = view.state.getBacklog(campaign);
+          Backlog rebuilt = new Backlog(view.state, campaign);
+          assertThat(updated.listLeasedJobs())
+              .containsExactlyInAnyOrderElementsOf(rebuilt.listLeasedJobs());
+          return assertThat(updated.listJobs())
+              .containsExactlyInAnyOrderElementsOf(rebuilt.listJobs());
+        });
     CampaignReport report = farm.getReport(campaignId);
     Set<FindingState> settledStates =
         Set.of(
@@ -200,8 +211,8 @@ class StateSimulationTest {
     List<String> idsWithJob =
         farm.machine.readState(
             view ->
-                view.state.getBacklog(view.state.getCampaign(campaignId)).listEntries().stream()
-                    .map(Backlog.Entry::task)
+                view.state.getBacklog(view.state.getCampaign(campaignId)).listJobs().stream()
+                    .map(Job::task)
                     .filter(task -> task instanceof Task.Reduce || task instanceof Task.Publish)
                     .map(task -> ((Task.FindingTask) task).findingId())
                     .toList());

@@ -1,0 +1,126 @@
+package isofarm.coordinator.queue;
+
+import isofarm.api.work.Task;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** Divides one campaign's slots between the {@link JobClass}es, by their measured core time. */
+public final class CoreBudget {
+  /** A class may spend its share of this much future time, so that a flood's first jobs start. */
+  private static final long CREDIT_MILLIS = 120_000;
+
+  /** The jobs of a class hold up to its share of the slots, and their replays as many again. */
+  private static final int BURST_FACTOR = 2;
+
+  private final Progress progress;
+  private final int slotCount;
+  private final Map<JobClass, CoreUsage> usage = new EnumMap<>(JobClass.class);
+
+  /**
+   * The cores of the running jobs on findings. Unlike runs and replays, those can take any time.
+   */
+  private final Map<JobClass, Integer> findingCoreCounts = new EnumMap<>(JobClass.class);
+
+  /** The core time of which each class may have spent its share by now. */
+  private final double sharedMillis;
+
+  /**
+   * The state of a campaign at cluster time {@code nowMillis}.
+   *
+   * @param durationMillis the planned time of fuzzing
+   * @param slotCount the slots that the campaign can expect
+   */
+  public record Progress(
+      boolean isFuzzing, long nowMillis, long durationMillis, int slotCount, boolean hasCase) {}
+
+  public CoreBudget(Progress progress, Map<JobClass, CoreUsage> usage) {
+    this.progress = progress;
+    this.slotCount = Math.max(1, progress.slotCount());
+    this.usage.putAll(usage);
+    long spentMillis =
+        usage.values().stream()
+            .mapToLong(each -> each.computeCoreMillis(progress.nowMillis()))
+            .sum();
+    this.sharedMillis =
+        (double)
+            Math.min(
+                spentMillis + CREDIT_MILLIS * slotCount,
+                Math.max(spentMillis, progress.durationMillis() * slotCount));
+  }
+
+  /** Records that a lease which the usage includes is that of a job on a finding. */
+  public void addFindingLease(JobClass jobClass, int coreCount) {
+    findingCoreCounts.merge(jobClass, coreCount, Integer::sum);
+  }
+
+  /** Counts an assignment that the usage does not include. */
+  public void addAssignment(Assignment assignment) {
+    JobClass jobClass = assignment.job().jobClass();
+    usage.put(jobClass, getUsage(jobClass).addCores(assignment.coreCount(), progress.nowMillis()));
+    if (assignment.job().task() instanceof Task.FindingTask) {
+      addFindingLease(jobClass, assignment.coreCount());
+    }
+  }
+
+  /** Returns how many cores the jobs of {@code jobClass} and their replays may hold now. */
+  public int computeCoreLimit(JobClass jobClass) {
+    if (!isFuzzing()) {
+      return slotCount;
+    }
+    // The campaign's first case shows that the build is broken, so it may take every slot.
+    boolean isFirstResult = jobClass == JobClass.FIRST_CASE && !progress.hasCase();
+    double budgetMillis = (isFirstResult ? BURST_FACTOR : 1) * jobClass.getShare() * sharedMillis;
+    if ((double) getUsage(jobClass).computeCoreMillis(progress.nowMillis()) > budgetMillis) {
+      return 0;
+    }
+    return isFirstResult ? slotCount : countSlots(BURST_FACTOR * jobClass.getShare());
+  }
+
+  boolean isFuzzing() {
+    return progress.isFuzzing();
+  }
+
+  boolean hasFreeCore(JobClass jobClass) {
+    return !isFuzzing()
+        || jobClass == JobClass.FUZZING
+        || getUsage(jobClass).coreCount() < computeCoreLimit(jobClass);
+  }
+
+  /**
+   * A started job can overrun any budget, so jobs on findings hold only their class's share of the
+   * slots. Those shares are rounded up, so a class also leaves half of a small farm to lower ones.
+   */
+  boolean mayStartFindingJob(JobClass jobClass) {
+    return !isFuzzing()
+        || (countFindingCores(jobClass::equals) < countSlots(jobClass.getShare())
+            && countFindingCores(other -> other.compareTo(jobClass) <= 0)
+                < Math.max(1, slotCount / 2));
+  }
+
+  /**
+   * In a drain, optional jobs leave three quarters of the slots to the replays of required ones.
+   */
+  boolean mayStartOptionalJob() {
+    return isFuzzing() || countFindingCores(JobClass.BACKGROUND::equals) < slotCount / 4;
+  }
+
+  int countLeasedCores() {
+    return usage.values().stream().mapToInt(CoreUsage::coreCount).sum();
+  }
+
+  private int countSlots(double share) {
+    return (int) Math.ceil(share * slotCount);
+  }
+
+  private int countFindingCores(Predicate<JobClass> filter) {
+    return findingCoreCounts.entrySet().stream()
+        .filter(entry -> filter.test(entry.getKey()))
+        .mapToInt(Map.Entry::getValue)
+        .sum();
+  }
+
+  private CoreUsage getUsage(JobClass jobClass) {
+    return usage.getOrDefault(jobClass, CoreUsage.ZERO);
+  }
+}

@@ -1,0 +1,179 @@
+package isofarm.coordinator.state;
+
+import isofarm.api.work.Task;
+import isofarm.coordinator.command.CaseRef;
+import isofarm.coordinator.command.ScheduleRef;
+import isofarm.coordinator.queue.Job;
+import isofarm.coordinator.queue.JobClass;
+import isofarm.coordinator.queue.Urgency;
+import isofarm.history.finding.Cause;
+import isofarm.history.finding.Label;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The publications that one cause key needs: one for each variant without a reliable case. The
+ * other reduced findings of a variant are duplicates.
+ */
+final class PublicationJobs {
+  /** A larger case is flaky because of unrelated aborts, which another attempt would meet too. */
+  private static final int MAX_REPEATED_OPERATION_COUNT = 100;
+
+  /** This many attempts at a cause's first case are urgent. */
+  private static final int FIRST_CASE_ATTEMPT_COUNT = 3;
+
+  final List<Job> jobs = new ArrayList<>();
+  final Set<String> duplicateIds = new HashSet<>();
+
+  private final List<Candidate> candidates = new ArrayList<>();
+  private final Set<String> reliableVariants = new HashSet<>();
+  private final Map<String, Label> labelsByCaseId = new HashMap<>();
+  private boolean hasAcyclicCase;
+  private int smallestOperationCount = Integer.MAX_VALUE;
+
+  /** The publications that gave neither a case nor a masked case of this cause. */
+  private int missCount;
+
+  /** The anomalies of the findings whose cases got another cause. Others of that name would too. */
+  private final Set<String> slippedAnomalies = new HashSet<>();
+
+  /** A reduced finding without a case. */
+  private record Candidate(int index, FindingRecord finding, Cause cause, JobRecord attempts) {
+    boolean hasCheckpoint() {
+      return finding.checkpoint != null
+          && (finding.reduced == null || !finding.reduced.isSmallerThan(finding.checkpoint));
+    }
+
+    ScheduleRef getSchedule() {
+      return hasCheckpoint() || finding.reduced == null
+          ? finding.getBestSchedule()
+          : finding.reduced;
+    }
+  }
+
+  /** The reasons for which a drain waits for a further case. Each applies to one job at a time. */
+  private enum Improvement {
+    RELIABLE_CASE,
+    CASE_WITH_CYCLE,
+    CASE_WITHOUT_CYCLE,
+    SHORTER_CASE
+  }
+
+  /**
+   * Derives the jobs from {@code findingsByIndex}, whose reductions or cases have {@code causeKey}.
+   */
+  PublicationJobs(
+      CampaignRecord campaign, String causeKey, Map<Integer, FindingRecord> findingsByIndex) {
+    for (Map.Entry<Integer, FindingRecord> entry : findingsByIndex.entrySet()) {
+      FindingRecord finding = entry.getValue();
+      if (finding.caseCause != null) {
+        addPublishedFinding(causeKey, finding, finding.caseCause);
+      } else if (finding.cause != null) {
+        JobRecord attempts = campaign.getJob(Task.Publish.formatJobId(finding.id));
+        candidates.add(new Candidate(entry.getKey(), finding, finding.cause, attempts));
+        missCount += attempts.missCount + (Backlog.hasFailed(attempts) ? 1 : 0);
+      }
+    }
+    candidates.sort(
+        Comparator.comparing((Candidate each) -> each.attempts.taskIds.isEmpty())
+            .thenComparingInt(each -> each.attempts.missCount)
+            .thenComparing(each -> !each.hasCheckpoint())
+            .thenComparing(each -> slippedAnomalies.contains(each.finding.upload.anomaly()))
+            .thenComparing(each -> !each.finding.upload.confirmable())
+            .thenComparing(each -> each.getSchedule().size()));
+    Set<String> servedVariants = new HashSet<>(reliableVariants);
+    Set<Improvement> plannedImprovements = EnumSet.noneOf(Improvement.class);
+    for (Candidate candidate : candidates) {
+      if (servedVariants.contains(candidate.cause.variant())) {
+        duplicateIds.add(candidate.finding.id);
+      } else if (!Backlog.hasFailed(candidate.attempts)) {
+        servedVariants.add(candidate.cause.variant());
+        jobs.add(createJob(candidate, plannedImprovements));
+      }
+    }
+  }
+
+  private void addPublishedFinding(String causeKey, FindingRecord finding, Cause caseCause) {
+    boolean hasOwnCase = caseCause.key().equals(causeKey);
+    if (hasOwnCase) {
+      addCase(finding, finding.getCase(), caseCause);
+    }
+    Cause cause = finding.cause;
+    if (cause == null || !cause.key().equals(causeKey)) {
+      return;
+    }
+    CaseRef servingCase = hasOwnCase ? finding.getCase() : finding.retained;
+    if (servingCase != null) {
+      addCase(finding, servingCase, cause);
+    } else {
+      missCount++;
+      slippedAnomalies.add(finding.upload.anomaly());
+    }
+  }
+
+  private void addCase(FindingRecord finding, CaseRef published, Cause cause) {
+    hasAcyclicCase |= !finding.upload.confirmable();
+    labelsByCaseId.put(finding.id, published.label());
+    int operationCount = published.schedule().size().operationCount();
+    smallestOperationCount = Math.min(smallestOperationCount, operationCount);
+    if (published.label() != Label.FLAKY || operationCount > MAX_REPEATED_OPERATION_COUNT) {
+      reliableVariants.add(cause.variant());
+    }
+  }
+
+  private Job createJob(Candidate candidate, Set<Improvement> plannedImprovements) {
+    FindingRecord finding = candidate.finding;
+    JobRecord attempts = candidate.attempts;
+    Task task =
+        new Task.Publish(
+            0,
+            finding.upload.campaignId(),
+            finding.id,
+            candidate.cause,
+            candidate.hasCheckpoint(),
+            attempts.missCount);
+    Job.Rank rank =
+        new Job.Rank(
+            candidate.cause.isIntroduced(),
+            labelsByCaseId.size() + missCount + jobs.size(),
+            candidate.index);
+    if (labelsByCaseId.isEmpty() && jobs.isEmpty() && missCount < FIRST_CASE_ATTEMPT_COUNT) {
+      return Job.forTask(task, JobClass.FIRST_CASE, Urgency.IMMEDIATE, rank);
+    }
+    boolean isRequired =
+        attempts.missCount == 0
+            ? findImprovement(candidate).filter(plannedImprovements::add).isPresent()
+            : !attempts.wasReproduced && attempts.missCount < Backlog.REQUIRED_ATTEMPT_COUNT;
+    return Job.forTask(
+        task, JobClass.BACKGROUND, isRequired ? Urgency.REQUIRED : Urgency.OPTIONAL, rank);
+  }
+
+  private Optional<Improvement> findImprovement(Candidate candidate) {
+    boolean hasOneCase = labelsByCaseId.size() == 1;
+    if (missCount >= FIRST_CASE_ATTEMPT_COUNT) {
+      return Optional.empty();
+    } else if (hasOneCase && missCount == 0 && reliableVariants.isEmpty()) {
+      return Optional.of(Improvement.RELIABLE_CASE);
+    } else if (!candidate.finding.upload.confirmable()) {
+      // No case with a cycle shows a symptom such as a duplicate row. A long case costs minutes.
+      return Optional.of(Improvement.CASE_WITHOUT_CYCLE)
+          .filter(
+              unused -> !hasAcyclicCase && smallestOperationCount <= MAX_REPEATED_OPERATION_COUNT);
+    } else if (hasOneCase && labelsByCaseId.containsValue(Label.WITNESSED)) {
+      // Only a case with a cycle can be confirmed.
+      return Optional.of(Improvement.CASE_WITH_CYCLE);
+    }
+    // The first case comes from the first finding, whose cycle can be needlessly long.
+    boolean isMuchShorter =
+        1.5 * candidate.getSchedule().size().operationCount() <= smallestOperationCount;
+    return Optional.of(Improvement.SHORTER_CASE)
+        .filter(unused -> hasOneCase && missCount == 0 && isMuchShorter);
+  }
+}
