@@ -1,8 +1,6 @@
 package isofarm.yardstick.evaluation;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import isofarm.base.InvalidInputException;
-import isofarm.base.Json;
 import isofarm.checker.Checker;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.finding.Counterexample;
@@ -33,36 +31,6 @@ import java.util.stream.Stream;
 record Evidence(Loss.Stage stage, Path file, String outcome, String cause, Supplier<Probe> probe) {
   /** Blobs do not say whether they are reduced. Most cases have 2 to 10 operations. */
   private static final int MAX_REDUCED_OPERATION_COUNT = 12;
-
-  /** Reads the files that workers write to the directory in ISOFARM_TRIAGE_LOG. */
-  static List<Evidence> readTriageLog(Path directory) throws IOException {
-    var evidence = new ArrayList<Evidence>();
-    for (Path logFile : listFiles(directory, ".jsonl")) {
-      for (String line : Files.readAllLines(logFile)) {
-        JsonNode entry = Json.MAPPER.readTree(line);
-        boolean isReduced = entry.path("reduced").isTextual();
-        if (isReduced) {
-          evidence.add(readLogField(Loss.Stage.MERGED, directory, entry, "reduced"));
-        }
-        if (entry.path("slice").isTextual()) {
-          Loss.Stage stage = isReduced ? Loss.Stage.SLIPPED : Loss.Stage.NOT_REDUCED;
-          evidence.add(readLogField(stage, directory, entry, "slice"));
-        }
-      }
-    }
-    return evidence;
-  }
-
-  private static Evidence readLogField(
-      Loss.Stage stage, Path directory, JsonNode entry, String fieldName) {
-    Path file = directory.resolve(entry.required(fieldName).asText());
-    return new Evidence(
-        stage,
-        file,
-        entry.path("outcome").asText(),
-        entry.hasNonNull("cause") ? entry.required("cause").toString() : "",
-        () -> Probe.forSchedule(FindingFormat.readFinding(file).counterexample()));
-  }
 
   /** Reads the pending findings of {@code report}, and the blobs of its cluster's first replica. */
   static List<Evidence> readStoredFindings(Report report) throws IOException {

@@ -26,11 +26,7 @@ record Isofarm(Path launcher) {
     ProcessBuilder command =
         buildCommand(logFile, "run", campaignFile.toString(), "--out=" + reportDirectory);
     if (triageDirectory != null) {
-      command
-          .environment()
-          .put(
-              "ISOFARM_TRIAGE_LOG",
-              Files.createDirectories(triageDirectory).toAbsolutePath().toString());
+      command.environment().put("ISOFARM_TRIAGE_LOG", triageDirectory.toAbsolutePath().toString());
     }
     Instant start = Instant.now();
     command.start().waitFor();

@@ -24,19 +24,17 @@ record Job(Isofarm isofarm, CampaignOptions options, Path directory, Duration di
   Score runNight(int night, Build build, List<String> previousBugNames)
       throws IOException, InterruptedException {
     Path nightDirectory = Files.createDirectories(directory.resolve("night-" + night));
+    Path triageDirectory = Files.createDirectory(nightDirectory.resolve("triage"));
     Path campaignFile = options.writeCampaign(build, directory);
     Report report =
         isofarm.runCampaign(
             campaignFile,
             directory.resolve("report"),
             nightDirectory.resolve("run.log"),
-            diagnosisTimeout.isZero() ? null : nightDirectory.resolve("triage"));
+            diagnosisTimeout.isZero() ? null : triageDirectory);
     JsonNode root = report.root();
     Files.copy(report.directory().resolve("report.json"), nightDirectory.resolve("report.json"));
-    long loggedCount = 0;
-    for (Path logFile : Evidence.listFiles(nightDirectory, ".jsonl")) {
-      loggedCount += Files.readAllLines(logFile).size();
-    }
+    TriageLog log = TriageLog.readLog(triageDirectory);
     List<String> addedBugNames =
         build.bugNames().stream().filter(name -> !previousBugNames.contains(name)).toList();
     try (var replayer = new BuildReplayer(options)) {
@@ -59,7 +57,7 @@ record Job(Isofarm isofarm, CampaignOptions options, Path directory, Duration di
           addedBugNames,
           root.requiredAt("/totals/statement_count").asLong(),
           root.requiredAt("/totals/sighting_count").asLong(),
-          loggedCount > 0 ? loggedCount : root.path("finding_count").asLong(),
+          log.sightings().isEmpty() ? root.path("finding_count").asLong() : log.sightings().size(),
           fuzzSeconds,
           root.required("elapsed_seconds").asDouble() - fuzzSeconds,
           report.findFirstFindingSeconds(),
@@ -67,7 +65,14 @@ record Job(Isofarm isofarm, CampaignOptions options, Path directory, Duration di
           groups,
           missedBugNames.isEmpty() || diagnosisTimeout.isZero()
               ? List.of()
-              : diagnoseLosses(missedBugNames, diagnosis, report, campaignFile, nightDirectory));
+              : diagnoseLosses(
+                  missedBugNames,
+                  diagnosis,
+                  log.sightings().isEmpty()
+                      ? Evidence.readStoredFindings(report)
+                      : log.listEvidence(),
+                  campaignFile,
+                  nightDirectory));
     }
   }
 
@@ -98,14 +103,10 @@ record Job(Isofarm isofarm, CampaignOptions options, Path directory, Duration di
   private List<Loss> diagnoseLosses(
       List<String> bugNames,
       LossDiagnosis diagnosis,
-      Report report,
+      List<Evidence> evidence,
       Path campaignFile,
       Path nightDirectory)
       throws IOException, InterruptedException {
-    List<Evidence> evidence = Evidence.readTriageLog(nightDirectory.resolve("triage"));
-    if (evidence.isEmpty()) {
-      evidence = Evidence.readStoredFindings(report);
-    }
     List<Evidence> sample = null;
     var losses = new ArrayList<Loss>();
     for (String bugName : bugNames) {

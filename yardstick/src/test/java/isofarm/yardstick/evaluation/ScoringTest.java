@@ -114,7 +114,7 @@ class ScoringTest {
 
       assertThat(findStage(diagnosis, "{'slice': 'flush'}")).isEmpty();
       assertThat(findStage(diagnosis, "{'slice': 'phantom'}")).contains(Loss.Stage.NOT_REDUCED);
-      assertThat(findStage(diagnosis, "{'slice': 'phantom', 'reduced': 'flush', 'cause': 'f'}"))
+      assertThat(findStage(diagnosis, "{'slice': 'phantom'}\n{'reduced': 'flush', 'cause': 'f'}"))
           .contains(Loss.Stage.SLIPPED);
       String otherBug = "{'reduced': 'flush', 'cause': 'f'}\n";
       assertThat(findStage(diagnosis, otherBug + "{'reduced': 'phantom', 'cause': 'f'}"))
@@ -125,9 +125,10 @@ class ScoringTest {
   }
 
   private Optional<Loss.Stage> findStage(LossDiagnosis diagnosis, String log) throws IOException {
-    Files.writeString(directory.resolve("1.jsonl"), log.replace('\'', '"'));
+    Files.writeString(
+        directory.resolve("1.jsonl"), log.replace("{", "{'sighting': 1, ").replace('\'', '"'));
     return diagnosis
-        .findLoss("lsm-phantom-insert", Evidence.readTriageLog(directory))
+        .findLoss("lsm-phantom-insert", TriageLog.readLog(directory).listEvidence())
         .map(Loss::stage);
   }
 
