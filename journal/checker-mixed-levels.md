@@ -31,6 +31,20 @@ An edge flag in one graph was the alternative. The type byte was full, and the s
 The cost of the exception, against an oracle with Adya's rule: 5.7% of the invalid histories are missed under `serializable`,
 and 2.1% under `snapshot-isolation`, which has no exception.
 
+## The exception was too wide
+
+It held for the whole history, so one read committed update of a key hid a write skew that had committed long before. A weaker
+version can hide an edge only if it lies between the version that was read and the one that overwrote it.
+
+| option | result |
+| --- | --- |
+| a time limit on each read's rw edges, in the inference | not built: the relay sets and the saturation would each need it |
+| a third pass on the keys around a weaker writer | not built: it lacks the third key of a longer cycle |
+| Adya's rule first; discard the proofs with an edge that may be hidden, and only then repeat the check with the old exception | chosen. A target whose weaker writers hide nothing pays for one pass |
+
+The oracle's miss rate under `serializable` moved only from 5.7% to 5.1% (15 of 292): in histories of five transactions, a weaker
+writer is nearly always concurrent. The gain is in long histories with reused keys.
+
 ## Aim
 
 With each transaction of 4% of the rounds weaker at 35%, 4 of 12 mutants that need a read committed peer were proved within

@@ -89,6 +89,8 @@ Reduction at first lost such findings. It kept one wait for each fault, and the 
 
 ## Writes without effect
 
+A proof has replaced this rule; see lost-writes.md.
+
 At `read-committed`, every read after an ignored `DELETE` is a permitted stale read, and the oracle accepts the history. A proof would
 be a false alarm on a lagging replica, so this is an evidence rule: on a run's first 20,000 steps, 2% of the reads that follow an
 acknowledged `DELETE` or overwrite must see it. A server that ignores deletes now exits 3 (72 of 72 reads were stale), and one that lags

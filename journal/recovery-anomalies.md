@@ -1,5 +1,7 @@
 # Proving lost and partial commits
 
+The rules for `lost-commit` below were replaced; see lost-writes.md.
+
 ## Problem
 
 With `kill` listed, an acknowledged commit must survive under every model. The checker saw a lost commit only as a cycle

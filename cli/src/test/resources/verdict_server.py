@@ -8,12 +8,14 @@ to START_LOG and seeds its generator with the new size, so a series of starts is
 
 from __future__ import annotations
 
+import bisect
 import os
 import random
 import socketserver
 import sys
 import threading
 import time
+import zlib
 
 OK = b"+OK\r\n"
 ABORTED = b"-ABORTED conflict\r\n"
@@ -21,18 +23,25 @@ UNKNOWN = b"-UNKNOWN timeout\r\n"
 WRITE_VERBS = (b"PUT", b"APPEND", b"DELETE")
 WRITE_LIMIT = 30
 CONNECTION_LIMIT = 20
+LAG_SECONDS = 1.0
+SHARD_COUNT = 4
 
 with open("build.txt", encoding="ascii") as build_file:
     PROBABILITIES = {name: float(value) for name, value in map(str.split, build_file)}
 
 mutex = threading.Lock()
 commits: list[dict[bytes, bytes | None]] = []
+commit_times: list[float] = []
 commit_indexes: dict[bytes, list[int]] = {}
 delayed_transactions: list[Transaction] = []
 
 
 def draw_behavior(name: str) -> bool:
     return name in PROBABILITIES and random.random() < PROBABILITIES[name]
+
+
+def count_replicated_commits() -> int:
+    return bisect.bisect(commit_times, time.monotonic() - LAG_SECONDS)
 
 
 def encode_value(value: bytes | list[bytes] | None) -> bytes:
@@ -46,14 +55,20 @@ class Transaction:
         self.snapshot = 0 if draw_behavior("empty_snapshot") else len(commits)
         if draw_behavior("stale_snapshot"):
             self.snapshot = max(0, self.snapshot - 1)
+        if draw_behavior("lag_snapshot"):
+            self.snapshot = count_replicated_commits()
         self.writes: dict[bytes, bytes | None] = {}
+        self.verbs: dict[bytes, bytes] = {}
         self.read_ranges: list[tuple[bytes, bytes]] = []
 
-    def read_key(self, key: bytes) -> bytes | None:
+    def read_key(self, key: bytes, may_lag: bool = True) -> bytes | None:
         if key in self.writes:
             return self.writes[key]
+        snapshot = self.snapshot
+        if may_lag and draw_behavior("lag_shard") and zlib.crc32(key) % SHARD_COUNT == 0:
+            snapshot = min(snapshot, count_replicated_commits())
         indexes = reversed(commit_indexes.get(key, []))
-        return next((commits[index][key] for index in indexes if index < self.snapshot), None)
+        return next((commits[index][key] for index in indexes if index < snapshot), None)
 
     def scan_range(self, start: bytes, end: bytes) -> list[bytes]:
         self.read_ranges.append((start, end))
@@ -75,7 +90,9 @@ class Transaction:
         if len(self.writes) >= WRITE_LIMIT and draw_behavior("limit_writes"):
             return b"-ERR transaction too large\r\n"
         if verb == b"APPEND":
-            argument = (self.read_key(key) or b"") + argument
+            argument = (self.read_key(key, may_lag=False) or b"") + argument
+        is_overwrite = verb == b"PUT" and key in commit_indexes
+        self.verbs[key] = b"OVERWRITE" if is_overwrite else verb
         self.writes[key] = None if verb == b"DELETE" else argument
         return OK
 
@@ -98,10 +115,11 @@ class Transaction:
             time.sleep(0.0002)  # Unlike a computation, this needs no preemption on a busy core.
             mutex.acquire()
         if not draw_behavior("drop_commit"):
-            for key, value in self.writes.items():
-                if value is not None or not draw_behavior("drop_delete"):
+            for key, verb in self.verbs.items():
+                if not draw_behavior(f"drop_{verb.decode().lower()}"):
                     commit_indexes.setdefault(key, []).append(len(commits))
             commits.append(self.writes)
+            commit_times.append(time.monotonic())
         return OK
 
     def commit_writes(self) -> bytes:
@@ -154,6 +172,7 @@ class Session(socketserver.StreamRequestHandler):
             return encode_value([b"append", b"delete", b"scan", *optional])
         if verb == b"RESET":
             commits.clear()
+            commit_times.clear()
             commit_indexes.clear()
             delayed_transactions.clear()
         if verb in (b"RESET", b"ROLLBACK", b"BEGIN"):

@@ -84,9 +84,9 @@ class ReplicatedExamplesIT {
     addAction(new Action.AwaitRecovery(node % 3 + 1, RECOVERY_TIMEOUT_MILLIS));
     addAction(new Action.Start(node));
     addAction(new Action.AwaitRecovery(node, RECOVERY_TIMEOUT_MILLIS));
-    // Snapshot isolation allows an old snapshot, so the reader must also see a later append.
-    addTransaction(node, "APPEND " + key + " 2,");
-    addTransaction(node, "GET " + key);
+    addTransaction(node, "PUT later-" + key + " 1");
+    addAction(new Action.Quiesce(500));
+    addTransaction(node, "GET later-" + key, "GET " + key);
   }
 
   /** Runs {@code scenario} on a new key and on each node in turn, until it shows an anomaly. */

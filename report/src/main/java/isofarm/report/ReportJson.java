@@ -37,7 +37,7 @@ final class ReportJson {
         .put("exit_code", verdict.getExitCode())
         .put("reason", verdict.reason());
     root.setAll(convertRecord(summary).remove(List.of("id", "name", "totals")));
-    root.set("totals", convertTotals(summary.totals()));
+    root.set("totals", convertTotals(report));
     ArrayNode cases = root.putArray("cases");
     report.cases().forEach(each -> cases.add(convertCase(each)));
     ArrayNode maskedCases = root.putArray("masked_cases");
@@ -53,14 +53,11 @@ final class ReportJson {
     return Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(root) + "\n";
   }
 
-  private static ObjectNode convertTotals(CampaignTotals totals) {
+  private static ObjectNode convertTotals(CampaignReport report) {
+    CampaignTotals totals = report.summary().totals();
     ObjectNode node = convertRecord(totals).without("statistics");
     node.setAll(convertRecord(totals.statistics()));
-    node.putPOJO(
-        "strongest_models",
-        totals.statistics().evidence().effectiveCounts().isEmpty()
-            ? null
-            : totals.statistics().evidence().listStrongestModels());
+    node.putPOJO("strongest_models", report.findStrongestModels().orElse(null));
     return node.put("commit_rate", totals.statistics().computeCommitRate());
   }
 

@@ -61,6 +61,13 @@ class ReportWriterTest {
   }
 
   @Test
+  void statesNoModelBesideAnAnomalyThatNoRecordedRunShows() throws Exception {
+    source.addPendingGroup(lostUpdate, GroupStatus.NEW, false);
+
+    assertThat(updateReport().at("/totals/strongest_models").isNull()).isTrue();
+  }
+
+  @Test
   void incompleteReportNeverPasses() throws Exception {
     assertThat(updateReport().at("/verdict/exit_code").asInt()).isZero();
 

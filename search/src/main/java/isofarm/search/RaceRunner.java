@@ -30,8 +30,10 @@ import isofarm.target.Instance;
 import isofarm.target.TargetInfo;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -67,6 +69,7 @@ final class RaceRunner {
   private long progressNanos = runStartNanos;
   private boolean isEnded;
   private int sightingCount;
+  private final Set<ConsistencyModel> violatedModels = EnumSet.noneOf(ConsistencyModel.class);
 
   private RaceRunner(
       ConsistencyModel model, Instance instance, RunParameters parameters, RunListener listener) {
@@ -245,6 +248,7 @@ final class RaceRunner {
           new Sighting(failure, new Fingerprint(keyPrefix + plain.key(), features), steps.size()));
     }
     sightingCount += sightings.size();
+    failures.forEach(failure -> violatedModels.addAll(HistorySurvey.listViolatedModels(failure)));
     listener.acceptSightings(steps, sightings);
   }
 
@@ -255,7 +259,7 @@ final class RaceRunner {
         sightingCount == 0 ? List.of() : Checker.checkSteps(history, model).anomalies(),
         sightingCount,
         tally
-            .summarizeCounts(RunEvidence.NONE)
+            .summarizeCounts(new RunEvidence(Map.of(), List.copyOf(violatedModels), Map.of()))
             .withErrorCounts(blocks.getExecutor().getErrorCounts()),
         RunFeedback.forRaceRun(blocks.getRaceCounts().showsSerialTarget()),
         blocks.getExecutor().getFailure(),

@@ -19,6 +19,7 @@ import isofarm.search.feedback.Fingerprinter;
 import isofarm.search.proxy.ProxySource;
 import isofarm.target.Instance;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -63,6 +64,7 @@ public final class SeedRunner {
   private final RunListener listener;
   private final ClearedSegments segments;
   private final WriteAudit audit;
+  private final Set<ConsistencyModel> violatedModels = EnumSet.noneOf(ConsistencyModel.class);
   private final Set<SightingKey> reportedSightings = new HashSet<>();
 
   private SeedRunner(
@@ -149,7 +151,7 @@ public final class SeedRunner {
         anomalies,
         reportedSightings.size(),
         generator
-            .summarizeCounts(HistorySurvey.surveySteps(steps, anomalies))
+            .summarizeCounts(HistorySurvey.surveySteps(steps, violatedModels))
             .withErrorCounts(executor.getErrorCounts()),
         generator.createFeedback(
             startTime,
@@ -249,6 +251,9 @@ public final class SeedRunner {
     if (failures.isEmpty()) {
       return;
     }
+    failures
+        .keySet()
+        .forEach(failure -> violatedModels.addAll(HistorySurvey.listViolatedModels(failure)));
     Transactions transactions = Transactions.splitSteps(steps);
     Fingerprinter fingerprinter = new Fingerprinter(steps, transactions, generator.getRounds());
     listener.acceptSightings(

@@ -1,7 +1,11 @@
 package isofarm.api.report;
 
 import isofarm.api.campaign.CampaignState;
+import isofarm.config.ConsistencyModel;
+import isofarm.history.proof.TargetFailure;
+import isofarm.history.run.RunEvidence;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Everything known about one campaign.
@@ -21,6 +25,25 @@ public record CampaignReport(
     List<FindingSummary> pending,
     List<TargetFailureSummary> targetFailures,
     List<ProgressSample> progress) {
+  /**
+   * Returns the strongest models that held. They are unknown without a recorded run, or if no such
+   * run shows the anomaly of a failing group, which a retest or an abandoned seed has found.
+   */
+  public Optional<List<ConsistencyModel>> findStrongestModels() {
+    RunEvidence evidence = summary.totals().statistics().evidence();
+    boolean hasAnomaly =
+        groups.stream()
+            .anyMatch(
+                group ->
+                    group.status().isFailing()
+                        && !TargetFailure.FATAL_NAMES.contains(group.anomaly())
+                        && !group.anomaly().equals(TargetFailure.ErrorReply.NAME));
+    return evidence.effectiveCounts().isEmpty()
+            || (hasAnomaly && !evidence.violatedModels().contains(summary.model()))
+        ? Optional.empty()
+        : Optional.of(evidence.listStrongestModels());
+  }
+
   /** Returns this report as one that no quorum has confirmed. Its verdict is never a pass. */
   public CampaignReport markIncomplete() {
     return new CampaignReport(

@@ -36,6 +36,14 @@ enum Behavior {
   ALL_CONNECTIONS_DROP(Kind.TARGET_FAILURE, "drop_connection 1"),
 
   ALL_WRITERS_ABORT(Kind.UNUSABLE, "abort_writer 1"),
+  SOME_PUTS_LOST(Kind.LOST_WRITES, "drop_put 0.1"),
+  OVERWRITES_LOST(Kind.LOST_WRITES, "drop_overwrite 1"),
+  APPENDS_LOST(Kind.LOST_WRITES, "drop_append 1"),
+  MOST_DELETES_LOST(Kind.LOST_WRITES, "drop_delete 0.9"),
+
+  LAGGING_SNAPSHOTS(Kind.STALE_READS, "lag_snapshot 1"),
+  LAGGING_SHARD(Kind.STALE_READS, "lag_shard 1"),
+
   ALL_COMMITS_DROPPED(Kind.INVISIBLE_WRITES, "drop_commit 1"),
   EMPTY_SNAPSHOTS(Kind.INVISIBLE_WRITES, "empty_snapshot 1");
 
@@ -46,6 +54,10 @@ enum Behavior {
     TARGET_FAILURE,
     /** Acknowledges no write, and therefore satisfies every model. */
     UNUSABLE,
+    /** Violates every model, but only a quiet period shows that at read committed. */
+    LOST_WRITES,
+    /** Correct under the models without session or real-time order. */
+    STALE_READS,
     /** Shows no write to a reader, which only session or real-time order forbids. */
     INVISIBLE_WRITES
   }

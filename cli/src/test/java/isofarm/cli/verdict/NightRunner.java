@@ -28,9 +28,11 @@ final class NightRunner {
 
   private final Path directory;
   private final boolean usesBundle;
+  private final String model;
   private int nightCount;
 
-  NightRunner(Path directory, boolean usesBundle) {
+  NightRunner(Path directory, boolean usesBundle, String model) {
+    this.model = model;
     this.directory = directory;
     this.usesBundle = usesBundle;
   }
@@ -98,7 +100,7 @@ final class NightRunner {
         Json.MAPPER
             .createObjectNode()
             .put("isolation", "serializable")
-            .put("model", "strict-serializable")
+            .put("model", model)
             .put("duration", night.ending() == Ending.KILLED ? "1h" : fuzzSeconds + "s")
             .put("drain_timeout", chooseDrainTimeout(night));
     ObjectNode target =

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,13 +38,22 @@ class NightSequenceIT {
   void brokenBuildNeverPassesAndCorrectBuildNeverFails(
       long seed, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
     boolean usesBundle = seed % 2 == 0;
-    NightRunner runner = new NightRunner(directory, usesBundle);
+    NightRunner runner = new NightRunner(directory, usesBundle, "strict-serializable");
     NightOracle oracle = new NightOracle(usesBundle);
     long campaignSeed = 1_000_000 * seed;
     for (Night night : Night.drawSequence(seed, NIGHT_COUNT)) {
       campaignSeed += 1_000;
       System.out.printf("seed %d, %s, in %s%n", seed, night, directory);
       checkNight(night, campaignSeed, runner, oracle);
+    }
+  }
+
+  @Test
+  void lostDeleteFailsAtReadCommittedUntilItIsFixed(@TempDir Path directory) throws Exception {
+    NightRunner runner = new NightRunner(directory, true, "read-committed");
+    NightOracle oracle = new NightOracle(true);
+    for (Behavior behavior : List.of(Behavior.DROPPED_DELETES, Behavior.PLAIN)) {
+      checkNight(new Night(List.of(behavior), "any", Ending.DRAINED, false), 1, runner, oracle);
     }
   }
 

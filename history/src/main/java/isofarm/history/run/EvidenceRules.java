@@ -41,6 +41,14 @@ public final class EvidenceRules {
             verb.isWrite() ? "were committed" : "read a committed write",
             100 * EFFECTIVE_SHARE_FLOOR);
       }
+      // A campaign of format 2 keeps its verdict.
+      var visibilities = statistics.evidence().visibilities();
+      RunEvidence.Visibility reads = visibilities == null ? null : visibilities.get(verb);
+      if (reads != null
+          && reads.readCount() >= CAMPAIGN_OPERATION_FLOOR
+          && reads.staleCount() > (1 - EFFECTIVE_SHARE_FLOOR) * reads.readCount()) {
+        return formatDeficit("nearly all reads after a %s returned an older value", verb);
+      }
     }
     return Optional.empty();
   }

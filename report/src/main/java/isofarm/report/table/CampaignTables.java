@@ -17,7 +17,6 @@ import isofarm.api.report.ProgressSample;
 import isofarm.api.report.SeedCounts;
 import isofarm.api.report.TargetFailureSummary;
 import isofarm.config.ConsistencyModel;
-import isofarm.history.run.RunEvidence;
 import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Verb;
 import java.util.ArrayList;
@@ -153,9 +152,9 @@ public final class CampaignTables {
                   .map(entry -> formatCount(entry.getValue(), entry.getKey()))
                   .collect(joining(", "))));
     }
-    if (!statistics.evidence().effectiveCounts().isEmpty()) {
-      facts.add(new Fact("Models", describeModels(statistics.evidence())));
-    }
+    report
+        .findStrongestModels()
+        .ifPresent(models -> facts.add(new Fact("Models", describeModels(models))));
     if (totals.seedCount() > 0 && !report.progress().isEmpty()) {
       facts.add(new Fact("Coverage", describeCoverage(report.progress())));
     }
@@ -226,8 +225,7 @@ public final class CampaignTables {
         + formatPart(statistics.blockedCount(), "blocked");
   }
 
-  private static String describeModels(RunEvidence evidence) {
-    List<ConsistencyModel> models = evidence.listStrongestModels();
+  private static String describeModels(List<ConsistencyModel> models) {
     return models.isEmpty()
         ? "none held"
         : models.stream()
