@@ -22,6 +22,8 @@ public final class CampaignFile {
           "isolation",
           "model",
           "faults",
+          "max_faulty_nodes",
+          "rejoin",
           "baseline",
           "sessions",
           "duration",
@@ -55,7 +57,9 @@ public final class CampaignFile {
         TargetSection.readTarget(
             root.requireSection("target", TargetSection.KEYS),
             directory,
-            root.readList("faults", FaultType::parseName));
+            root.readList("faults", FaultType::parseName),
+            FaultTolerance.readTolerance(root));
+
     PlaceholderRules.checkFaults(root, target);
     IsolationLevel isolation = root.requireValue("isolation", IsolationLevel::parseName);
     Optional<Instant> deadline =
@@ -90,7 +94,10 @@ public final class CampaignFile {
     YamlSection root = YamlSection.readFile(file, KEYS);
     TargetSpec baseline =
         TargetSection.readTarget(
-            root.requireSection("target", TargetSection.KEYS), getDirectory(file), target.faults());
+            root.requireSection("target", TargetSection.KEYS),
+            getDirectory(file),
+            target.faults(),
+            target.faultTolerance());
     PlaceholderRules.checkFaults(root, baseline);
     if (baseline.nodes() != target.nodes()) {
       throw root.describeKeyError(

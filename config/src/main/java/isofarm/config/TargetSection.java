@@ -34,7 +34,11 @@ final class TargetSection {
 
   private TargetSection() {}
 
-  static TargetSpec readTarget(YamlSection section, Path fileDirectory, List<FaultType> faults) {
+  static TargetSpec readTarget(
+      YamlSection section,
+      Path fileDirectory,
+      List<FaultType> faults,
+      FaultTolerance faultTolerance) {
     Optional<Path> bundle =
         section.findValue("bundle", text -> resolveExistingPath(fileDirectory, text));
     Path directory = bundle.filter(Files::isDirectory).orElse(fileDirectory);
@@ -65,7 +69,8 @@ final class TargetSection {
             faults,
             JdbcSection.readJdbcSpec(
                 section, protocol, word -> relocatePath(word, fileDirectory, directory)),
-            readLimits(section));
+            readLimits(section),
+            faultTolerance);
     validateTarget(section, target);
     PlaceholderRules.checkTarget(section, target);
     return target;

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param faults the faults that the target promises to tolerate
  * @param jdbc null unless {@code protocol} is JDBC
  * @param limits the limits that the campaign file declares
+ * @param faultTolerance the conditions under which the target tolerates {@code faults}
  */
 public record TargetSpec(
     Protocol protocol,
@@ -41,7 +42,9 @@ public record TargetSpec(
     @Nullable Integer cores,
     List<FaultType> faults,
     @Nullable JdbcSpec jdbc,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Limit, Long> limits) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Limit, Long> limits,
+    @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = FaultTolerance.class)
+        FaultTolerance faultTolerance) {
   public static final Duration DEFAULT_START_TIMEOUT = Duration.ofSeconds(60);
   public static final Duration DEFAULT_STATEMENT_TIMEOUT = Duration.ofSeconds(10);
   public static final Duration DEFAULT_STOP_TIMEOUT = Duration.ofSeconds(5);
@@ -51,6 +54,7 @@ public record TargetSpec(
     nodes = Math.max(1, nodes);
     faults = requireNonNullElse(faults, List.<FaultType>of()).stream().distinct().sorted().toList();
     limits = Map.copyOf(requireNonNullElse(limits, Map.of()));
+    faultTolerance = requireNonNullElse(faultTolerance, new FaultTolerance());
   }
 
   /** Returns a RESP target with default settings that starts in the current directory. */
@@ -71,12 +75,18 @@ public record TargetSpec(
         null,
         List.of(),
         null,
-        Map.of());
+        Map.of(),
+        new FaultTolerance());
   }
 
   /** Returns the number of a worker's slots that one instance occupies. */
   public int getCoreCount() {
     return requireNonNullElse(cores, 1);
+  }
+
+  /** Returns how many nodes may have a fault between two recoveries. */
+  public int getMaxFaultyNodeCount() {
+    return requireNonNullElse(faultTolerance.maxFaultyNodes(), nodes);
   }
 
   /** Returns the number of instances that one machine may run at once. */
@@ -102,10 +112,16 @@ public record TargetSpec(
         cores,
         faults,
         jdbc,
-        limits);
+        limits,
+        faultTolerance);
   }
 
   public TargetSpec withNodesAndFaults(int nodeCount, List<FaultType> faultTypes) {
+    return withNodesAndFaults(nodeCount, faultTypes, faultTolerance);
+  }
+
+  public TargetSpec withNodesAndFaults(
+      int nodeCount, List<FaultType> faultTypes, FaultTolerance tolerance) {
     return new TargetSpec(
         protocol,
         command,
@@ -122,6 +138,7 @@ public record TargetSpec(
         cores,
         faultTypes,
         jdbc,
-        limits);
+        limits,
+        tolerance);
   }
 }

@@ -104,6 +104,18 @@ class CampaignFileTest {
   }
 
   @Test
+  void readsFaultToleranceAndStoresItUnlessDefault() throws IOException {
+    TargetSpec target = readText(MINIMAL + "max_faulty_nodes: 1\nrejoin: Restart\n").target();
+    assertThat(target.faultTolerance()).isEqualTo(new FaultTolerance(1, true));
+    assertThat(Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(target), TargetSpec.class))
+        .isEqualTo(target);
+    assertThat(Json.MAPPER.writeValueAsString(readText(MINIMAL).target()))
+        .doesNotContain("fault_tolerance");
+    assertThatThrownBy(() -> readText(MINIMAL + "max_faulty_nodes: 0\n"))
+        .hasMessageContaining("nightly.yaml:4: max_faulty_nodes");
+  }
+
+  @Test
   void keepsScalarsAsTyped() throws IOException {
     Campaign campaign =
         readText(

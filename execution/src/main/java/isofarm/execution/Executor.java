@@ -274,7 +274,7 @@ public final class Executor {
       raceTimer.endRace();
     }
     if (release != null && !release.isRequest()) {
-      executeAction(release.session(), release.action());
+      executeAction(release);
     } else if (release != null) {
       executeRequest(release);
     } else if (racing != null) {
@@ -300,7 +300,7 @@ public final class Executor {
 
   private void executeRequest(Release release) throws InterruptedException {
     if (faults != null) {
-      faults.acceptRelease(release);
+      faults.acceptRelease(steps.getSize(), release);
     }
     Reply batchedReply = racing != null || release.raced() ? null : batches.takeReply(release);
     if (batches.isUnanswered()) {
@@ -342,14 +342,16 @@ public final class Executor {
     }
   }
 
-  private void executeAction(int session, Action action) throws InterruptedException {
+  private void executeAction(Release release) throws InterruptedException {
+    int session = release.session();
+    Action action = release.action();
     int stepIndex = steps.getSize();
     steps.reserveStep();
     steps.setStep(stepIndex, new Step(session, action, Reply.OK, 0));
     if (action instanceof Action.Batch) {
       return; // The source plans the batches.
     } else if (action instanceof Action.Delay delay) {
-      Thread.sleep(delay.millis());
+      Thread.sleep(release.raced() ? 0 : delay.millis());
     } else if (action instanceof Action.Clear) {
       if (driver.getInfo().features().contains(Feature.RESET) && !sessions.hasActiveSession()) {
         var unused = driver.resetData();
@@ -357,7 +359,7 @@ public final class Executor {
     } else if (action instanceof Action.Disconnect) {
       sessions.closeSession(sessions.getSession(session));
     } else if (faults != null) {
-      faults.executeAction(session, action);
+      faults.executeAction(stepIndex, session, action);
     } else if (action instanceof Action.Connect connect && connect.node() == 1) {
       driver.openSession(session);
     } else {

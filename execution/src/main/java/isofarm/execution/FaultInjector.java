@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Executes the actions on nodes and links, and decides which unavailability they explain. The
@@ -34,6 +35,7 @@ final class FaultInjector implements FaultState {
   private final Deployment deployment;
   private final Sessions sessions;
   private final LeaderProbe leaderProbe;
+  private final SplitNodes splitNodes = new SplitNodes();
   private final BitSet unrecoveredNodes = new BitSet();
 
   /** By node. Its connection to each peer may be stale after a fault, and fail one statement. */
@@ -64,12 +66,16 @@ final class FaultInjector implements FaultState {
             .formatted(action.getName()));
   }
 
-  void executeAction(int session, Action action) throws InterruptedException {
+  void executeAction(int stepIndex, int session, Action action) throws InterruptedException {
     ActionSupport.findProblem(deployment.getSpec(), action)
         .ifPresent(
             problem -> {
               throw new InvalidInputException(problem);
             });
+    splitNodes.recordFault(action);
+    if (!action.listNodes().isEmpty()) {
+      markLogs(stepIndex, action.getName());
+    }
     if (action instanceof Action.Connect connect) {
       driver.connectSession(session, connect.node());
       hasNewConnection = true;
@@ -83,6 +89,11 @@ final class FaultInjector implements FaultState {
     }
     // The source of an AwaitLeader or Rotate step has executed it.
 
+  }
+
+  /** Pages number steps from 1. */
+  private void markLogs(int stepIndex, String name) {
+    deployment.markLogs("[isofarm: from step " + (stepIndex + 1) + ", " + name + "]");
   }
 
   private void executeNodeAction(Action.NodeAction action) throws InterruptedException {
@@ -135,6 +146,7 @@ final class FaultInjector implements FaultState {
     long waitStartNanos = System.nanoTime();
     boolean hasActiveFault = deployment.hasActiveFault();
     if (!hasActiveFault) {
+      restartSplitNodes();
       driver.requireReadiness(node);
     }
     if (driver.awaitReadiness(node, timeout)
@@ -146,6 +158,16 @@ final class FaultInjector implements FaultState {
       unrecoveredNodes.clear(node);
     } else if (!hasActiveFault) {
       requireRecovery(node);
+    }
+  }
+
+  /** The restarts are no steps, so that no reduction removes them and then reports a hang. */
+  private void restartSplitNodes() throws InterruptedException {
+    for (int node : splitNodes.takeNodes()) {
+      if (deployment.getSpec().faultTolerance().restartsSplitNodes()) {
+        executeNodeAction(new Action.Kill(node));
+        executeNodeAction(new Action.Start(node));
+      }
     }
   }
 
@@ -197,7 +219,8 @@ final class FaultInjector implements FaultState {
   }
 
   /** Called before the request of {@code release} is sent. */
-  void acceptRelease(Release release) {
+  void acceptRelease(int stepIndex, Release release) {
+    markLogs(stepIndex, release.request().verb().name());
     if (release.raced() && hasNewConnection) {
       // A kill that follows must reach the process that the server forked for this session at once.
       deployment.listProcessIds();
@@ -259,6 +282,11 @@ final class FaultInjector implements FaultState {
       Thread.currentThread().interrupt();
       return LeaderProbe.NO_LEADER;
     }
+  }
+
+  @Override
+  public long getClockMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 
   @Override

@@ -15,4 +15,7 @@ public interface FaultState {
    * transactions outside the history.
    */
   int findLeader(int timeoutMillis);
+
+  /** Reads a monotonic clock. */
+  long getClockMillis();
 }

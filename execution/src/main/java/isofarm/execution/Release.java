@@ -8,12 +8,17 @@ import isofarm.history.step.Request;
  * request.
  *
  * @param session 0 if {@code action} belongs to no session
- * @param raced whether to release the next action without waiting for quiescence; only a request
- *     can race
+ * @param raced whether to release the next action without waiting for quiescence; only a request or
+ *     {@link #forElapsedTime} can race
  */
 public record Release(int session, Action action, boolean raced) {
   public Release(int session, Action action) {
     this(session, action, false);
+  }
+
+  /** Returns a sleep that the executor only records, because {@code millis} have already passed. */
+  public static Release forElapsedTime(int millis) {
+    return new Release(0, new Action.Sleep(millis), true);
   }
 
   public boolean isRequest() {

@@ -2,6 +2,7 @@ package isofarm.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import isofarm.config.FaultTolerance;
 import isofarm.config.FaultType;
 import isofarm.config.Protocol;
 import isofarm.config.TargetSpec;
@@ -45,7 +46,8 @@ public final class TestTargets {
         null,
         List.of(),
         null,
-        Map.of());
+        Map.of(),
+        new FaultTolerance());
   }
 
   /** Returns a {@link ThreadedServer} with {@code properties} such as {@code waits=true}. */

@@ -13,10 +13,13 @@ import isofarm.history.run.RunEvidence;
 import isofarm.history.run.RunFeedback;
 import isofarm.history.run.RunParameters;
 import isofarm.history.run.RunStatistics;
+import isofarm.history.step.Step;
+import isofarm.search.audit.WriteAudit;
 import isofarm.search.dispatch.DispatchLimits;
 import isofarm.search.dispatch.Dispatcher;
 import isofarm.search.dispatch.Plan;
 import isofarm.search.fault.FaultSource;
+import isofarm.search.fault.SideRounds;
 import isofarm.search.feedback.PatternCoverage;
 import isofarm.search.feedback.RoundLog;
 import isofarm.search.plan.ContinuousPlan;
@@ -41,6 +44,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The statements of one run, and the statistics and feedback of their replies. Does no I/O. */
@@ -57,6 +61,7 @@ final class RunGenerator implements PlanListener {
   private final @Nullable Lookahead lookahead;
   private final @Nullable FaultSource faults;
   private final RunTally tally;
+  private Supplier<List<Step>> history = List::of;
 
   RunGenerator(Campaign campaign, TargetInfo info, long seed, RunParameters parameters) {
     StrategyName strategy = StrategyName.parseName(parameters.strategy());
@@ -94,7 +99,15 @@ final class RunGenerator implements PlanListener {
     faults =
         campaign.target().nodes() == 1 && campaign.target().faults().isEmpty()
             ? null
-            : new FaultSource(source, campaign, target, seed, limits.operationCount());
+            : new FaultSource(
+                source,
+                new SideRounds(workload, sampler, campaign.target().limits()),
+                new WriteAudit(
+                    campaign.model(), campaign.target().statementTimeout(), () -> history.get()),
+                campaign,
+                target,
+                seed,
+                parameters);
     lookahead =
         faults == null && info.features().contains(Feature.BATCH) && strategy.isScheduled()
             ? new Lookahead(
@@ -147,6 +160,11 @@ final class RunGenerator implements PlanListener {
     return stepIndexes;
   }
 
+  /** Sets the source of the steps so far, which audits examine. */
+  void setHistory(Supplier<List<Step>> newHistory) {
+    history = newHistory;
+  }
+
   RunTally getSource() {
     return tally;
   }
@@ -171,7 +189,9 @@ final class RunGenerator implements PlanListener {
         runTime,
         (int) statistics.operationCount(),
         dispatcher == null ? 0 : dispatcher.getSpanLimit(),
-        coverage.encodePatterns());
+        coverage.encodePatterns(),
+        false,
+        faults == null ? null : faults.getTimeouts());
   }
 
   /** A PostgreSQL connection is a process, which costs as much as 150 statements. */

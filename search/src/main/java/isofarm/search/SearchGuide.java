@@ -7,13 +7,16 @@ import isofarm.history.run.KnownGroup;
 import isofarm.history.run.RaceMode;
 import isofarm.history.run.RunFeedback;
 import isofarm.history.run.RunParameters;
+import isofarm.history.run.TargetTimeouts;
 import isofarm.search.RunLengthPolicy.RunLength;
 import isofarm.search.feedback.BugAvoidance;
 import isofarm.search.strategy.StrategyName;
 import isofarm.search.swarm.SeededRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 
@@ -32,6 +35,9 @@ public final class SearchGuide {
 
   private final BitSet patterns = new BitSet();
   private int spanLimit;
+
+  /** The measurements of the runs that started before the first one arrived, by failover time. */
+  private final List<TargetTimeouts> measuredTimeouts = new ArrayList<>();
 
   /** Creates a guide whose seeds fix their runs, unless {@code campaign} sets a race share. */
   public SearchGuide(Campaign campaign) {
@@ -83,7 +89,8 @@ public final class SearchGuide {
         races,
         spanLimit,
         avoidsKnownBugs ? BugAvoidance.chooseWeights(knownGroups, random) : Map.of(),
-        sleepMillis);
+        sleepMillis,
+        measuredTimeouts.isEmpty() ? null : measuredTimeouts.get(measuredTimeouts.size() / 2));
   }
 
   public void acceptFeedback(RunParameters parameters, RunFeedback feedback) {
@@ -92,6 +99,10 @@ public final class SearchGuide {
       return;
     }
     lengthPolicy.acceptFeedback(feedback);
+    if (parameters.timeouts() == null && feedback.timeouts() != null) {
+      measuredTimeouts.add(feedback.timeouts());
+      measuredTimeouts.sort(Comparator.comparingInt(TargetTimeouts::failoverMillis));
+    }
 
     patterns.or(BitSet.valueOf(feedback.patterns()));
     // A run that only repeats the limit that it was given is no newer evidence.

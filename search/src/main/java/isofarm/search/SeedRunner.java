@@ -75,6 +75,7 @@ public final class SeedRunner {
     this.instance = instance;
     segments = new ClearedSegments(model);
     executor = new Executor(instance, generator.getSource());
+    generator.setHistory(executor::getSteps);
     audit = new WriteAudit(model, instance.getDriver().getStatementTimeout(), executor::getSteps);
   }
 

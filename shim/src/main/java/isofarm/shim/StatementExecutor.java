@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns one session's statements into calls on the store, and their results into replies. */
 final class StatementExecutor {
+  private static final int COMMIT_ATTEMPT_COUNT = 8;
+
+  /** The delays double, and so add up to 1.3 s, which spans a usual failover. */
+  private static final long FIRST_RETRY_DELAY_MILLIS = 10;
+
   private final Store store;
   private final int sessionId;
 
@@ -140,10 +145,24 @@ final class StatementExecutor {
       case APPEND -> open.appendValue(getBytes(request, 1), getBytes(request, 2));
 
       case COMMIT -> {
-        open.commitTransaction();
+        commitWithRetries(open);
         transaction = null;
       }
       default -> throw new IllegalArgumentException("command is not an update: " + command);
+    }
+  }
+
+  private void commitWithRetries(Transaction open) throws Exception {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        open.commitTransaction();
+        return;
+      } catch (Exception e) {
+        if (attempt == COMMIT_ATTEMPT_COUNT || !store.allowsCommitRetry(e)) {
+          throw e;
+        }
+        Thread.sleep(FIRST_RETRY_DELAY_MILLIS << (attempt - 1));
+      }
     }
   }
 

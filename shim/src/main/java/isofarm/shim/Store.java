@@ -28,6 +28,15 @@ public interface Store extends LockWaiter {
     return false;
   }
 
+  /**
+   * Returns whether the database documents that a commit which threw {@code exception} may be
+   * repeated. The library then calls {@link Transaction#commitTransaction} again, up to 8 times in
+   * all, and replies with the last result.
+   */
+  default boolean allowsCommitRetry(Exception exception) {
+    return false;
+  }
+
   /** Returns false while the database is starting, which fails {@code PING}. Must not block. */
   default boolean isReady() {
     return true;

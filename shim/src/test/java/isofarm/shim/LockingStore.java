@@ -2,6 +2,7 @@ package isofarm.shim;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,7 +15,8 @@ import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * A store with thread-owned write locks and no deadlock detection. A write of the key {@code
- * conflict} aborts, one of {@code broken} fails, and one of {@code lost} makes the commit fail.
+ * conflict} aborts, one of {@code broken} fails, and one of {@code lost} makes the commit fail. One
+ * of {@code retried} fails only the first attempt to commit.
  */
 final class LockingStore implements Store {
   private final Map<String, byte[]> values = new ConcurrentHashMap<>();
@@ -25,6 +27,11 @@ final class LockingStore implements Store {
   @Override
   public String getBuild() {
     return "locking-store";
+  }
+
+  @Override
+  public boolean allowsCommitRetry(Exception exception) {
+    return exception instanceof EOFException;
   }
 
   @Override
@@ -48,6 +55,8 @@ final class LockingStore implements Store {
     private final Map<String, byte[]> writes = new HashMap<>();
     private final List<ReentrantLock> heldLocks = new ArrayList<>();
 
+    private int commitCount;
+
     @Override
     public byte[] getValue(byte[] key) {
       String name = new String(key, ISO_8859_1);
@@ -70,7 +79,9 @@ final class LockingStore implements Store {
 
     @Override
     public void commitTransaction() throws IOException {
-      if (writes.containsKey("lost")) {
+      if (writes.containsKey("retried") && ++commitCount == 1) {
+        throw new EOFException();
+      } else if (writes.containsKey("lost")) {
         throw new IOException("no acknowledgement");
       }
       synchronized (commitLatch) {

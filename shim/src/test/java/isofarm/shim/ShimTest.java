@@ -71,6 +71,12 @@ class ShimTest {
   }
 
   @Test
+  void repeatsACommitThatTheStoreAllowsToRetry() throws IOException {
+    assertThat(first.callAll(BEGIN, "PUT retried 1", "COMMIT", BEGIN, "GET retried"))
+        .containsExactly("OK", "OK", "OK", "OK", "1");
+  }
+
+  @Test
   void refusesInvalidRequests() throws IOException {
     assertThat(first.callAll("BEGIN serializable", "GET", "DELETE x", "RESUME", "ping"))
         .containsExactly(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import isofarm.base.InconclusiveException;
+import isofarm.config.FaultTolerance;
 import isofarm.config.Protocol;
 import isofarm.config.TargetSpec;
 import isofarm.shim.Feature;
@@ -51,7 +52,8 @@ class InstancePoolTest {
             null,
             List.of(),
             null,
-            Map.of());
+            Map.of(),
+            new FaultTolerance());
     return new Target(spec, this::startFakeInstance, () -> {});
   }
 

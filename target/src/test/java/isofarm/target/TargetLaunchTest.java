@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import isofarm.base.InconclusiveException;
+import isofarm.config.FaultTolerance;
 import isofarm.config.Protocol;
 import isofarm.config.TargetSpec;
 import isofarm.shim.Feature;
@@ -53,7 +54,8 @@ class TargetLaunchTest {
         null,
         List.of(),
         null,
-        Map.of());
+        Map.of(),
+        new FaultTolerance());
   }
 
   private Target openWrapper(String script) {

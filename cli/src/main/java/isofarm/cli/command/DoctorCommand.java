@@ -32,13 +32,30 @@ public final class DoctorCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print the result as JSON.")
   private boolean printsJson;
 
+  @Option(
+      names = "--check",
+      paramLabel = "TEXT",
+      description =
+          "Run only the checks whose line contains TEXT, and list the replies of one that fails.")
+  private String checkText = "";
+
+  @Option(
+      names = "--keep-data",
+      paramLabel = "DIR",
+      converter = OutputDirectory.class,
+      description = "Keep the files and the log of every node under DIR.")
+  private @Nullable Path dataDirectory;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Campaign campaign = CampaignOptions.readSearchCampaign(campaignFile);
     Diagnosis diagnosis;
     CpuAffinity.shareCoreWithTarget(campaign.target());
-    try (Target target = Targets.openTemporaryTarget(campaign.target())) {
-      diagnosis = new Doctor(target, campaign, this::printCheck).examineTarget();
+    try (Target target =
+        dataDirectory == null
+            ? Targets.openTemporaryTarget(campaign.target())
+            : Targets.openTarget(campaign.target(), dataDirectory, true)) {
+      diagnosis = new Doctor(target, campaign, this::printCheck).examineTarget(checkText);
     }
     if (printsJson) {
       System.out.println(

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Verifies task results, moves their schedules into blobs, and commits them. */
 public final class ResultIntake {
+  /** A worker keeps 32 KiB of the log of each node; this holds those of 15 nodes. */
+  private static final int MAX_CASE_LOG_LENGTH = 512 << 10;
+
   private final ReplicatedState state;
   private final ScheduleStore schedules;
   private final FindingIntake findings;
@@ -160,7 +163,7 @@ public final class ResultIntake {
         schedules.stageSchedule(
             counterexample,
             shrunk.minimality(),
-            Inputs.keepTail(shrunk.targetLog(), Inputs.MAX_LOG_LENGTH));
+            Inputs.keepTail(shrunk.targetLog(), MAX_CASE_LOG_LENGTH));
     blobs.add(schedule.hash());
     return new CaseRef(schedule, shrunk.label(), shrunk.replays(), shrunk.minimality() != null);
   }

@@ -6,6 +6,7 @@ import static isofarm.execution.doctor.ScriptClient.createPut;
 import isofarm.base.Durations;
 import isofarm.base.EnumNames;
 import isofarm.base.InconclusiveException;
+import isofarm.base.InvalidInputException;
 import isofarm.config.Campaign;
 import isofarm.history.step.Reply;
 import isofarm.shim.Feature;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -33,6 +35,7 @@ public final class Doctor {
   private final TargetMeter meter;
   private final List<Diagnosis.Check> checks = new ArrayList<>();
   private @Nullable ScriptClient client;
+  private String selectedText = "";
 
   /** Creates a doctor that tells {@code listener} of each check as it ends. */
   public Doctor(Target target, Campaign campaign, Consumer<Diagnosis.Check> listener) {
@@ -48,6 +51,15 @@ public final class Doctor {
    * @throws InvalidInputException if {@link Preflight} refuses the set-up
    */
   public Diagnosis examineTarget() throws InterruptedException {
+    return examineTarget("");
+  }
+
+  /**
+   * Runs the checks whose text contains {@code checkText}. Unless that is empty, a problem lists
+   * the statements of its check with their replies.
+   */
+  public Diagnosis examineTarget(String checkText) throws InterruptedException {
+    selectedText = checkText.toLowerCase(Locale.ROOT);
     int sessionCount;
     try (Instance instance = meter.startInstance()) {
       sessionCount = Preflight.checkInstance(instance, campaign).search().sessions().maximum();
@@ -64,12 +76,17 @@ public final class Doctor {
       checkRules(info.features().stream().sorted().map(FeatureRules::getRule).toList());
       checkRules(new FaultRules(campaign.target()).listRules());
       checkLaunchRules();
+      Diagnosis.Measurements measurements = runsTransactions ? measureTarget() : null;
+      if (checks.isEmpty()) {
+        throw new InvalidInputException(
+            "no check of this target contains the text '" + checkText + "'");
+      }
       return new Diagnosis(
           info.build(),
           info.features().stream().sorted().map(EnumNames::formatName).toList(),
           describeMissingFeatures(info),
           checks,
-          runsTransactions ? measureTarget() : null);
+          measurements);
     } finally {
       stopInstance();
     }
@@ -120,8 +137,19 @@ public final class Doctor {
 
   private void checkRules(List<Rule> rules) throws InterruptedException {
     for (Rule rule : rules) {
-      recordCheck(rule.text(), findProblem(rule));
+      if (isSelected(rule.text())) {
+        recordCheck(rule.text(), findProblem(rule));
+      }
     }
+  }
+
+  private boolean isSelected(String rule) {
+    return rule.toLowerCase(Locale.ROOT).contains(selectedText);
+  }
+
+  private String describeProblem(Exception problem, List<String> transcript) {
+    return problem.getMessage()
+        + (selectedText.isEmpty() ? "" : "\n" + String.join("\n", transcript));
   }
 
   private void recordCheck(String rule, @Nullable String problem) {
@@ -132,8 +160,10 @@ public final class Doctor {
 
   private @Nullable String findProblem(Rule rule) throws InterruptedException {
     for (int attempt = 1; ; attempt++) {
+      ScriptClient checked = getClient();
+      var unused = checked.takeTranscript();
       try {
-        rule.script().runScript(getClient());
+        rule.script().runScript(checked);
         if (client != null) {
           client.finishCheck();
         }
@@ -141,17 +171,20 @@ public final class Doctor {
       } catch (RuleViolation e) {
         stopInstance();
         if (!e.isTransient() || attempt == MAX_CHECK_ATTEMPTS) {
-          return e.getMessage();
+          return describeProblem(e, checked.takeTranscript());
         }
       } catch (TargetFailureException e) {
         stopInstance();
-        return e.getMessage();
+        return describeProblem(e, checked.takeTranscript());
       }
     }
   }
 
   private Diagnosis.@Nullable Measurements measureTarget() throws InterruptedException {
     String rule = "concurrent transactions run without a crash, a hang or an error reply";
+    if (!isSelected(rule)) {
+      return null;
+    }
     try {
       Diagnosis.Measurements measurements = meter.measureTarget();
       recordCheck(rule, null);

@@ -19,6 +19,7 @@ import isofarm.target.routing.RoutingDriver;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -60,24 +61,25 @@ record FaultRules(TargetSpec spec) {
   }
 
   private void checkRestart(ScriptClient client) throws RuleViolation, InterruptedException {
-    checkSurvival(
-        client,
-        Stream.concat(
-            listNodes().mapToObj(Action.Kill::new), listNodes().mapToObj(Action.Start::new)));
+    checkSurvival(client, Action.Kill::new);
   }
 
   private void checkPause(ScriptClient client) throws RuleViolation, InterruptedException {
-    checkSurvival(
-        client,
-        Stream.concat(
-            listNodes().mapToObj(Action.Pause::new), listNodes().mapToObj(Action.Resume::new)));
+    checkSurvival(client, Action.Pause::new);
   }
 
-  private void checkSurvival(ScriptClient client, Stream<Action> faults)
+  /** Applies {@code fault} to every node, at most {@code max_faulty_nodes} at a time. */
+  private void checkSurvival(ScriptClient client, IntFunction<Action.FaultStart> fault)
       throws RuleViolation, InterruptedException {
     String key = client.createKey("k");
     client.commitWrites(createPut(key, "1"));
-    executeAndRecover(client, faults);
+    for (int index = 0; index < spec.nodes(); index += spec.getMaxFaultyNodeCount()) {
+      List<Action.FaultStart> starts =
+          listNodes().skip(index).limit(spec.getMaxFaultyNodeCount()).mapToObj(fault).toList();
+      executeAndRecover(
+          client,
+          Stream.concat(starts.stream(), starts.stream().map(Action.FaultStart::createEnd)));
+    }
     expectValueOnAllNodes(client, key);
   }
 
@@ -104,7 +106,7 @@ record FaultRules(TargetSpec spec) {
     for (int node = 2; node <= spec.nodes(); node++) {
       if (attemptTransaction(client, node, createGet(key)) instanceof Reply.Value) {
         throw new RuleViolation(
-            "node " + node + " read a write of node 1 while every link was stalled", false);
+            "node " + node + " read a write of node 1 while its links were stalled", false);
       }
     }
     executeAndRecover(client, listLinkActions(Action.Reset::new));
@@ -155,11 +157,15 @@ record FaultRules(TargetSpec spec) {
     return IntStream.rangeClosed(1, spec.nodes());
   }
 
+  /** Returns an action for each link of node 1. */
   private Stream<Action> listLinkActions(BiFunction<Integer, Integer, Action> factory) {
     return listNodes()
         .boxed()
         .flatMap(
-            from -> listNodes().filter(to -> to != from).mapToObj(to -> factory.apply(from, to)));
+            from ->
+                listNodes()
+                    .filter(to -> (from == 1) != (to == 1))
+                    .mapToObj(to -> factory.apply(from, to)));
   }
 
   private void executeAndRecover(ScriptClient client, Stream<Action> actions)

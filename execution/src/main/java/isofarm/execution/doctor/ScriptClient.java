@@ -8,6 +8,7 @@ import isofarm.target.Instance;
 import isofarm.target.TargetFailureException;
 import isofarm.target.routing.RoutingDriver;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,11 +20,13 @@ import org.jspecify.annotations.Nullable;
 /** Runs the statements of checks on one instance. Each check gets its own sessions and keys. */
 final class ScriptClient {
   private static final int MAX_QUOTED_LENGTH = 60;
+  private static final int MAX_ERROR_LENGTH = 2_000;
 
   private final Instance instance;
   private final IsolationLevel isolation;
   private final Map<Integer, Reply> replies = new HashMap<>();
   private final Set<Integer> openSessions = new TreeSet<>();
+  private final List<String> transcript = new ArrayList<>();
   private int sessionCount;
   private int checkCount;
   private int node = 1;
@@ -117,6 +120,13 @@ final class ScriptClient {
 
   Reply awaitReply(int session, Request request) throws InterruptedException {
     Reply reply = pollReply(session, instance.getDriver().getStatementTimeout());
+    transcript.add(
+        "session "
+            + session
+            + ": "
+            + formatRequest(request)
+            + " -> "
+            + (reply == null ? "no reply" : describeReply(reply)));
     if (reply == null) {
       throw TargetFailureException.forTimeout(
           request.verb().name(), instance.getDriver().getStatementTimeout());
@@ -135,17 +145,30 @@ final class ScriptClient {
   static RuleViolation createViolation(Request request, String expected, Reply actual) {
     boolean isTransient =
         actual instanceof Reply.Failure failure && !failure.text().startsWith("ERR");
-    String statement =
-        request.listWords().stream().map(ScriptClient::escapeText).collect(Collectors.joining(" "));
+
     return new RuleViolation(
-        statement + " returned " + describeReply(actual) + "; expected " + expected, isTransient);
+        formatRequest(request) + " returned " + describeReply(actual) + "; expected " + expected,
+        isTransient);
+  }
+
+  private static String formatRequest(Request request) {
+    return request.listWords().stream()
+        .map(ScriptClient::escapeText)
+        .collect(Collectors.joining(" "));
+  }
+
+  /** Returns a line for each awaited statement since the previous call, with its reply. */
+  List<String> takeTranscript() {
+    List<String> lines = List.copyOf(transcript);
+    transcript.clear();
+    return lines;
   }
 
   static String describeReply(Reply reply) {
     if (reply instanceof Reply.Status status) {
       return "+" + escapeText(status.text());
     } else if (reply instanceof Reply.Failure failure) {
-      return "-" + escapeText(failure.text());
+      return "-" + escapeText(failure.text(), MAX_ERROR_LENGTH);
     } else if (reply instanceof Reply.Value value) {
       return '"' + escapeText(value.text()) + '"';
     } else if (reply instanceof Reply.Rows rows) {
@@ -159,14 +182,18 @@ final class ScriptClient {
   }
 
   private static String escapeText(String text) {
+    return escapeText(text, MAX_QUOTED_LENGTH);
+  }
+
+  private static String escapeText(String text, int maxLength) {
     StringBuilder escaped = new StringBuilder();
     text.chars()
-        .limit(MAX_QUOTED_LENGTH)
+        .limit(maxLength)
         .forEach(
             c ->
                 escaped.append(
                     c >= ' ' && c <= '~' ? Character.toString(c) : String.format("\\x%02x", c)));
-    return text.length() > MAX_QUOTED_LENGTH
+    return text.length() > maxLength
         ? escaped + "... (" + text.length() + " bytes)"
         : escaped.toString();
   }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import isofarm.base.InvalidInputException;
+import isofarm.config.FaultTolerance;
+import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
 import isofarm.execution.TestTargets;
 import isofarm.history.proof.TargetFailure;
@@ -71,6 +73,16 @@ class FaultReplayTest {
         "1 connect 2;"
             + WRITE
             + "; 0 kill 2; 0 start 2; 1 BEGIN; 1 GET x -> nil; 2 BEGIN; 2 GET x -> 1");
+  }
+
+  /** A volatile node loses its keys if it restarts. */
+  @Test
+  void recoveryRestartsOnlyTheSplitNode() throws Exception {
+    assertSameReplies(
+        createSpec(3, "volatile")
+            .withNodesAndFaults(3, List.of(FaultType.PARTITION), new FaultTolerance(null, true)),
+        WRITE
+            + "; 0 stall 1 2; 0 stall 3 2; 0 heal 1 2; 0 heal 3 2; 0 await 2; 2 connect 2; 2 BEGIN; 2 GET x -> nil; 1 BEGIN; 1 GET x -> 1");
   }
 
   @Test

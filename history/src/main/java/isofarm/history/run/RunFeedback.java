@@ -1,6 +1,7 @@
 package isofarm.history.run;
 
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one run tells the leader about the target.
@@ -10,6 +11,7 @@ import java.time.Duration;
  * @param spanLimit the lifetime limit that the run inferred, in steps; 0 for none
  * @param patterns the bit set of the coverage patterns that the run observed
  * @param isTargetSerial whether a race run found that one thread executes all statements
+ * @param timeouts those that the run was given or has measured
  */
 public record RunFeedback(
     Duration startTime,
@@ -17,18 +19,19 @@ public record RunFeedback(
     int operationCount,
     int spanLimit,
     byte[] patterns,
-    boolean isTargetSerial) {
+    boolean isTargetSerial,
+    @Nullable TargetTimeouts timeouts) {
   /** The feedback of a run that says nothing about the search, such as an external client's. */
   public static final RunFeedback EMPTY =
       new RunFeedback(Duration.ZERO, Duration.ZERO, 0, 0, new byte[0]);
 
   public RunFeedback(
       Duration startTime, Duration runTime, int operationCount, int spanLimit, byte[] patterns) {
-    this(startTime, runTime, operationCount, spanLimit, patterns, false);
+    this(startTime, runTime, operationCount, spanLimit, patterns, false, null);
   }
 
   /** Returns feedback without a speed, because that of a race run says nothing about other runs. */
   public static RunFeedback forRaceRun(boolean isTargetSerial) {
-    return new RunFeedback(Duration.ZERO, Duration.ZERO, 0, 0, new byte[0], isTargetSerial);
+    return new RunFeedback(Duration.ZERO, Duration.ZERO, 0, 0, new byte[0], isTargetSerial, null);
   }
 }

@@ -1,11 +1,13 @@
 package isofarm.history.run;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import isofarm.base.InvalidInputException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored parameters that fix a run together with its seed and the target's features.
@@ -19,6 +21,7 @@ import java.util.Objects;
  *     target has shown no lifetime limit
  * @param weights by swarm parameter, the weight of each level; a missing entry means the default
  * @param sleepMillis how long the run once releases nothing, so that timers in the target fire
+ * @param timeouts those that earlier runs have measured during faults; null if none has
  */
 @JsonIgnoreProperties("race_width")
 public record RunParameters(
@@ -30,7 +33,8 @@ public record RunParameters(
     RaceMode races,
     int spanLimit,
     Map<String, List<Integer>> weights,
-    int sleepMillis) {
+    int sleepMillis,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TargetTimeouts timeouts) {
   public static final int FORMAT = 2;
 
   public RunParameters {
@@ -40,6 +44,29 @@ public record RunParameters(
       throw new InvalidInputException(
           "run parameters have format " + format + "; this version reads formats 1 to " + FORMAT);
     }
+  }
+
+  public RunParameters(
+      int format,
+      String strategy,
+      int sessionCount,
+      int operationCount,
+      Duration timeLimit,
+      RaceMode races,
+      int spanLimit,
+      Map<String, List<Integer>> weights,
+      int sleepMillis) {
+    this(
+        format,
+        strategy,
+        sessionCount,
+        operationCount,
+        timeLimit,
+        races,
+        spanLimit,
+        weights,
+        sleepMillis,
+        null);
   }
 
   public RunParameters withLength(int newOperationCount, Duration newTimeLimit) {
@@ -52,7 +79,8 @@ public record RunParameters(
         races,
         spanLimit,
         weights,
-        sleepMillis);
+        sleepMillis,
+        timeouts);
   }
 
   /** Returns these parameters for a run of this version's generator. */
@@ -66,6 +94,7 @@ public record RunParameters(
         races,
         spanLimit,
         weights,
-        sleepMillis);
+        sleepMillis,
+        timeouts);
   }
 }

@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Reads the written keys of one run, and starts a {@link LossConfirmation} if a write is missing. A
@@ -64,12 +65,17 @@ public final class WriteAudit {
    * Returns the audit that follows a recovery of all {@code nodeCount} nodes. No fault may start
    * until it is finished, and other statements should be released only while it is blocked.
    *
+   * @param endangeredKeys the keys that were written around the faults, most endangered first
    * @param newSessions supplies session numbers that the run has not used
    */
-  public AuditScript auditRecovery(int nodeCount, IntSupplier newSessions) {
+  public AuditScript auditRecovery(
+      int nodeCount, List<String> endangeredKeys, IntSupplier newSessions) {
     List<Step> steps = history.get();
     AuditScript script = createScript(steps, newSessions);
-    List<String> keys = selectKeys(steps);
+    List<String> keys =
+        Stream.concat(endangeredKeys.stream().limit(FINAL_SAMPLE_SIZE), selectKeys(steps).stream())
+            .distinct()
+            .toList();
     // One node reads all keys, and the others the most recent ones.
     int fullNode = 1 + recoveryCount++ % nodeCount;
     for (int node = 1; node <= nodeCount; node++) {

@@ -1,188 +1,186 @@
 package isofarm.search.fault;
 
-import static java.util.Objects.requireNonNull;
-
 import isofarm.config.Campaign;
 import isofarm.execution.FaultState;
 import isofarm.execution.Release;
 import isofarm.execution.StatementSource;
+import isofarm.history.run.RunParameters;
+import isofarm.history.run.TargetTimeouts;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
-import isofarm.history.step.Request;
+import isofarm.search.audit.AuditScript;
+import isofarm.search.audit.WriteAudit;
 import isofarm.search.swarm.SeededRandom;
+import isofarm.search.swarm.Settings;
 import isofarm.target.TargetInfo;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Queue;
-import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Alternates between a workload, whose transactions may stay open, and fault rounds. */
+/** Spreads a run's rounds over the nodes, and interrupts them with {@link Outage}s. */
 public final class FaultSource implements StatementSource {
-  private static final int MINIMUM_WORKLOAD_STEPS = 20;
-  private static final int FAULTLESS_WORKLOAD_STEPS = 1_000;
+  /** With the default of at most 32 sessions, a run stays below PostgreSQL's 100 connections. */
+  private static final int EXTRA_CONNECTION_COUNT = 48;
 
-  /** Only a run that has had many rounds can afford a long build-up before the next. */
-  private static final int WORKLOAD_STEP_LIMIT_PER_ROUND = 100;
+  private static final int FAULTLESS_STEP_COUNT = 1_000;
 
   /**
-   * The workload gets at most this many further steps to finish its blocked and paused statements.
+   * The time without faults is at least this fraction of the preceding outage, and n times as long
+   * with probability 1/n. Long intervals reach the bugs that need an old process.
    */
-  private static final int SETTLING_STEP_LIMIT = 200;
-
-  private static final int RECENT_WRITE_COUNT = 48;
-  private static final int OLD_KEY_COUNT = 8;
+  private static final int OUTAGE_TO_INTERVAL_RATIO = 12;
 
   private final Campaign campaign;
   private final TargetInfo info;
-  private final PlacedWorkload workload;
-  private final FaultScript script;
-  private final TargetTimeouts timeouts = new TargetTimeouts();
+  private final RunParameters parameters;
+  private final SideRounds sideRounds;
+  private final WriteAudit audit;
   private final SeededRandom random;
-  private final int operationLimit;
-  private final Queue<Release> pendingReleases = new ArrayDeque<>();
-
-  /** The key of each write so far. */
-  private final List<String> writtenKeys = new ArrayList<>();
-
-  private @Nullable FaultState state;
-
+  private final Load load;
+  private final Script script;
+  private @Nullable FaultRun run;
+  private LongSupplier clock = () -> 0;
+  private @Nullable AuditScript auditScript;
+  private long startMillis;
   private int stepCount;
   private int operationCount;
-  private int roundCount;
-  private int activeFaultCount;
-  private int lastSession;
-  private int remainingWorkloadSteps;
-  private boolean isInRound;
-  private boolean hasEnded;
 
-  /** Creates a source whose rounds use only the features of {@code info}. */
+  /** Creates a source that uses only the features of {@code info}. */
   public FaultSource(
-      StatementSource workload, Campaign campaign, TargetInfo info, long seed, int operationLimit) {
-    NodeSessions sessions = new NodeSessions();
-    int nodeCount = campaign.target().nodes();
-    this.workload = new PlacedWorkload(workload, sessions, nodeCount);
+      StatementSource mainRounds,
+      SideRounds sideRounds,
+      WriteAudit audit,
+      Campaign campaign,
+      TargetInfo info,
+      long seed,
+      RunParameters parameters) {
+    this.sideRounds = sideRounds;
+    this.audit = audit;
     this.campaign = campaign;
     this.info = info;
-    this.operationLimit = operationLimit;
-    script = new FaultScript(sessions, this.workload);
+    this.parameters = parameters;
     random = new SeededRandom(seed);
-    // The checker learns from the steps that there are several nodes.
-    if (nodeCount > 1) {
-      pendingReleases.add(sessions.connectSession(nodeCount));
-    }
+    // An audit has a connection of its own to each node.
+    int connectionLimit =
+        campaign.search().disabledFeatures().contains("extra-sessions")
+            ? Math.max(2, campaign.search().sessions().maximum() - campaign.target().nodes())
+            : parameters.sessionCount() + EXTRA_CONNECTION_COUNT;
+    load = new Load(mainRounds, sideRounds, campaign.target().nodes(), connectionLimit, random);
+    script = load.script;
   }
 
   @Override
-  public void acceptFaultState(FaultState newState) {
-    state = newState;
+  public void acceptFaultState(FaultState state) {
+    FaultRun newRun =
+        new FaultRun(campaign.target(), info.tasks(), state, load, parameters.timeouts(), random);
+    run = newRun;
+    clock = state::getClockMillis;
+    startMillis = clock.getAsLong();
+    newRun.addLeader();
+    script.addLoop(() -> addCycle(newRun));
+    script.addInstruction(load.main::closeConnections);
+  }
+
+  /**
+   * Adds one outage and the fault-free interval after it, and returns false instead if the run has
+   * ended.
+   */
+  private boolean addCycle(FaultRun faultRun) {
+    if (load.isMainFinished() || operationCount >= parameters.operationCount()) {
+      return false;
+    }
+    Settings settings = sideRounds.drawSettings();
+    Probes probes = new Probes(load, campaign.isolation(), settings, sideRounds::createKey, random);
+    load.addMainSettling();
+    if (load.nodes.size() > 1) {
+      probes.addVisibilityProbe(
+          faultRun.kinds.isEmpty() ? load.nodes : List.of(random.drawElement(load.nodes)));
+      load.nodes.forEach(probes::addSnapshotProbe);
+      load.addCompletion();
+    }
+    if (faultRun.kinds.isEmpty()) {
+      script.addLoop(FAULTLESS_STEP_COUNT, load::advanceMain);
+      return true;
+    }
+    long outageStartMillis = clock.getAsLong();
+    Outage outage = new Outage(faultRun, OutageSettings.drawSettings(settings, random), probes);
+    outage.addInstructions();
+    int timeoutMillis = (int) campaign.target().startTimeout().toMillis();
+    load.nodes.forEach(node -> script.addAction(new Action.AwaitRecovery(node, timeoutMillis)));
+    load.addCompletion();
+    script.addInstruction(() -> addAudit(outage.listWrittenKeys()));
+    faultRun.addLeader();
+    script.addInstruction(() -> addFaultFreeInterval(outageStartMillis));
+    return true;
+  }
+
+  private void addAudit(List<String> keys) {
+    AuditScript reads =
+        audit.auditRecovery(load.nodes.size(), keys, load.connections::allocateSession);
+    auditScript = reads;
+    script.addLoop(
+        () -> {
+          Release release = reads.chooseRelease();
+          if (release != null) {
+            script.emitRelease(release);
+          } else if (reads.isFinished()) {
+            return false;
+          } else if (!(load.main.hasConnection(
+                  each -> each.state.isInTransaction() || each.state.isPaused())
+              && load.advanceStream(load.main, false))) {
+            // No transaction of the main stream can release what the audit waits for.
+            script.awaitReplies();
+          }
+          return true;
+        });
+  }
+
+  /**
+   * The interval takes at most half as long as the run so far, so that the first outages come
+   * early.
+   */
+  private void addFaultFreeInterval(long outageStartMillis) {
+    long nowMillis = clock.getAsLong();
+    long endMillis =
+        nowMillis
+            + random.drawPareto(
+                1 + (int) (nowMillis - outageStartMillis) / OUTAGE_TO_INTERVAL_RATIO,
+                1 + (int) (nowMillis - startMillis) / 2);
+    script.addLoop(() -> load.advanceMain() && clock.getAsLong() < endMillis);
   }
 
   public int getStepCount() {
     return stepCount;
   }
 
+  /** Returns the timeouts that this run was given or has measured. */
+  public @Nullable TargetTimeouts getTimeouts() {
+    return run == null ? null : run.timer.getMeasuredTimeouts();
+  }
+
   @Override
   public @Nullable Release chooseRelease() {
-    Release release =
-        hasEnded || !pendingReleases.isEmpty() ? pendingReleases.poll() : chooseNextRelease();
+    Release release = script.chooseRelease();
     if (release != null) {
-      recordRelease(release);
+      stepCount++;
+      operationCount += release.isRequest() && release.request().verb().isOperation() ? 1 : 0;
     }
     return release;
   }
 
-  private @Nullable Release chooseNextRelease() {
-    if (isInRound) {
-      Release release = script.chooseRelease();
-      if (release != null) {
-        return release;
-      } else if (script.countBlockedClients() > 0) {
-        // A transaction of the workload may hold the lock.
-        return workload.listActiveSessions().isEmpty() ? null : workload.chooseRelease();
-      }
-      isInRound = false;
-
-      remainingWorkloadSteps =
-          campaign.target().faults().isEmpty()
-              ? FAULTLESS_WORKLOAD_STEPS
-              : random.drawPareto(
-                  MINIMUM_WORKLOAD_STEPS, roundCount * WORKLOAD_STEP_LIMIT_PER_ROUND);
-      if (operationCount >= operationLimit) {
-        return endRun();
-      }
-    }
-    if (--remainingWorkloadSteps >= (workload.isIdle() ? 0 : -SETTLING_STEP_LIMIT)) {
-      return workload.chooseRelease();
-    }
-    startRound();
-    return chooseNextRelease();
-  }
-
-  private void startRound() {
-    FaultRound round =
-        new FaultRound(
-            new FaultTarget(campaign, info, requireNonNull(state)),
-            script,
-            timeouts,
-            ++roundCount,
-            random.drawSeed());
-    if (roundCount == 1) {
-      round.addPausePointDiscovery();
-    }
-    Set<String> keys =
-        new LinkedHashSet<>(
-            writtenKeys.subList(
-                Math.max(0, writtenKeys.size() - RECENT_WRITE_COUNT), writtenKeys.size()));
-    for (int count = 0; count < OLD_KEY_COUNT && !writtenKeys.isEmpty(); count++) {
-      keys.add(random.drawElement(writtenKeys));
-    }
-    round.addInstructions(List.copyOf(keys));
-    isInRound = true;
-  }
-
-  private @Nullable Release endRun() {
-    hasEnded = true;
-    workload
-        .listActiveSessions()
-        .forEach(session -> pendingReleases.add(new Release(session, new Action.Disconnect())));
-    return pendingReleases.poll();
-  }
-
-  private void recordRelease(Release release) {
-    stepCount++;
-    lastSession = release.session();
-    if (release.action() instanceof Request request && request.verb().isOperation()) {
-      operationCount++;
-      if (request.verb().isWrite()) {
-        writtenKeys.add(request.first());
-      }
-    } else if (release.action() instanceof Action.NodeAction
-        || release.action() instanceof Action.LinkAction) {
-      activeFaultCount += release.action().startsFault() ? 1 : -1;
-    }
-  }
-
   @Override
   public void acceptReply(int session, Reply reply) {
-    ScriptClient client = script.findClient(session);
-    if (client != null) {
-      script.acceptReply(client, reply);
+    if (auditScript != null && auditScript.ownsSession(session)) {
+      auditScript.acceptReply(session, reply);
     } else {
-      workload.acceptReply(session, reply);
+      load.acceptReply(session, reply);
     }
   }
 
   @Override
   public void acceptSlowDeadlock() {
-    workload.acceptSlowDeadlock();
-  }
-
-  /** A fault that is meant to follow an acknowledgement must not overtake a slow commit. */
-  @Override
-  public boolean isReplyDue(int session) {
-    return session == lastSession && activeFaultCount == 0 && script.isOnlyClient(session);
+    load.main.acceptSlowDeadlock();
+    load.rounds.forEach(RoundStream::acceptSlowDeadlock);
+    sideRounds.acceptSlowDeadlock();
   }
 }

@@ -1,452 +1,435 @@
 package isofarm.search.fault;
 
-import isofarm.config.FaultType;
+import isofarm.execution.Release;
 import isofarm.history.step.Action;
-import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
+import isofarm.search.fault.Connections.Connection;
+import isofarm.search.fault.OutageSettings.Length;
+import isofarm.search.swarm.Parameter;
 import isofarm.search.swarm.SeededRandom;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * One set of overlapping faults: their position relative to a statement, the traffic during them,
- * and their end.
+ * A sequence of faults with the load around them, from a healthy target until all faults have
+ * ended.
  */
 final class Outage {
-  /** Where the first fault lies. */
-  private enum Position {
-    AFTER_ACKNOWLEDGEMENT,
-    /** Directly after the request of a commit or maintenance task. */
-    DURING_STATEMENT,
-    AT_PAUSE_POINT,
-    /** A node is cut off before the commits are sent. */
-    BEFORE_COMMITS,
-    /** Links stall between the messages of a commit. */
-    BETWEEN_MESSAGES
-  }
+  /** A held round has up to three open transactions, so these fit into the run's connections. */
+  private static final int HELD_ROUND_COUNT = 10;
 
-  private static final int WRITER_COUNT = 10;
-  private static final int BRIEF_PERCENT = 35;
-  private static final int WORKLOAD_STEP_COUNT = 60;
+  /** A minimal round has about this many steps. */
+  private static final int ROUND_STEP_COUNT = 16;
 
-  private final FaultRound round;
-  private final FaultTarget target;
-  private final FaultScript script;
-  private final RoundTransactions transactions;
+  private static final int READ_COUNT = 4;
+
+  /** A quarter of the draws isolate a node, so this many miss that with probability 0.0001. */
+  private static final int MEASUREMENT_DRAW_COUNT = 32;
+
+  /** The other faults are on a random node, so two thirds hit the leader of three nodes. */
+  private static final int LEADER_PERCENT = 50;
+
+  /** The other sessions of held rounds are on a random node. */
+  private static final int FIRST_NODE_SESSION_PERCENT = 35;
+
+  private final FaultRun run;
+  private final Load load;
+  private final Script script;
+  private final OutageTimer timer;
   private final SeededRandom random;
-  private final List<Integer> nodes;
+  private final OutageSettings settings;
+  private final Probes probes;
 
-  /** The node and the keys of the transaction that the fault interrupts. */
-  private final int node;
+  private final List<RoundStream> heldRounds = new ArrayList<>();
 
-  private final List<String> keys;
+  /** The keys of the commits that were acknowledged just before the first fault, latest first. */
+  private final Deque<String> acknowledgedKeys = new ArrayDeque<>();
 
-  /** For each stalled writer, a transaction that reads what it writes and writes what it read. */
-  private final List<List<Request>> rivals = new ArrayList<>();
+  /** The keys of the other held commits, in the order of their release. */
+  private final List<String> interruptedKeys = new ArrayList<>();
 
-  /** Whether the faults end without a wait, and so only reorder or drop messages. */
-  private final boolean isBrief;
+  /** A node stays faulty until the outage has ended, since it may not have caught up. */
+  private final Set<Integer> faultyNodes = new TreeSet<>();
 
-  private List<Action.Stall> stalls = List.of();
-  private List<Integer> stoppedNodes = List.of();
+  /** What to add just before the end of a fault. */
+  private final Map<Fault, Runnable> probesByFault = new HashMap<>();
 
-  Outage(FaultRound round) {
-    this.round = round;
-    target = round.target;
-    script = round.script;
-    transactions = round.transactions;
-    random = round.random;
-    nodes = target.listNodes();
-    node = random.drawElement(nodes);
-    keys = transactions.drawSharedKeys(1, 3);
-    isBrief = nodes.size() > 1 && random.drawChance(BRIEF_PERCENT);
+  private final boolean needsMeasurement;
+
+  /** The node of the first fault. */
+  private final int firstNode;
+
+  private int startedCount;
+  private boolean hasHadLongestInterval;
+
+  Outage(FaultRun run, OutageSettings settings, Probes probes) {
+    this.run = run;
+    this.settings = settings;
+    this.probes = probes;
+    load = run.load;
+    script = load.script;
+    timer = run.timer;
+    random = run.random;
+    needsMeasurement = timer.getMeasuredTimeouts() == null && load.nodes.size() > 2;
+    int randomNode = random.drawElement(load.nodes);
+    firstNode =
+        needsMeasurement || random.drawChance(LEADER_PERCENT)
+            ? run.getLeaderOr(randomNode)
+            : randomNode;
   }
 
   /**
-   * Adds the faults and their ends. With {@code followsDirectly}, no statement precedes a process
-   * fault.
+   * Returns the keys of the held commits and of the probes. Each round reads its other keys itself.
    */
-  void addInstructions(boolean followsDirectly) {
-    if (!followsDirectly || !allowsProcessFault()) {
-      switch (drawPosition()) {
-        case AFTER_ACKNOWLEDGEMENT -> addAcknowledgedCommit();
-        case DURING_STATEMENT -> addRacedStatement();
-        case AT_PAUSE_POINT -> addPausedStatement();
-        case BEFORE_COMMITS -> addPartition();
-        case BETWEEN_MESSAGES -> addStalledCommit();
+  List<String> listWrittenKeys() {
+    Set<String> keys = new LinkedHashSet<>(acknowledgedKeys);
+    keys.addAll(interruptedKeys);
+
+    keys.addAll(probes.getKeys());
+    return List.copyOf(keys);
+  }
+
+  void addInstructions() {
+    // A restart alone is short, and mostly tests the last commit.
+    int roundCount =
+        load.nodes.size() == 1 ? random.drawLogUniform(1, HELD_ROUND_COUNT) : HELD_ROUND_COUNT;
+    for (int count = 0; count < roundCount; count++) {
+      script.addInstruction(
+          () ->
+              startRound(
+                      () ->
+                          random.drawChance(FIRST_NODE_SESSION_PERCENT)
+                              ? firstNode
+                              : random.drawElement(load.nodes))
+                  .ifPresent(
+                      round ->
+                          script.addLoop(
+                              () -> !holdRound(round) && run.advanceMeasuredRound(round))));
+    }
+    script.addInstruction(this::addAcknowledgedCommits);
+    script.addInstruction(this::addFirstFault);
+  }
+
+  private Optional<RoundStream> startRound(IntSupplier nodeSupplier) {
+    return load.startRound(settings::adjustRound, nodeSupplier);
+  }
+
+  /**
+   * Mostly holds {@code round} if its next statement changes durable state, and returns whether it
+   * did.
+   */
+  private boolean holdRound(RoundStream round) {
+    Release next = round.peekRelease();
+    if (next == null || !next.isRequest()) {
+      return false;
+    }
+    int percent =
+        switch (next.request().verb()) {
+          case COMMIT -> listNextKeys(round).isEmpty() ? 0 : 65;
+          case RESUME, ROLLBACK, MAINTAIN -> 10;
+          default -> 0;
+        };
+    return random.drawChance(percent) && heldRounds.add(round);
+  }
+
+  private static List<String> listNextKeys(RoundStream round) {
+    Connection connection = round.findNextConnection();
+    return connection == null ? List.of() : List.copyOf(connection.writtenKeys);
+  }
+
+  private void addAcknowledgedCommits() {
+    random.shuffleElements(heldRounds);
+    addTasks(random.drawElement(load.nodes));
+    for (RoundStream round : List.copyOf(heldRounds)) {
+      if (random.drawChance(settings.acknowledgedPercent())) {
+        heldRounds.remove(round);
+        listNextKeys(round).forEach(acknowledgedKeys::addFirst);
+        addHeldStatement(round, settings.isUnscheduled(), 90);
       }
     }
-    script.addInstruction(this::addProcessFaultAndRecovery);
-  }
-
-  private boolean allowsProcessFault() {
-    return target.allowsFault(FaultType.KILL) || target.allowsFault(FaultType.PAUSE);
-  }
-
-  private Position drawPosition() {
-    int process = allowsProcessFault() ? 1 : 0;
-    int link = target.allowsFault(FaultType.PARTITION) && nodes.size() > 1 ? 1 : 0;
-    int pausePoint = process * Math.min(3, script.listPausePoints().size());
-    return Position.values()[
-        random.drawWeightedIndex(
-            new int[] {
-              20 * process,
-              (nodes.size() > 1 ? 10 : 3) * process,
-              8 * pausePoint,
-              27 * link,
-              50 * link
-            })];
-  }
-
-  private List<Request> createWriter() {
-    return RoundTransactions.appendRequest(transactions.openWriter(keys), Request.COMMIT);
-  }
-
-  private void addAcknowledgedCommit() {
-    ScriptClient client = script.addClient(node, transactions.openWriter(keys));
-    round.addBystanders(0);
-    round.addTask(node, 20);
-    script.addRequests(client, List.of(Request.COMMIT));
-    round.addTask(node, 20);
-  }
-
-  private void addRacedStatement() {
-    for (ScriptClient writer : nodes.size() > 1 ? openWriters(nodes) : List.<ScriptClient>of()) {
-      script.addInstruction(() -> writer.racesLastRequest = true);
-      script.addRequests(writer, List.of(Request.COMMIT));
-    }
-    if (!rivals.isEmpty()) {
-      return;
-    }
-    ScriptClient client = new ScriptClient(node, false);
-    client.racesLastRequest = true;
-    script.addRequests(client, round.drawTask(30).map(List::of).orElseGet(this::createWriter));
-    script.addSleep(random.drawChance(50) ? 0 : random.drawLogUniform(1, 16));
+    script.addInstruction(script::endRace);
   }
 
   /**
-   * The statement may also complete before the fault, since the traffic during its pause can be
-   * lost.
+   * Releases the held statement of {@code round}, which passes each pause point with a probability
+   * of {@code resumePercent} in 100.
    */
-  private void addPausedStatement() {
-    Map.Entry<Reply, Request> point = random.drawElement(script.listPausePoints());
-    ScriptClient client = new ScriptClient(node, true);
-    client.holdingReply = point.getKey();
-    boolean isTask = point.getValue().verb() == Verb.MAINTAIN;
-    script.addRequests(client, isTask ? List.of(point.getValue()) : createWriter());
-    if (random.drawChance(40)) {
-      script.addClient(random.drawElement(nodes), transactions.createReader(keys));
-    }
-    if (random.drawChance(isTask ? 70 : 40)) {
-      script.addClient(node, isTask ? createWriter() : transactions.createInserter());
-    }
-    round.addTask(node, isTask ? 10 : 35);
-    if (random.drawChance(35)) {
-      script.addInstruction(client::releaseHold);
-    }
-    round.addCleanUp(client::releaseHold);
+  private void addHeldStatement(RoundStream round, boolean races, int resumePercent) {
+    script.addInstruction(() -> load.advanceStream(round, races));
+    script.addLoop(
+        () ->
+            round.hasConnection(each -> each.state.isPaused() && !each.isOutstanding)
+                && random.drawChance(resumePercent)
+                && load.advanceStream(round, races));
   }
 
-  private void addPartition() {
-    stallLinksAtEnd(
-        LinkSelection.drawPartition(nodes, node, random),
-        random.drawChance(50) ? Request.COMMIT : Request.ROLLBACK);
+  /**
+   * Adds a task on {@code node}, and after each task another, with the probability that the
+   * settings give.
+   */
+  private void addTasks(int node) {
+    while (random.drawChance(settings.workload().getValue(Parameter.MAINTENANCE) * 2 / 3)) {
+      load.addProgram(node, List.of(new Request(Verb.MAINTAIN, random.drawElement(run.tasks), "")));
+    }
   }
 
-  /** A first commit of the same keys shows which links the second will use, and how often. */
-  private void addStalledCommit() {
-    ScriptClient measured = script.addClient(node, transactions.openWriter(keys));
+  /**
+   * The remaining commits follow the fault, unless their node could then no longer receive them.
+   */
+  private void addFirstFault() {
+    // The commit with the most keys has the most phases between which a link can stall.
+    heldRounds.sort(Comparator.comparing(round -> listNextKeys(round).size() < 2));
+    Connection first = heldRounds.isEmpty() ? null : heldRounds.get(0).findNextConnection();
+
+    List<Fault> faults =
+        needsMeasurement
+            ? drawMeasuredFaults(firstNode)
+            : drawFaults(
+                firstNode, first == null ? Map.of() : run.getCommitMessageCounts(first.node));
+    Fault.Effect effect = faults.get(0).effect();
+    boolean stopsNode = effect.compareTo(Fault.Effect.SUSPENDED) >= 0;
+    // A commit stops at a pause point by itself. Without one, only a race puts the fault inside it.
+    boolean races =
+        settings.isUnscheduled()
+            || (stopsNode && random.drawChance(load.nodes.size() == 1 ? 80 : 35));
+    List<RoundStream> laterRounds = new ArrayList<>();
+    for (RoundStream round : heldRounds) {
+      interruptedKeys.addAll(listNextKeys(round));
+      Connection connection = round.findNextConnection();
+      boolean pauses = stopsNode && connection != null && connection.state.hasYieldsOn();
+      if (races || pauses) {
+        addHeldStatement(round, !pauses, 55);
+      } else {
+        laterRounds.add(round);
+      }
+    }
+    addFaultStarts(faults);
     script.addInstruction(
         () -> {
-          List<Action.Stall> before = LinkSelection.countMessages(target);
-          script.addRequests(measured, List.of(Request.COMMIT));
-          // Messages can follow the acknowledgement.
-          script.addSleep(2);
-          script.addInstruction(
-              () -> {
-                List<Action.Stall> used =
-                    LinkSelection.drawUsedLinks(
-                        before, LinkSelection.countMessages(target), random);
-                stallLinksAtEnd(
-                    used.isEmpty() ? LinkSelection.drawPartition(nodes, node, random) : used,
-                    Request.COMMIT);
-              });
-        });
-  }
-
-  /**
-   * Stalls {@code links} and ends a transaction on {@link #keys} with {@code last}. Further commits
-   * then stop at other phases of the protocol, so that one outage tests many.
-   */
-  private void stallLinksAtEnd(List<Action.Stall> links, Request last) {
-    stalls = links;
-    List<ScriptClient> writers =
-        openWriters(stalls.stream().flatMap(link -> link.listNodes().stream()).toList());
-    ScriptClient client = script.addClient(node, transactions.openWriter(keys));
-    stalls.forEach(script::addAction);
-    script.addRequests(client, List.of(last));
-    writers.forEach(writer -> script.addRequests(writer, List.of(Request.COMMIT)));
-  }
-
-  /** Mostly opens short writers of new keys on {@code writerNodes}, each with a rival. */
-  private List<ScriptClient> openWriters(List<Integer> writerNodes) {
-    List<ScriptClient> writers = new ArrayList<>();
-    for (int count = random.drawChance(80) ? WRITER_COUNT : 0; count > 0; count--) {
-      List<String> readKeys = createKeys(random.drawIndex(3) / 2);
-      List<String> writtenKeys = createKeys(readKeys.isEmpty() ? random.drawInteger(1, 2) : 1);
-      // Without real-time order, only a write that follows a read of its key forms a cycle when it
-      // is lost.
-      List<String> firstKeys =
-          readKeys.isEmpty() && target.allowsStaleReads() ? writtenKeys : readKeys;
-      writers.add(
-          script.addClient(
-              random.drawElement(writerNodes),
-              transactions.openTransaction(firstKeys, writtenKeys)));
-      rivals.add(
-          RoundTransactions.appendRequest(
-              transactions.openTransaction(writtenKeys, readKeys), Request.COMMIT));
-    }
-    return writers;
-  }
-
-  private void addProcessFaultAndRecovery() {
-    boolean kills =
-        target.allowsFault(FaultType.KILL)
-            && (!target.allowsFault(FaultType.PAUSE) || random.drawChance(80));
-
-    if (allowsProcessFault() && (stalls.isEmpty() || random.drawChance(35))) {
-      if (!stalls.isEmpty() && !isBrief && random.drawChance(35)) {
-        addReaders();
-      }
-      stoppedNodes = drawStoppedNodes(kills);
-      if (!stalls.isEmpty()) {
-        stoppedNodes.forEach(each -> round.addTask(each, 40));
-      }
-    }
-    stoppedNodes.forEach(
-        each -> script.addAction(kills ? new Action.Kill(each) : new Action.Pause(each)));
-    if (kills && !stoppedNodes.isEmpty() && isBrief) {
-      // The stalled commits are still undecided when the nodes return.
-      startNodes(stoppedNodes.size());
-    } else if (kills && nodes.size() > 2 && 2 * stoppedNodes.size() > nodes.size()) {
-      // A bare majority must serve from its own files.
-      startNodes(stoppedNodes.size() - (nodes.size() - 1) / 2);
-      script.addAction(
-          new Action.AwaitRecovery(
-              random.drawElement(listConnectedNodes()), 2 * round.timeouts.getLongestMillis()));
-      addKeyReaders(listConnectedNodes().subList(0, 1), transactions.getSharedKeys());
-    } else if (!kills || 2 * stoppedNodes.size() <= nodes.size()) {
-      addWait();
-      addTraffic();
-    }
-    script.addInstruction(() -> addRecovery(kills));
-  }
-
-  private void startNodes(int nodeCount) {
-    int remainingCount = stoppedNodes.size() - nodeCount;
-    stoppedNodes.stream()
-        .skip(remainingCount)
-        .forEach(each -> script.addAction(new Action.Start(each)));
-    stoppedNodes = stoppedNodes.subList(0, remainingCount);
-  }
-
-  private void addRivals(List<Integer> rivalNodes) {
-    rivals.forEach(rival -> script.addClient(random.drawElement(rivalNodes), rival));
-    rivals.clear();
-  }
-
-  private List<String> createKeys(int count) {
-    return Stream.generate(transactions::createKey).limit(count).toList();
-  }
-
-  private List<Integer> drawStoppedNodes(boolean kills) {
-    List<Integer> shuffled = new ArrayList<>(nodes);
-    random.shuffleElements(shuffled);
-    Integer preferred = stalls.isEmpty() || random.drawChance(50) ? node : stalls.get(0).from();
-    if (random.drawChance(60)) {
-      Collections.swap(shuffled, 0, shuffled.indexOf(preferred));
-    }
-    int count =
-        !kills || random.drawChance(stalls.isEmpty() ? 60 : 90)
-            ? 1
-            : random.drawInteger(nodes.size() / 2 + 1, nodes.size());
-    return shuffled.subList(0, count);
-  }
-
-  private List<Integer> listRunningNodes() {
-    return nodes.stream().filter(each -> !stoppedNodes.contains(each)).toList();
-  }
-
-  /** Returns the running nodes with the fewest stalled links, which most likely have a quorum. */
-  private List<Integer> listConnectedNodes() {
-    NavigableMap<Long, List<Integer>> nodesByStallCount =
-        listRunningNodes().stream()
-            .collect(
-                Collectors.groupingBy(
-                    each ->
-                        stalls.stream()
-                            .filter(link -> link.from() == each || link.to() == each)
-                            .count(),
-                    TreeMap::new,
-                    Collectors.toList()));
-    return nodesByStallCount.isEmpty() ? List.of() : nodesByStallCount.firstEntry().getValue();
-  }
-
-  private void addWait() {
-    if (isBrief || random.drawChance(65)) {
-      addReaders();
-    }
-    if (isBrief) {
-      return;
-    }
-    int limitMillis = listRunningNodes().isEmpty() ? 0 : round.timeouts.startOutage();
-    if (limitMillis > 0) {
-      List<ScriptClient> probes = addUpdaters(createKeys(nodes.size()));
-      script.addInstruction(() -> measureTimeouts(probes, 0, limitMillis));
-      return;
-    }
-    int millis = round.timeouts.drawOutageMillis(random);
-    if (millis > 0
-        && !listRunningNodes().isEmpty()
-        && random.drawChance(stoppedNodes.isEmpty() && stalls.size() < 2 ? 0 : 50)) {
-      // A failover is awaited as a condition, which also holds in a replay on a slower machine.
-      script.addAction(
-          new Action.AwaitRecovery(random.drawElement(listConnectedNodes()), 2 * millis));
-    } else {
-      script.addSleep(millis);
-    }
-  }
-
-  /** Sleeps for growing durations while a client is blocked or one of {@code probes} is refused. */
-  private void measureTimeouts(List<ScriptClient> probes, int elapsedMillis, int limitMillis) {
-    long refusedCount = probes.stream().filter(ScriptClient::hasFailed).count();
-    long pendingCount = script.countBlockedClients() + refusedCount;
-    if (pendingCount == 0 || elapsedMillis >= limitMillis) {
-      return;
-    }
-    int totalMillis =
-        elapsedMillis + Math.max(2 * TargetTimeouts.RESOLUTION_MILLIS, elapsedMillis / 300 * 100);
-    script.addSleep(totalMillis - elapsedMillis);
-    List<ScriptClient> retries = addUpdaters(createKeys(refusedCount == 0 ? 0 : nodes.size()));
-    script.addInstruction(
-        () -> {
-          if (script.countBlockedClients()
-                  + retries.stream().filter(ScriptClient::hasFailed).count()
-              < pendingCount) {
-            round.timeouts.recordTimeout(totalMillis);
+          if (!load.listNodesBelow(Fault.Effect.DOWN).isEmpty()) {
+            laterRounds.forEach(round -> addHeldStatement(round, false, 90));
           }
-          measureTimeouts(retries, totalMillis, limitMillis);
         });
-  }
-
-  private List<ScriptClient> addUpdaters(List<String> updatedKeys) {
-    List<Integer> candidates = random.drawChance(85) ? listConnectedNodes() : listRunningNodes();
-    return updatedKeys.stream()
-        .map(
-            key ->
-                script.addClient(random.drawElement(candidates), transactions.createUpdater(key)))
-        .toList();
-  }
-
-  private void addReaders() {
-    listRunningNodes().forEach(each -> round.addReaders(each, keys));
-  }
-
-  /** Each transaction has one key, so that an unavailable shard blocks no other. */
-  private void addTraffic() {
-    if (listRunningNodes().isEmpty() || random.drawChance(10)) {
-      return;
+    faults.forEach(fault -> fault.changes().forEach(script::addAction));
+    if (needsMeasurement && faults.size() == 1 && effect != Fault.Effect.DEGRADED) {
+      script.addInstruction(this::addKeyReads);
+      if (!stopsNode) {
+        probes.addWrite(firstNode);
+      }
+      script.addInstruction(timer::addMeasurement);
     }
-    List<String> updatedKeys =
-        transactions.getSharedKeys().stream()
-            .filter(key -> !keys.contains(key) || random.drawChance(25))
+    script.addInstruction(this::addInterval);
+  }
+
+  /** Prefers an isolated node, since its own statements then wait for their timeout. */
+  private List<Fault> drawMeasuredFaults(int node) {
+    return Stream.generate(() -> drawFaults(node, Map.of()))
+        .limit(MEASUREMENT_DRAW_COUNT)
+        .min(
+            Comparator.comparing(
+                    (List<Fault> faults) -> faults.get(0).effect() != Fault.Effect.ISOLATED)
+                .thenComparing(List::size))
+        .orElseThrow();
+  }
+
+  private List<Fault> drawFaults(int node, Map<List<Integer>, Integer> commitMessageCounts) {
+    List<Integer> peers = new ArrayList<>(load.nodes);
+    peers.remove(Integer.valueOf(node));
+    random.shuffleElements(peers);
+    faultyNodes.add(node);
+    List<Integer> sparePeers =
+        peers.stream()
+            .filter(load.listNodesBelow(Fault.Effect.SUSPENDED)::contains)
+            .limit(run.maxFaultyNodeCount - faultyNodes.size())
             .toList();
-    // Each of these readers spans the updates, on a node that may miss some of them.
-    List<ScriptClient> readers = new ArrayList<>();
-    for (String key : updatedKeys) {
-      readers.add(
-          script.addClient(
-              drawLaggingNode(), transactions.openTransaction(List.of(key), List.of())));
-    }
-    addUpdaters(updatedKeys);
-    for (ScriptClient reader : readers) {
-      script.addRequests(
-          reader,
-          transactions.finishBystander(List.of(random.drawElement(updatedKeys)), List.of()));
-    }
-    addKeyReaders(
-        listRunningNodes().stream().filter(each -> !listConnectedNodes().contains(each)).toList(),
-        updatedKeys);
-    round.addTask(random.drawElement(listRunningNodes()), 25);
-    if (random.drawChance(isBrief ? 85 : 50)) {
-      round.finishBystanders();
-      addRivals(isBrief ? listRunningNodes() : listConnectedNodes());
-    }
-    addWorkloadSteps();
-    script.addInstruction(
-        () -> {
-          if (!isBrief && random.drawChance(stoppedNodes.isEmpty() ? 70 : 15)) {
-            script.addSleep(round.timeouts.getLongestMillis());
-          }
-          addReaders();
-        });
+    FaultKind kind =
+        run.kinds.get(
+            random.drawWeightedIndex(run.kinds.stream().mapToInt(FaultKind::getWeight).toArray()));
+    return kind.drawFaults(
+        new FaultSite(
+            node,
+            peers,
+            sparePeers,
+            startedCount == 0 && !heldRounds.isEmpty() && !needsMeasurement,
+            commitMessageCounts,
+            run.restartsSplitNodes),
+        random);
   }
 
-  private int drawLaggingNode() {
-    int receiver = stalls.isEmpty() ? node : random.drawElement(stalls).to();
-    return stoppedNodes.contains(receiver) ? random.drawElement(listRunningNodes()) : receiver;
-  }
-
-  private void addWorkloadSteps() {
-    if (nodes.size() > 1 && random.drawChance(25)) {
-      script.addWorkloadSteps(WORKLOAD_STEP_COUNT);
+  private void addFaultStarts(List<Fault> faults) {
+    startedCount++;
+    for (Fault fault : faults) {
+      faultyNodes.add(fault.node());
+      if (fault.effect() == Fault.Effect.SUSPENDED && load.nodes.size() > 1) {
+        probesByFault.put(fault, probes.addVisibilityProbeStart(fault.node()));
+      }
+      fault.starts().forEach(script::addAction);
+      script.addInstruction(
+          () -> {
+            load.activeFaults.add(fault);
+            if (fault.effect() == Fault.Effect.DOWN) {
+              load.connections.recordKill(fault.node());
+            }
+          });
     }
-  }
-
-  private void addKeyReaders(List<Integer> readerNodes, List<String> readKeys) {
-    for (int readerNode : readerNodes) {
-      readKeys.forEach(
-          key -> script.addClient(readerNode, transactions.createReader(List.of(key))));
-    }
+    script.addInstruction(timer::recordFaultStart);
   }
 
   /**
-   * A node may return while its links are still stalled, and so serve requests with its old state.
+   * Adds the load and the waits up to the next start or end of a fault, and then the rest of the
+   * outage.
    */
-  private void addRecovery(boolean kills) {
-    List<Action> linkEnds = new ArrayList<>();
-    boolean resets = random.drawChance(stoppedNodes.isEmpty() ? 50 : 75);
-    stalls.forEach(
-        link ->
-            linkEnds.add(
-                resets
-                    ? new Action.Reset(link.from(), link.to())
-                    : new Action.Heal(link.from(), link.to())));
-    boolean returnsFirst = !stalls.isEmpty() && (isBrief || random.drawChance(kills ? 40 : 70));
-    if (!returnsFirst) {
-      linkEnds.forEach(script::addAction);
+  private void addInterval() {
+    if (load.activeFaults.isEmpty()) {
+      // A wait for recovery would hide what the nodes answer while they catch up.
+      if (random.drawChance(60)) {
+        addLoad();
+      }
+    } else if (2 * load.listNodesBelow(Fault.Effect.DOWN).size() > load.nodes.size()) {
+      Length length = drawLength();
+      addLoad();
+      if (length != Length.BRIEF) {
+        timer.addFailoverWait();
+        addLoad();
+      }
+      if (length == Length.ALL_TIMEOUTS) {
+        timer.addTimeoutWait();
+        addLoad();
+      }
     }
-    stoppedNodes.forEach(
-        each -> script.addAction(kills ? new Action.Start(each) : new Action.Resume(each)));
-    if (!kills || returnsFirst) {
-      addKeyReaders(stoppedNodes, transactions.drawSharedKeys(6, 6));
+    script.addInstruction(this::addNextChange);
+  }
+
+  private Length drawLength() {
+    if (hasHadLongestInterval || (startedCount < settings.faultCount() && random.drawChance(60))) {
+      return Length.BRIEF;
     }
-    if (returnsFirst) {
-      addRivals(nodes);
-      linkEnds.forEach(script::addAction);
+    hasHadLongestInterval = true;
+    return settings.length();
+  }
+
+  private void addNextChange() {
+    if (startedCount < settings.faultCount()
+        && (load.activeFaults.isEmpty() || random.drawChance(75))) {
+      if (hasHadLongestInterval && settings.length() != Length.BRIEF) {
+        run.addLeaderChange();
+      }
+      script.addInstruction(this::addFurtherFault);
+    } else if (!load.activeFaults.isEmpty()) {
+      addFaultEnd();
     }
-    // The wait for recovery would hide what the nodes answer while they catch up.
-    if (nodes.size() > 1 && random.drawChance(50)) {
-      nodes.forEach(each -> round.addReaders(each, keys));
-      addRivals(nodes);
+  }
+
+  /** Starts a fault on processes and links that have none, or else ends a fault. */
+  private void addFurtherFault() {
+    List<Integer> candidates =
+        load.listNodesBelow(Fault.Effect.SUSPENDED).stream()
+            .filter(
+                node -> faultyNodes.contains(node) || faultyNodes.size() < run.maxFaultyNodeCount)
+            .toList();
+    Set<List<Integer>> activeSubjects = listSubjects(load.activeFaults);
+    for (int attempt = 0; attempt < run.kinds.size() && !candidates.isEmpty(); attempt++) {
+      int leader = run.getLeaderOr(0);
+      int node =
+          candidates.contains(leader) && random.drawChance(LEADER_PERCENT)
+              ? leader
+              : random.drawElement(candidates);
+      List<Fault> faults = drawFaults(node, Map.of());
+      if (Collections.disjoint(activeSubjects, listSubjects(faults))) {
+        addTasks(node);
+        addFaultStarts(faults);
+        script.addInstruction(this::addInterval);
+        return;
+      }
     }
-    addWorkloadSteps();
+    addFaultEnd();
+  }
+
+  private static Set<List<Integer>> listSubjects(List<Fault> faults) {
+    return faults.stream()
+        .flatMap(fault -> fault.ends().stream())
+        .map(Action::listNodes)
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * Mostly ends the latest fault, so that a node returns while an earlier fault still holds
+   * commits.
+   */
+  private void addFaultEnd() {
+    int count = load.activeFaults.size();
+    Fault fault =
+        load.activeFaults.get(random.drawChance(70) ? count - 1 : random.drawIndex(count));
+    probesByFault.getOrDefault(fault, () -> {}).run();
+    script.addInstruction(() -> load.activeFaults.remove(fault));
+    fault.ends().forEach(script::addAction);
+    script.addInstruction(this::addInterval);
+  }
+
+  /**
+   * Probes the nodes, continues some rounds and starts a new one. The other rounds stay open for a
+   * later interval.
+   */
+  private void addLoad() {
+    load.addProgramSteps();
+    script.addInstruction(this::addKeyReads);
+    timer.addElapsedTime();
+    script.addInstruction(
+        () -> {
+          if (load.listNodesBelow(Fault.Effect.SUSPENDED).isEmpty()) {
+            return;
+          }
+          List<Integer> liveNodes = load.listNodesBelow(Fault.Effect.DOWN);
+          List<Integer> suspects = liveNodes.stream().filter(faultyNodes::contains).toList();
+          probes.addVisibilityProbe(
+              List.of(random.drawElement(suspects.isEmpty() ? liveNodes : suspects)));
+          timer.addElapsedTime();
+          Optional<RoundStream> newRound =
+              startRound(
+                  () ->
+                      random.drawChance(50)
+                          ? load.drawHealthyNode()
+                          : random.drawElement(load.nodes));
+          if (settings.isUnscheduled()) {
+            load.addUnscheduledSteps(ROUND_STEP_COUNT);
+            return;
+          }
+          for (RoundStream round : load.rounds) {
+            if (newRound.equals(Optional.of(round))
+                || random.drawChance(
+                    round.isBlocked() && startedCount >= settings.faultCount() ? 45 : 15)) {
+              script.addLoop(ROUND_STEP_COUNT, () -> load.advanceStream(round, false));
+            }
+          }
+        });
+    timer.addElapsedTime();
+  }
+
+  /** Reads the keys of the commits around the first fault. */
+  private void addKeyReads() {
+    List<Integer> liveNodes = load.listNodesBelow(Fault.Effect.DOWN);
+    List<String> keys = new ArrayList<>(acknowledgedKeys.stream().limit(READ_COUNT / 2).toList());
+    while (keys.size() < READ_COUNT && !interruptedKeys.isEmpty()) {
+      keys.add(interruptedKeys.get(random.drawLogUniform(1, interruptedKeys.size()) - 1));
+    }
+    keys.forEach(
+        key ->
+            probes.addRead(
+                random.drawChance(60) ? load.drawHealthyNode() : random.drawElement(liveNodes),
+                key));
   }
 }

@@ -44,12 +44,39 @@ public final class Workload {
   /** Creates a workload that uses only the features that {@code target} lists. */
   public Workload(
       TargetInfo target, TransactionModes modes, ConsistencyModel model, SeededRandom random) {
+    this(target, modes, model, random, new KeySpace("", 0, random));
+  }
+
+  private Workload(
+      TargetInfo target,
+      TransactionModes modes,
+      ConsistencyModel model,
+      SeededRandom random,
+      KeySpace mainKeySpace) {
     this.target = target;
     this.model = model;
     this.random = random;
     this.modes = modes;
     begin = new Statement(modes.getDefaultBegin());
-    mainKeySpace = new KeySpace("", 0, random);
+    this.mainKeySpace = mainKeySpace;
+  }
+
+  /**
+   * Returns a workload whose key ranges lie between those of this one, and that creates no index.
+   */
+  public Workload createDisjointWorkload(SeededRandom otherRandom) {
+    return new Workload(
+        new TargetInfo(
+            target.build(), target.features(), target.tasks(), target.forms().withoutPaths()),
+        modes,
+        model,
+        otherRandom,
+        mainKeySpace);
+  }
+
+  /** Returns a key that no round uses. */
+  public String createUnusedKey() {
+    return mainKeySpace.createRangePrefix();
   }
 
   public KeyGroup createKeyGroup(Settings settings, boolean isHot) {

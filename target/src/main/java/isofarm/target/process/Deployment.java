@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -101,12 +103,30 @@ public final class Deployment implements AutoCloseable {
   private void checkStart(ServerStartup awaited) {
     for (int index = 0; index < processes.size(); index++) {
       if (!processes.get(index).isRunning()) {
-        throw startups.get(index).createFailure(spec.startTimeout());
+        throw createStartFailure(startups.get(index));
       }
     }
     if (System.nanoTime() - awaited.getStartNanos() >= spec.startTimeout().toNanos()) {
-      throw awaited.createFailure(spec.startTimeout());
+      throw createStartFailure(awaited);
     }
+  }
+
+  private InconclusiveException createStartFailure(ServerStartup failed) {
+    return new InconclusiveException(
+        "the target did not start: "
+            + (getNodeCount() == 1 ? "it " : "node " + (startups.indexOf(failed) + 1) + " ")
+            + failed.describeFailure(spec.startTimeout())
+            + describeCommandsAndLogs());
+  }
+
+  /** Returns lines that follow an error message. The cause is often in another node's log. */
+  public String describeCommandsAndLogs() {
+    return IntStream.rangeClosed(1, getNodeCount())
+        .mapToObj(
+            node ->
+                (getNodeCount() == 1 ? "" : "\nnode " + node + ":")
+                    + getProcess(node).describeCommandAndLog())
+        .collect(Collectors.joining());
   }
 
   boolean hasLostPort() {
@@ -303,10 +323,15 @@ public final class Deployment implements AutoCloseable {
           .append(node)
           .append(actualNode == node ? "" : ", started with {node} = " + actualNode)
           .append("]\n")
-          .append(log, Math.max(0, log.length() - LogTail.CAPACITY / getNodeCount()), log.length())
+          .append(log)
           .append('\n');
     }
     return text.toString();
+  }
+
+  /** Makes {@code note} precede what each node logs from now on, until the next call. */
+  public void markLogs(String note) {
+    processes.forEach(process -> process.markLog(note));
   }
 
   public String readLog() {

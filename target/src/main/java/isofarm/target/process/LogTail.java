@@ -8,6 +8,8 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** Drains a process's output, so that it never blocks on a full pipe, and keeps the end. */
 final class LogTail {
@@ -16,6 +18,7 @@ final class LogTail {
 
   private final byte[] ring = new byte[CAPACITY];
   private volatile CountDownLatch endOfStream = new CountDownLatch(0);
+  private final AtomicReference<@Nullable String> pendingNote = new AtomicReference<>();
   private long byteCount;
 
   void followStream(InputStream stream) {
@@ -31,6 +34,7 @@ final class LogTail {
     synchronized (stream) {
       try (stream) {
         for (int length = stream.read(chunk); length >= 0; length = stream.read(chunk)) {
+          appendPendingNote();
           appendBytes(chunk, length);
         }
       } catch (IOException e) {
@@ -38,6 +42,20 @@ final class LogTail {
       } finally {
         end.countDown();
       }
+    }
+  }
+
+  /** Makes {@code note} precede the next line of output, unless a later call replaces it first. */
+  void setPendingNote(String note) {
+    pendingNote.set(note);
+  }
+
+  private synchronized void appendPendingNote() {
+    boolean isAtLineStart = byteCount == 0 || ring[(int) ((byteCount - 1) % CAPACITY)] == '\n';
+    String note = isAtLineStart ? pendingNote.getAndSet(null) : null;
+    if (note != null) {
+      byte[] bytes = (note + "\n").getBytes(UTF_8);
+      appendBytes(bytes, bytes.length);
     }
   }
 

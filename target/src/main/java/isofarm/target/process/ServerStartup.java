@@ -1,7 +1,6 @@
 package isofarm.target.process;
 
 import isofarm.base.Durations;
-import isofarm.base.InconclusiveException;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
@@ -77,15 +76,12 @@ final class ServerStartup {
   }
 
   /** Explains why the first start did not succeed within {@code timeout}. */
-  InconclusiveException createFailure(Duration timeout) {
-    String reason =
-        process.isRunning()
-            ? "was not ready within "
-                + Durations.formatDuration(timeout)
-                + " (start_timeout): "
-                + latestError
-            : process.describeExit() + " before it was ready";
-    return new InconclusiveException(
-        "the target did not start: it " + reason + process.describeCommandAndLog());
+  String describeFailure(Duration timeout) {
+    return process.isRunning()
+        ? "was not ready within "
+            + Durations.formatDuration(timeout)
+            + " (start_timeout): "
+            + latestError
+        : process.describeExit() + " before it was ready";
   }
 }

@@ -219,6 +219,10 @@ public final class TargetProcess implements AutoCloseable {
     return text.toString();
   }
 
+  void markLog(String note) {
+    log.setPendingNote(note);
+  }
+
   boolean usesPort() {
     return usesPort;
   }

@@ -1,5 +1,6 @@
 package isofarm.target.routing;
 
+import isofarm.config.Limit;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import isofarm.target.NodeState;
@@ -56,7 +57,7 @@ public final class LeaderProbe {
    */
   public int findLeader(Duration timeout) throws InterruptedException {
     Network network = deployment.getNetwork();
-    if (network == null) {
+    if (network == null || exceedsLimits(deployment.getSpec().limits())) {
       return NO_LEADER;
     }
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
@@ -89,6 +90,21 @@ public final class LeaderProbe {
       }
     }
     return NO_LEADER;
+  }
+
+  private static boolean exceedsLimits(Map<Limit, Long> limits) {
+    return Map.of(
+            Limit.TRANSACTION_WRITES,
+            KEY_COUNT,
+            Limit.TRANSACTION_OPERATIONS,
+            KEY_COUNT,
+            Limit.VALUE_BYTES,
+            VALUE_SIZE,
+            Limit.TRANSACTION_BYTES,
+            (KEY_COUNT + 1) * VALUE_SIZE)
+        .entrySet()
+        .stream()
+        .anyMatch(size -> size.getValue() > limits.getOrDefault(size.getKey(), Long.MAX_VALUE));
   }
 
   /** Returns the running nodes that have working links to a majority, in both directions. */

@@ -86,9 +86,12 @@ public final class RoutingDriver implements Driver {
       for (int node = 1; clients.size() > 1 && node <= clients.size(); node++) {
         if (!driver.awaitService(node, timeout)) {
           throw new InconclusiveException(
-              "the target did not start: node %d committed no transaction within %s (start_timeout): %s"
+              "the target did not start: node %d committed no transaction within %s (start_timeout): %s%s"
                   .formatted(
-                      node, Durations.formatDuration(timeout), driver.probe.getLatestError()));
+                      node,
+                      Durations.formatDuration(timeout),
+                      driver.probe.getLatestError(),
+                      deployment.describeCommandsAndLogs()));
         }
       }
       deployment.listProcessIds();
@@ -377,6 +380,9 @@ public final class RoutingDriver implements Driver {
    * stalled link is reset, so that no message that it holds arrives after RESET.
    */
   private boolean recoverNodes() throws InterruptedException {
+    if (hasHadFault && deployment.getSpec().faultTolerance().restartsSplitNodes()) {
+      return false; // The nodes may commit although they are still split.
+    }
     clients.forEach(NodeClient::closeDriver);
     clients.replaceAll(client -> new NodeClient(client.getNode()));
     busyClients.clear();

@@ -4,15 +4,19 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.config.Campaign;
+import isofarm.config.FaultTolerance;
 import isofarm.config.FaultType;
+import isofarm.config.SessionRange;
 import isofarm.execution.FaultState;
 import isofarm.execution.Release;
 import isofarm.execution.StatementSource;
+import isofarm.history.run.RunFeedback;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import isofarm.target.SessionState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,13 +31,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Runs fault rounds against a target that blocks, pauses and aborts statements at random. */
-class FaultRoundTest {
+/** Runs outages against a target that blocks, pauses and aborts statements at random. */
+class FaultSourceTest {
   /** Asserts that each release is valid in the state of its session, node or link. */
   private static final class ProtocolMonitor implements FaultState {
     final List<Release> releases = new ArrayList<>();
     final Set<List<Integer>> activeFaults = new HashSet<>();
     int killAtPausePointCount;
+    int peakFaultyNodeCount;
+    int peakConnectionCount;
+    int peakRacedCommitCount;
+    final RunGenerator generator;
+    private final Set<Integer> stoppedNodes = new HashSet<>();
+    private final Set<Integer> racingSessions = new TreeSet<>();
+    private long clockMillis;
     private final StatementSource source;
     private final int nodeCount;
     private final SplittableRandom random = new SplittableRandom(7);
@@ -42,26 +53,56 @@ class FaultRoundTest {
     private final Set<Integer> blockedSessions = new TreeSet<>();
 
     ProtocolMonitor(int nodeCount, List<FaultType> faults, long seed) {
+      this(nodeCount, faults, seed, new FaultTolerance(), "batch");
+    }
+
+    ProtocolMonitor(
+        int nodeCount,
+        List<FaultType> faults,
+        long seed,
+        FaultTolerance tolerance,
+        String... disabledFeatures) {
       this.nodeCount = nodeCount;
-      Campaign campaign = SearchFixtures.createCampaign("portfolio", 0, 8_000, "batch");
-      source =
+      Campaign campaign = SearchFixtures.createCampaign("portfolio", 0, 8_000, disabledFeatures);
+      generator =
           SearchFixtures.createGenerator(
-                  campaign.withTarget(campaign.target().withNodesAndFaults(nodeCount, faults)),
-                  SearchFixtures.FULL_TARGET,
-                  seed)
-              .getSource();
+              campaign.withTarget(
+                  campaign.target().withNodesAndFaults(nodeCount, faults, tolerance)),
+              SearchFixtures.FULL_TARGET,
+              seed);
+      source = generator.getSource();
       source.acceptFaultState(this);
       for (Release release = source.chooseRelease();
           release != null || !blockedSessions.isEmpty();
           release = source.chooseRelease()) {
-        if (release == null) {
+        if (release == null && !racingSessions.isEmpty()) {
+          answerRacingSessions();
+        } else if (release == null) {
           assertThat(activeFaults).as("faults during a wait without a timeout").isEmpty();
           sendReply(blockedSessions.iterator().next(), Reply.OK);
         } else {
           releases.add(release);
+          if (release.isRequest() && release.raced()) {
+            racingSessions.add(release.session());
+          }
           executeRelease(release.session(), release.action());
+          if (!release.raced()) {
+            answerRacingSessions();
+          }
+          clockMillis +=
+              release.action() instanceof Action.Sleep sleep && !release.raced()
+                  ? sleep.millis()
+                  : 1;
+          peakConnectionCount = Math.max(peakConnectionCount, openSessions.size());
         }
       }
+    }
+
+    private void answerRacingSessions() {
+      racingSessions.stream()
+          .filter(blockedSessions::contains)
+          .forEach(session -> sendReply(session, Reply.OK));
+      racingSessions.clear();
     }
 
     private void executeRelease(int session, Action action) {
@@ -77,7 +118,14 @@ class FaultRoundTest {
       } else if (action instanceof Action.NodeAction || action instanceof Action.LinkAction) {
         assertThat(activeFaults.remove(action.listNodes())).isTrue();
       }
+      if (action instanceof Action.NodeAction fault) {
+        stoppedNodes.add(fault.node());
+        peakFaultyNodeCount = Math.max(peakFaultyNodeCount, stoppedNodes.size());
+      } else if (action instanceof Action.AwaitRecovery && activeFaults.isEmpty()) {
+        stoppedNodes.clear();
+      }
       if (action instanceof Action.Kill kill) {
+        peakRacedCommitCount = Math.max(peakRacedCommitCount, racingSessions.size());
         killAtPausePointCount +=
             openSessions.values().stream().anyMatch(SessionState::isPaused) ? 1 : 0;
         List.copyOf(openSessions.keySet()).stream()
@@ -87,6 +135,9 @@ class FaultRoundTest {
     }
 
     private void executeRequest(int session, Request request) {
+      if (nodesBySession.putIfAbsent(session, 1) == null) {
+        openSessions.put(session, new SessionState());
+      }
       SessionState state = requireNonNull(openSessions.get(session), "the session is closed");
       assertThat(blockedSessions.add(session)).as("the session is idle").isTrue();
       assertThat(request.verb() == Verb.RESUME).isEqualTo(state.isPaused());
@@ -96,7 +147,9 @@ class FaultRoundTest {
             .isEqualTo(request.verb().isOperation() || request.verb() == Verb.COMMIT);
       }
       state.acceptRequest(request);
-      if (state.hasYieldsOn() && request.verb() == Verb.COMMIT) {
+      if (racingSessions.contains(session)) {
+        return;
+      } else if (state.hasYieldsOn() && request.verb() == Verb.COMMIT) {
         sendReply(session, new Reply.Status("YIELD commit"));
       } else if (random.nextInt(30) > 0) {
         sendReply(
@@ -130,6 +183,11 @@ class FaultRoundTest {
     @Override
     public int findLeader(int timeoutMillis) {
       return 0;
+    }
+
+    @Override
+    public long getClockMillis() {
+      return clockMillis;
     }
 
     @Override
@@ -172,12 +230,66 @@ class FaultRoundTest {
             seed ->
                 new ProtocolMonitor(3, List.of(FaultType.values()), seed).killAtPausePointCount
                     > 0);
-    assertThat(run.listActions())
+    assertThat(
+            IntStream.rangeClosed(1, 10)
+                .boxed()
+                .flatMap(
+                    seed ->
+                        new ProtocolMonitor(3, List.of(FaultType.values()), seed)
+                            .listActions().stream()))
         .filteredOn(action -> action instanceof Action.Stall stall && stall.afterMessageCount() > 0)
         .extracting(Action::listNodes)
         .containsOnly(List.of(1, 2));
     assertThat(new ProtocolMonitor(3, List.of(FaultType.values()), 1).releases)
         .isEqualTo(run.releases);
+  }
+
+  @Test
+  void killOfOneNodeInterruptsManyCommits() {
+    assertThat(new ProtocolMonitor(1, List.of(FaultType.KILL), 1).peakRacedCommitCount)
+        .isGreaterThan(4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "2", "3"})
+  void stopsAtMostMaxFaultyNodesBetweenRecoveries(int limit) {
+    assertThat(
+            IntStream.range(0, 4)
+                .map(
+                    seed ->
+                        new ProtocolMonitor(
+                                3,
+                                List.of(FaultType.KILL, FaultType.PAUSE),
+                                seed,
+                                new FaultTolerance(limit, false),
+                                "batch")
+                            .peakFaultyNodeCount)
+                .max())
+        .hasValue(limit);
+  }
+
+  @Test
+  void keepsAStrictSessionLimit() {
+    assertThat(
+            new ProtocolMonitor(
+                    3,
+                    List.of(FaultType.values()),
+                    1,
+                    new FaultTolerance(),
+                    "batch",
+                    "extra-sessions")
+                .peakConnectionCount)
+        .isLessThanOrEqualTo(SessionRange.DEFAULT.maximum());
+  }
+
+  @Test
+  void laterRunsGetTheTimeoutsThatTheFirstMeasured() {
+    RunFeedback feedback =
+        new ProtocolMonitor(3, List.of(FaultType.values()), 1)
+            .generator.createFeedback(Duration.ofSeconds(1), Duration.ofSeconds(1));
+    SearchGuide guide = new SearchGuide(SearchFixtures.createCampaign("portfolio", 0, 8_000));
+    guide.acceptFeedback(guide.chooseParameters(1), feedback);
+    assertThat(guide.chooseParameters(2).timeouts()).isNotNull().isEqualTo(feedback.timeouts());
   }
 
   @Test

@@ -1,0 +1,22 @@
+package isofarm.search.fault;
+
+import isofarm.config.FaultType;
+import isofarm.search.swarm.SeededRandom;
+import java.util.List;
+
+/** One kind of fault. The {@link Outage} decides when the faults start and end. */
+interface FaultKind {
+  static FaultKind forType(FaultType type) {
+    return switch (type) {
+      case KILL -> new KillFault();
+      case PAUSE -> new PauseFault();
+      case PARTITION -> new PartitionFault();
+    };
+  }
+
+  /** Returns the relative frequency of this kind. */
+  int getWeight();
+
+  /** Returns faults that start together and end separately. The first is on {@code site.node()}. */
+  List<Fault> drawFaults(FaultSite site, SeededRandom random);
+}

@@ -1,0 +1,120 @@
+package isofarm.search.fault;
+
+import isofarm.config.TargetSpec;
+import isofarm.execution.FaultState;
+import isofarm.execution.Release;
+import isofarm.history.run.TargetTimeouts;
+import isofarm.history.step.Action;
+import isofarm.history.step.Request;
+import isofarm.search.fault.Connections.Connection;
+import isofarm.search.swarm.SeededRandom;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What the outages of one run share, including what they have learned about the target. */
+final class FaultRun {
+  /** After this many probes in a row without a leader, the target is taken to have none. */
+  private static final int LEADER_ATTEMPT_COUNT = 2;
+
+  final Load load;
+  final OutageTimer timer;
+  final SeededRandom random;
+  final List<FaultKind> kinds;
+  final List<String> tasks;
+  final int maxFaultyNodeCount;
+  final boolean restartsSplitNodes;
+  private final FaultState state;
+  private final int timeoutMillis;
+
+  /** By node, the messages on each link during the latest measured commit through that node. */
+  private final Map<Integer, Map<List<Integer>, Integer>> commitMessageCountsByNode =
+      new HashMap<>();
+
+  private int leader;
+  private int leaderMissCount;
+
+  FaultRun(
+      TargetSpec target,
+      List<String> tasks,
+      FaultState state,
+      Load load,
+      @Nullable TargetTimeouts timeouts,
+      SeededRandom random) {
+    this.tasks = tasks;
+    this.state = state;
+    this.load = load;
+    this.random = random;
+    timer = new OutageTimer(load, state, target.statementTimeout(), timeouts);
+    kinds = target.faults().stream().map(FaultKind::forType).toList();
+    maxFaultyNodeCount = target.getMaxFaultyNodeCount();
+    restartsSplitNodes = target.faultTolerance().restartsSplitNodes();
+    timeoutMillis = (int) Math.min(Integer.MAX_VALUE, target.statementTimeout().toMillis());
+  }
+
+  int getLeaderOr(int node) {
+    return leader == 0 ? node : leader;
+  }
+
+  /** Records the leader of a healthy target, if it has one. */
+  void addLeader() {
+    load.script.addInstruction(
+        () -> {
+          if (load.nodes.size() > 1 && leaderMissCount < LEADER_ATTEMPT_COUNT) {
+            recordLeader(timeoutMillis);
+            leaderMissCount = leader == 0 ? leaderMissCount + 1 : 0;
+          }
+        });
+  }
+
+  /** Records the leader after a failover. */
+  void addLeaderChange() {
+    load.script.addInstruction(
+        () -> {
+          if (leader != 0) {
+            recordLeader(timer.getFailoverTimeoutMillis());
+          }
+        });
+  }
+
+  private void recordLeader(int waitMillis) {
+    leader = state.findLeader(waitMillis);
+    if (leader != 0) {
+      load.script.addAction(new Action.AwaitLeader(leader, waitMillis));
+    }
+  }
+
+  /** Like {@link Load#advanceStream}, but counts the messages of a commit that writes. */
+  boolean advanceMeasuredRound(RoundStream round) {
+    Release next = round.peekRelease();
+    Connection connection = round.findNextConnection();
+    if (next != null
+        && next.action().equals(Request.COMMIT)
+        && connection != null
+        && !connection.writtenKeys.isEmpty()) {
+      Map<List<Integer>, Integer> before = countMessages();
+      load.script.addInstruction(
+          () -> {
+            Map<List<Integer>, Integer> counts = countMessages();
+            before.forEach((link, count) -> counts.merge(link, -count, Integer::sum));
+            commitMessageCountsByNode.put(connection.node, counts);
+          });
+    }
+    return load.advanceStream(round, false);
+  }
+
+  Map<List<Integer>, Integer> getCommitMessageCounts(int node) {
+    return commitMessageCountsByNode.getOrDefault(node, Map.of());
+  }
+
+  private Map<List<Integer>, Integer> countMessages() {
+    Map<List<Integer>, Integer> counts = new HashMap<>();
+    for (int from : load.nodes) {
+      for (int to : load.nodes) {
+        counts.put(List.of(from, to), (int) state.getMessageCount(from, to));
+      }
+    }
+    return counts;
+  }
+}

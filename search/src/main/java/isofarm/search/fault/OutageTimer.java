@@ -1,0 +1,166 @@
+package isofarm.search.fault;
+
+import isofarm.execution.FaultState;
+import isofarm.execution.Release;
+import isofarm.history.run.TargetTimeouts;
+import isofarm.history.step.Action;
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds the waits of outages. Unless an earlier run has measured the target's timeouts, the first
+ * failover does.
+ */
+final class OutageTimer {
+  /** Stands in on a target that has no failover, and until one is measured. */
+  private static final TargetTimeouts DEFAULT_TIMEOUTS = new TargetTimeouts(400, 1_200);
+
+  /** Shorter times are within the jitter of a loaded machine. */
+  private static final int RESOLUTION_MILLIS = 25;
+
+  /**
+   * A measurement waits this many failover times for replies. etcd's request timeout is 7 election
+   * timeouts.
+   */
+  private static final int MEASURED_FAILOVER_COUNT = 12;
+
+  /** Election timeouts are usually drawn from T to 2T, and a split vote adds another. */
+  private static final int FAILOVER_TIMEOUT_FACTOR = 3;
+
+  private final Load load;
+  private final Script script;
+  private final FaultState state;
+  private final int statementTimeoutMillis;
+  private @Nullable TargetTimeouts timeouts;
+  private long faultStartMillis;
+
+  /** The time up to which steps record how long the outage has lasted. */
+  private long recordedMillis;
+
+  OutageTimer(
+      Load load, FaultState state, Duration statementTimeout, @Nullable TargetTimeouts timeouts) {
+    this.load = load;
+    this.state = state;
+    this.timeouts = timeouts;
+    script = load.script;
+    statementTimeoutMillis = (int) Math.min(Integer.MAX_VALUE, statementTimeout.toMillis());
+  }
+
+  @Nullable TargetTimeouts getMeasuredTimeouts() {
+    return timeouts;
+  }
+
+  private TargetTimeouts getTimeouts() {
+    return Objects.requireNonNullElse(timeouts, DEFAULT_TIMEOUTS);
+  }
+
+  int getFailoverTimeoutMillis() {
+    return FAILOVER_TIMEOUT_FACTOR * getTimeouts().failoverMillis();
+  }
+
+  void recordFaultStart() {
+    faultStartMillis = state.getClockMillis();
+    recordedMillis = faultStartMillis;
+  }
+
+  private int getFaultMillis() {
+    return (int) (state.getClockMillis() - faultStartMillis);
+  }
+
+  /**
+   * Records the time that statements have taken during a fault as a sleep, so that the fault lasts
+   * as long in a schedule without them.
+   */
+  void addElapsedTime() {
+    script.addInstruction(
+        () -> {
+          int millis =
+              (int) (state.getClockMillis() - recordedMillis)
+                  / RESOLUTION_MILLIS
+                  * RESOLUTION_MILLIS;
+          if (millis > 0 && !load.activeFaults.isEmpty()) {
+            recordedMillis += millis;
+            script.emitRelease(Release.forElapsedTime(millis));
+          }
+        });
+  }
+
+  private void addWait(Action wait) {
+    addElapsedTime();
+    script.addAction(wait);
+    script.addInstruction(() -> recordedMillis = state.getClockMillis());
+  }
+
+  /** Sleeps until the latest fault has lasted {@code millis}. */
+  private void addSleepUntil(int millis) {
+    script.addInstruction(
+        () -> {
+          int remainingMillis = millis - getFaultMillis();
+          if (remainingMillis > 0) {
+            addWait(
+                new Action.Sleep((remainingMillis / RESOLUTION_MILLIS + 1) * RESOLUTION_MILLIS));
+          }
+        });
+  }
+
+  /**
+   * Waits until a failover has had its time, and then until it has happened, which also holds in a
+   * replay on a slower machine.
+   */
+  void addFailoverWait() {
+    int millis = getTimeouts().failoverMillis();
+    addSleepUntil(millis);
+    script.addInstruction(
+        () -> {
+          if (2 * load.listNodesBelow(Fault.Effect.ISOLATED).size() > load.nodes.size()
+              && load.activeFaults.stream()
+                  .noneMatch(fault -> fault.effect() == Fault.Effect.DEGRADED)) {
+            addWait(new Action.AwaitRecovery(load.drawHealthyNode(), getFailoverTimeoutMillis()));
+          } else {
+            addSleepUntil(2 * millis);
+          }
+        });
+  }
+
+  /** Waits until the target's longest timeout has expired. */
+  void addTimeoutWait() {
+    addSleepUntil(getTimeouts().longestMillis() * 5 / 4);
+  }
+
+  /** Measures both timeouts. One node must just have been cut off from a majority. */
+  void addMeasurement() {
+    addWait(new Action.AwaitRecovery(load.drawHealthyNode(), statementTimeoutMillis));
+    script.addInstruction(
+        () -> {
+          int millis = Math.max(4 * RESOLUTION_MILLIS, getFaultMillis());
+          timeouts =
+              millis >= statementTimeoutMillis
+                  ? DEFAULT_TIMEOUTS
+                  : new TargetTimeouts(millis, FAILOVER_TIMEOUT_FACTOR * millis);
+          addReplyMeasurement(countBlockedStatements());
+        });
+  }
+
+  private void addReplyMeasurement(int blockedCount) {
+    int failoverMillis = getTimeouts().failoverMillis();
+    if (blockedCount > 0
+        && getFaultMillis()
+            < Math.min(statementTimeoutMillis, MEASURED_FAILOVER_COUNT * failoverMillis)) {
+      addWait(new Action.Sleep(failoverMillis / 2));
+      script.addInstruction(
+          () -> {
+            if (countBlockedStatements() < blockedCount) {
+              timeouts =
+                  new TargetTimeouts(
+                      failoverMillis, Math.max(getTimeouts().longestMillis(), getFaultMillis()));
+            }
+            addReplyMeasurement(countBlockedStatements());
+          });
+    }
+  }
+
+  private int countBlockedStatements() {
+    return load.connections.countOutstanding(load.listNodesBelow(Fault.Effect.SUSPENDED)::contains);
+  }
+}
