@@ -199,6 +199,7 @@ public final class FakeSource implements ReportSource {
             sightingCount,
             0,
             lostSightingCount,
+            0,
             targetFailureCount,
             0,
             60);

@@ -4,6 +4,7 @@ import isofarm.history.finding.Fingerprint;
 import isofarm.history.run.KnownGroup;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,7 +31,8 @@ public final class Novelty {
   private final Map<String, Integer> sampleCounts = new HashMap<>();
 
   /** A group's feature counts, highest first. */
-  private record RankedGroup(int sampleCount, List<Map.Entry<String, Integer>> featureCounts) {
+  private record RankedGroup(
+      String causeKey, int sampleCount, List<Map.Entry<String, Integer>> featureCounts) {
     /** Returns how many samples lack the most frequent feature outside {@code features}. */
     int countMatches(Set<String> features) {
       for (Map.Entry<String, Integer> entry : featureCounts) {
@@ -47,6 +49,7 @@ public final class Novelty {
     for (KnownGroup group : knownGroups) {
       groups.add(
           new RankedGroup(
+              group.causeKey(),
               group.sampleCount(),
               group.featureCounts().entrySet().stream()
                   .sorted(Map.Entry.<String, Integer>comparingByValue().reversed())
@@ -68,5 +71,20 @@ public final class Novelty {
         features.stream().mapToInt(each -> sampleCounts.getOrDefault(each, 0)).min().orElse(0);
     double size = Math.max(1, fingerprint.stepCount() / SMALL_STEP_COUNT);
     return 1 / ((1.0 + matchCount) * Math.sqrt(1.0 + rarestCount) * size);
+  }
+
+  /**
+   * Returns the cause keys of the known groups, by how many of their samples resemble {@code
+   * fingerprint}.
+   */
+  public List<String> rankCauseKeys(Fingerprint fingerprint) {
+    Set<String> features = new HashSet<>(fingerprint.features());
+    return groups.stream()
+        .sorted(
+            Comparator.comparingInt((RankedGroup group) -> group.countMatches(features))
+                .thenComparingInt(RankedGroup::sampleCount)
+                .reversed())
+        .map(RankedGroup::causeKey)
+        .toList();
   }
 }

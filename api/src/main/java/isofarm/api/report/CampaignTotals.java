@@ -10,6 +10,7 @@ import isofarm.history.run.RunStatistics;
  * @param skippedSightingCount the sightings that a stored finding of their fingerprint key stands
  *     for
  * @param lostSightingCount the sightings whose fingerprint key has no stored finding
+ * @param replayedSightingCount the sightings that workers have examined by replay
  * @param uploadedBytes the size of the campaign's findings
  * @param fuzzSeconds the wall time of the fuzzing phase
  */
@@ -20,6 +21,7 @@ public record CampaignTotals(
     long sightingCount,
     long skippedSightingCount,
     long lostSightingCount,
+    long replayedSightingCount,
     long targetFailureCount,
     long uploadedBytes,
     double fuzzSeconds) {}

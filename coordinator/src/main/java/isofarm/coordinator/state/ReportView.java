@@ -136,6 +136,7 @@ public final class ReportView {
         campaign.sightings.countAll(),
         campaign.sightings.countSampledOut(),
         campaign.sightings.countLost(),
+        campaign.sightings.replayedCount,
         counters.targetFailureCount,
         counters.uploadedBytes,
         (fuzzEndMillis - campaign.startMillis) / 1000.0);

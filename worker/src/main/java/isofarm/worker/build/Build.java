@@ -7,16 +7,23 @@ import isofarm.shrinker.cause.CauseClassifier;
 import isofarm.target.InstancePool;
 import isofarm.target.Target;
 import isofarm.target.TargetInfo;
+import isofarm.worker.triage.Triage;
 import java.util.Objects;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A campaign, its opened target, and what the worker's slots have learned about it. Thread-safe.
  */
 public final class Build {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Build.class);
+
   private final CampaignDefinition definition;
   private final Target target;
+  private final Triage triage = new Triage();
+  private volatile boolean ignoresBaseline;
 
   private volatile @Nullable TargetInfo info;
   private @Nullable CauseClassifier classifier;
@@ -70,5 +77,21 @@ public final class Build {
               definition.campaign().model(), definition.campaign().isolation(), reportedInfo);
     }
     return classifier;
+  }
+
+  public Triage getTriage() {
+    return triage;
+  }
+
+  boolean ignoresBaseline() {
+    return ignoresBaseline;
+  }
+
+  /**
+   * Makes triage go on without the baseline. The jobs that decide {@code introduced} still try it.
+   */
+  void ignoreBaseline(String cause) {
+    LOGGER.info("the triage of campaign {} does not use its baseline: {}", definition.id(), cause);
+    ignoresBaseline = true;
   }
 }

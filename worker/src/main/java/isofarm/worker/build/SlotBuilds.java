@@ -5,6 +5,7 @@ import isofarm.worker.load.StartConcurrency;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The builds that one slot used last. Two stay open, because a retest needs a control. */
 public final class SlotBuilds implements AutoCloseable {
@@ -46,5 +47,27 @@ public final class SlotBuilds implements AutoCloseable {
     while (!leastRecentFirst.isEmpty()) {
       closeLeastRecent();
     }
+  }
+
+  /**
+   * Returns the instances of the baseline of {@code instances}, or null if there is no other usable
+   * build.
+   */
+  public @Nullable SlotInstances findBaseline(SlotInstances instances) throws InterruptedException {
+    Build build = instances.getBuild();
+    String baselineId = build.getDefinition().baselineId();
+    if (baselineId == null || build.ignoresBaseline()) {
+      return null;
+    }
+    try {
+      SlotInstances baseline = getInstances(baselineId);
+      if (!baseline.getBuild().getDefinition().hasSameBuild(build.getDefinition())) {
+        return baseline;
+      }
+      build.ignoreBaseline("it is the same build");
+    } catch (IOException | RuntimeException e) {
+      build.ignoreBaseline(e.toString());
+    }
+    return null;
   }
 }

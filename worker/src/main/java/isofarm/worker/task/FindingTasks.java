@@ -12,11 +12,9 @@ import isofarm.history.format.FindingFormat;
 import isofarm.shrinker.LabeledSchedule;
 import isofarm.shrinker.MinimalCase;
 import isofarm.shrinker.ReducedFinding;
-import isofarm.shrinker.ShrinkListener;
 import isofarm.shrinker.Shrinker;
 import isofarm.shrinker.publication.LabelSeries;
-import isofarm.target.TargetInfo;
-import isofarm.worker.build.SlotInstances;
+import isofarm.worker.build.SlotReplays;
 import isofarm.worker.outbox.CoordinatorLink;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -24,14 +22,22 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The tasks that turn a stored finding into a case. */
-record FindingTasks(CoordinatorLink link, SlotInstances instances, Replayer replayer) {
+record FindingTasks(CoordinatorLink link, SlotReplays replays, Replayer replayer) {
   private static final Logger LOGGER = LoggerFactory.getLogger(FindingTasks.class);
 
   TaskResult reduceFinding(Task.Reduce task) throws InterruptedException {
     Counterexample finding = downloadFinding(task).counterexample();
     Counterexample checkpoint = task.hasCheckpoint() ? downloadCheckpoint(task) : null;
     try (CheckpointSender sender = new CheckpointSender(link, task)) {
-      Shrinker shrinker = createShrinker(sender);
+      Shrinker shrinker = replays.createShrinker(sender, replayer);
+      // A retry omits the baseline, so that a wrong comparison cannot keep a finding unreduced.
+      Optional<Counterexample> slice =
+          replays.hasBaseline() && task.missCount() == 0
+              ? shrinker.findFailingSlice(finding, 0)
+              : Optional.empty();
+      if (slice.isPresent() && replays.isIntroduced(shrinker, slice.get())) {
+        replays.requirePassOnBaseline(shrinker);
+      }
 
       Optional<ReducedFinding> reduced =
           shrinker.resumeReduction(finding, checkpoint, task.missCount());
@@ -51,7 +57,10 @@ record FindingTasks(CoordinatorLink link, SlotInstances instances, Replayer repl
             link.awaitCall(api -> api.getReducedSchedule(task.findingId())), task.cause());
     Counterexample checkpoint = task.hasCheckpoint() ? downloadCheckpoint(task) : null;
     try (CheckpointSender sender = new CheckpointSender(link, task)) {
-      Shrinker shrinker = createShrinker(sender);
+      Shrinker shrinker = replays.createShrinker(sender, replayer);
+      if (task.cause().isIntroduced()) {
+        replays.requirePassOnBaseline(shrinker);
+      }
       return createResult(
           task,
           shrinker,
@@ -64,16 +73,6 @@ record FindingTasks(CoordinatorLink link, SlotInstances instances, Replayer repl
   TaskResult confirmFinding(Task.Confirm task) throws InterruptedException {
     LabeledSchedule confirmation = LabelSeries.labelFinding(downloadFinding(task), replayer);
     return new TaskResult.Replayed(confirmation.label(), confirmation.replays());
-  }
-
-  private Shrinker createShrinker(ShrinkListener listener) throws InterruptedException {
-    TargetInfo info = instances.fetchTargetInfo();
-    return new Shrinker(
-        instances.getCampaign().model(),
-        info,
-        instances.getBuild().getClassifier(info),
-        replayer,
-        listener);
   }
 
   private static TaskResult createResult(

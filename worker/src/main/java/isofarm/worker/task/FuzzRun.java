@@ -3,7 +3,6 @@ package isofarm.worker.task;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.base.Json;
-import isofarm.config.Campaign;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.RunStatistics;
@@ -12,13 +11,19 @@ import isofarm.search.RunListener;
 import isofarm.search.RunResult;
 import isofarm.search.Sighting;
 import isofarm.target.Instance;
+import isofarm.worker.build.SlotInstances;
 import isofarm.worker.outbox.Candidate;
 import isofarm.worker.outbox.RunPrefix;
+import isofarm.worker.triage.Triage;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** One seed on one fresh instance. It hands its sightings to the outbox and never waits for I/O. */
+/**
+ * One seed on one fresh instance. It hands its sightings to the outbox and to triage, and never
+ * waits for I/O.
+ */
 final class FuzzRun implements RunListener {
   private final TaskRunner runner;
   private final Task.Fuzz task;
@@ -28,14 +33,25 @@ final class FuzzRun implements RunListener {
   private final long startNanos;
   private final Map<String, Integer> sightingCounts = new TreeMap<>();
 
-  FuzzRun(TaskRunner runner, Task.Fuzz task, HeldTask held, Campaign campaign, Instance instance) {
+  private final Triage triage;
+  private final Duration startTime;
+  private long sightingCount;
+
+  FuzzRun(
+      TaskRunner runner,
+      Task.Fuzz task,
+      HeldTask held,
+      SlotInstances instances,
+      Instance instance) {
+    triage = instances.getBuild().getTriage();
+    startTime = instances.getStartTime();
     this.runner = runner;
     this.task = task;
     this.held = held;
     this.instance = instance;
     origin =
         RunOrigin.forCampaign(
-            campaign,
+            instances.getCampaign(),
             task.seed(),
             Json.MAPPER.valueToTree(task.parameters().withCurrentFormat()),
             instance.getInfo().build());
@@ -58,22 +74,29 @@ final class FuzzRun implements RunListener {
     for (Sighting sighting : sightings) {
       runner.outbox().addCandidate(task.campaignId(), Candidate.forUnexamined(prefix, sighting));
     }
+    triage.addSightings(prefix, sightings);
+    sightingCount += sightings.size();
   }
 
   @Override
   public boolean acceptProgress(RunStatistics statistics) {
     held.recordProgress();
     held.setTransactionCount(statistics.transactionCount());
-    return !held.isEnding() && !runner.clock().hasElapsed(startNanos, task.timeLimit());
+    boolean isFlooded =
+        sightingCount >= Triage.chooseSightingLimit(task.seed())
+            && runner.clock().hasElapsed(startNanos, startTime);
+    return !held.isEnding()
+        && !isFlooded
+        && !runner.clock().hasElapsed(startNanos, task.timeLimit());
   }
 
-  TaskResult.Fuzzed createResult(RunResult run) {
+  TaskResult.Fuzzed createResult(RunResult run, int replayedSightingCount) {
     return new TaskResult.Fuzzed(
         origin.build(),
         run.statistics(),
         run.feedback(),
         sightingCounts,
         run.failure() != null && TargetFailure.FATAL_NAMES.contains(run.failure().anomaly()),
-        0);
+        replayedSightingCount);
   }
 }

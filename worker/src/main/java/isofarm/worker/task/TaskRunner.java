@@ -4,16 +4,18 @@ import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.WorkerIdentity;
 import isofarm.base.TimeSource;
-import isofarm.config.Campaign;
 import isofarm.search.RunResult;
 import isofarm.search.SeedRunner;
 import isofarm.target.Instance;
 import isofarm.worker.build.SlotBuilds;
 import isofarm.worker.build.SlotInstances;
+import isofarm.worker.build.SlotReplays;
 import isofarm.worker.outbox.CoordinatorLink;
 import isofarm.worker.outbox.Outbox;
 import isofarm.worker.replay.ReplayCodec;
 import isofarm.worker.replay.SpreadReplayer;
+import isofarm.worker.triage.SightingExaminer;
+import isofarm.worker.triage.Triage;
 import java.io.IOException;
 
 /** Runs the tasks of one slot. */
@@ -33,11 +35,18 @@ public record TaskRunner(
     if (task instanceof Task.Replay replay) {
       return runReplay(replay, held, instances);
     }
+    // Other tasks open a second build of their own, which would close the baseline.
+    SlotInstances baseline =
+        task instanceof Task.Reduce || task instanceof Task.Publish
+            ? builds.findBaseline(instances)
+            : null;
     held.allowInterrupts();
     try (SpreadReplayer replayer =
         new SpreadReplayer(instances::replaySchedule, clock, held::recordProgress)) {
       replayer.startExchange(link, worker.id(), task.taskId());
-      FindingTasks findings = new FindingTasks(link, instances, replayer);
+      FindingTasks findings =
+          new FindingTasks(
+              link, new SlotReplays(instances, baseline, clock, held::recordProgress), replayer);
       if (task instanceof Task.Reduce reduce) {
         return findings.reduceFinding(reduce);
       } else if (task instanceof Task.Publish publish) {
@@ -60,16 +69,18 @@ public record TaskRunner(
         builds.getInstances(campaignId)::replaySchedule, clock, held::recordProgress);
   }
 
-  /** Runs a seed, and keeps its instance for the replays of the slot's next task. */
+  /** Runs a seed, and then examines the worker's queued sightings on the run's instance. */
   public TaskResult.Fuzzed runSeed(Task.Fuzz task, HeldTask held)
       throws IOException, InterruptedException {
     SlotInstances instances = builds.getInstances(task.campaignId());
-    Campaign campaign = instances.getCampaign();
+    long startNanos = clock.getNanos();
     Instance instance = instances.acquireInstanceForRun(task.parameters().races());
     boolean isReusable = false;
+    FuzzRun run;
+    RunResult result;
     try {
-      FuzzRun run = new FuzzRun(this, task, held, campaign, instance);
-      RunResult result =
+      run = new FuzzRun(this, task, held, instances, instance);
+      result =
           SeedRunner.runSeed(
               instance,
               instances.getStartTime(),
@@ -79,10 +90,39 @@ public record TaskRunner(
               run);
       // A race run has lowered the priority of its instance.
       isReusable = result.failure() == null && !task.parameters().races().racesStatements();
-      return run.createResult(result);
     } finally {
       instances.returnInstance(instance, isReusable);
     }
+    instances.getBuild().getTriage().addFuzzingTime(clock.getNanos() - startNanos);
+    return run.createResult(result, examineSightings(task.campaignId(), held, instances));
+  }
+
+  /**
+   * Returns the number of replayed sightings. The end of the lease ends triage, but keeps the run's
+   * result.
+   */
+  private int examineSightings(String campaignId, HeldTask held, SlotInstances instances)
+      throws InterruptedException {
+    Triage triage = instances.getBuild().getTriage();
+    if (held.isEnding() || !triage.hasWork()) {
+      return 0;
+    }
+    SightingExaminer examiner =
+        new SightingExaminer(
+            triage,
+            new SlotReplays(instances, builds.findBaseline(instances), clock, held::recordProgress),
+            candidate -> outbox.addCandidate(campaignId, candidate));
+    held.allowInterrupts();
+    try {
+      examiner.examineSightings();
+    } catch (InterruptedException e) {
+      if (!held.isEnding()) {
+        throw e;
+      }
+    } finally {
+      held.forbidInterrupts();
+    }
+    return examiner.getReplayedCount();
   }
 
   private static TaskResult runReplay(Task.Replay task, HeldTask held, SlotInstances instances)

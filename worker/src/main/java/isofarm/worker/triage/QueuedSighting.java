@@ -1,0 +1,41 @@
+package isofarm.worker.triage;
+
+import isofarm.history.finding.Counterexample;
+import isofarm.search.Sighting;
+import isofarm.worker.outbox.RunPrefix;
+
+/** A sighting and the progress of its triage. It belongs to the queue or to one slot. */
+final class QueuedSighting {
+  final RunPrefix run;
+  final Sighting sighting;
+
+  /** Orders sightings of equal priority. */
+  final long sequenceNumber;
+
+  Stage stage = Stage.SLICING;
+
+  /** The smallest schedule so far that has shown the failure. */
+  Counterexample schedule;
+
+  /** Whether {@link #schedule} passes on the baseline. */
+  boolean isIntroduced;
+
+  /** The earlier attempts that exceeded their budget or did not reproduce the failure. */
+  int attemptCount;
+
+  /** The earlier reductions that did not reproduce the failure. */
+  int missCount;
+
+  double priority;
+
+  QueuedSighting(RunPrefix run, Sighting sighting, long sequenceNumber) {
+    this.run = run;
+    this.sighting = sighting;
+    this.sequenceNumber = sequenceNumber;
+    schedule = getHistory();
+  }
+
+  Counterexample getHistory() {
+    return sighting.cutCounterexample(run.steps());
+  }
+}

@@ -1,0 +1,177 @@
+package isofarm.worker.triage;
+
+import isofarm.history.finding.Counterexample;
+import isofarm.shrinker.ReducedFinding;
+import isofarm.shrinker.ShrinkListener;
+import isofarm.shrinker.Shrinker;
+import isofarm.worker.build.SlotReplays;
+import isofarm.worker.outbox.Candidate;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes queued sightings through their stages on one slot, until it is the turn of fuzzing. */
+public final class SightingExaminer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SightingExaminer.class);
+
+  /** Nine of ten reductions take less, and the others would take nine tenths of the time. */
+  private static final Duration FIRST_BUDGET = Duration.ofSeconds(2);
+
+  /** On a slow target, an attempt still gets enough replays to make progress. */
+  private static final int FIRST_REPLAY_COUNT = 16;
+
+  /** The attempts at one sighting. The last has 128 times the first budget. */
+  private static final int MAX_ATTEMPT_COUNT = 8;
+
+  /** After this many attempts, a sighting is also offered to the coordinator's reduce jobs. */
+  private static final int ATTEMPTS_BEFORE_UPLOAD = 2;
+
+  /** The first reduction uses a reused instance, and the second also fresh ones. */
+  private static final int MAX_MISS_COUNT = 2;
+
+  /**
+   * With {@code max_instances: 1}, each change between the build and its baseline costs a start.
+   */
+  private static final int SLICES_PER_BATCH = 32;
+
+  /** The known causes whose plain forms are replayed. */
+  private static final int CONTROL_COUNT = 2;
+
+  private final Triage triage;
+  private final SlotReplays replays;
+  private final Consumer<Candidate> outbox;
+  private int replayedCount;
+
+  public SightingExaminer(Triage triage, SlotReplays replays, Consumer<Candidate> outbox) {
+    this.triage = triage;
+    this.replays = replays;
+    this.outbox = outbox;
+  }
+
+  /** Returns the number of sightings whose slices have been replayed. */
+  public int getReplayedCount() {
+    return replayedCount;
+  }
+
+  /** An interrupt returns the current sighting to the queue, with its progress. */
+  public void examineSightings() throws InterruptedException {
+    for (Stage stage = triage.chooseStage(); stage != null; stage = triage.chooseStage()) {
+      boolean isBatched =
+          replays.hasBaseline() && (stage == Stage.SLICING || stage == Stage.CONTROL);
+      for (int count = isBatched ? SLICES_PER_BATCH : 1; count > 0; count--) {
+        QueuedSighting queued = triage.takeSighting(stage);
+        if (queued != null) {
+          examineSighting(queued);
+        }
+      }
+    }
+  }
+
+  private void examineSighting(QueuedSighting queued) throws InterruptedException {
+    Stage stage = queued.stage;
+    Stage nextStage = stage;
+    long startNanos = replays.getNanos();
+    replays.startBudget(
+        FIRST_BUDGET.toNanos() << queued.attemptCount,
+        (long) FIRST_REPLAY_COUNT << queued.attemptCount);
+    try {
+      nextStage =
+          switch (stage) {
+            case SLICING -> findSlice(queued);
+            case CONTROL -> replayControls(queued);
+            case UNEXPLAINED, EXPLAINED -> reduceSighting(queued);
+          };
+    } catch (SlotReplays.BudgetExhaustedException e) {
+      nextStage = postponeSighting(queued);
+    } catch (RuntimeException e) {
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
+      }
+      // The run's result must not be lost, and a reduce job reports the failure if it persists.
+      LOGGER.warn("the triage of a sighting of seed {} failed", queued.run.origin().seed(), e);
+      outbox.accept(Candidate.forUndecided(queued.run, queued.sighting, queued.isIntroduced));
+      nextStage = null;
+    } finally {
+      long nanos = replays.getNanos() - startNanos;
+      triage.addTime(stage, nanos);
+      TriageLog.recordStage(queued, nextStage, nanos);
+      if (nextStage != null) {
+        queued.stage = nextStage;
+        triage.queueSighting(queued);
+      }
+    }
+  }
+
+  /** A sighting without a narrow slice that fails may need a long history, so it is unexplained. */
+  private Stage findSlice(QueuedSighting queued) throws InterruptedException {
+    Optional<Counterexample> slice =
+        replays.createShrinker(ShrinkListener.NONE).findFailingSlice(queued.schedule, 0);
+    replayedCount++;
+    slice.ifPresent(each -> queued.schedule = each);
+    return slice.isPresent() ? Stage.CONTROL : Stage.UNEXPLAINED;
+  }
+
+  private Stage replayControls(QueuedSighting queued) throws InterruptedException {
+    Shrinker shrinker = replays.createShrinker(ShrinkListener.NONE);
+    queued.isIntroduced = replays.isIntroduced(shrinker, queued.schedule);
+    Set<String> present = shrinker.listConditions(queued.schedule);
+    List<Set<String>> controls =
+        triage.listKnownConditions(queued).stream()
+            .filter(present::containsAll)
+            .limit(CONTROL_COUNT)
+            .toList();
+    for (Set<String> conditions : controls) {
+      if (shrinker.failsInPlainForm(queued.schedule, conditions)) {
+        return Stage.EXPLAINED;
+      }
+    }
+    return Stage.UNEXPLAINED;
+  }
+
+  private @Nullable Stage reduceSighting(QueuedSighting queued) throws InterruptedException {
+    Shrinker shrinker =
+        replays.createShrinker(
+            new ShrinkListener() {
+              @Override
+              public void acceptReduction(Counterexample smaller) {
+                queued.schedule = smaller;
+              }
+            });
+    if (queued.isIntroduced) {
+      replays.requirePassOnBaseline(shrinker);
+    }
+    Optional<ReducedFinding> reduced = shrinker.reduceFinding(queued.schedule, queued.missCount);
+    if (reduced.isEmpty()) {
+      queued.missCount++;
+      queued.schedule = queued.getHistory();
+      return postponeSighting(queued);
+    }
+    queued.schedule = reduced.get().counterexample();
+    if (!queued.isIntroduced && replays.isIntroduced(shrinker, queued.schedule)) {
+      // It had no slice to compare, or its slice also showed a bug of the baseline.
+      queued.isIntroduced = true;
+      return Stage.UNEXPLAINED;
+    }
+    triage.recordCause(queued, reduced.get().cause());
+    TriageLog.recordCause(queued, reduced.get().cause());
+    outbox.accept(Candidate.forReduced(queued.run, queued.sighting, reduced.get()));
+    return null;
+  }
+
+  /** Returns the stage of the next attempt, or null if there is none. */
+  private @Nullable Stage postponeSighting(QueuedSighting queued) {
+    triage.recordUndecided(queued);
+    if (++queued.attemptCount == ATTEMPTS_BEFORE_UPLOAD) {
+      outbox.accept(Candidate.forUndecided(queued.run, queued.sighting, queued.isIntroduced));
+    }
+    if (queued.attemptCount == MAX_ATTEMPT_COUNT || queued.missCount == MAX_MISS_COUNT) {
+      return null;
+    }
+    return queued.stage == Stage.EXPLAINED ? Stage.EXPLAINED : Stage.UNEXPLAINED;
+  }
+}

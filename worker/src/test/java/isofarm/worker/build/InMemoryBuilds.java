@@ -1,0 +1,49 @@
+package isofarm.worker.build;
+
+import isofarm.api.campaign.CampaignDefinition;
+import isofarm.config.Campaign;
+import isofarm.config.ConsistencyModel;
+import isofarm.config.IsolationLevel;
+import isofarm.config.TargetSpec;
+import isofarm.shim.Feature;
+import isofarm.shrinker.InMemoryDriver;
+import isofarm.standin.engine.Bug;
+import isofarm.standin.engine.EngineKind;
+import isofarm.standin.server.Database;
+import isofarm.target.Instance;
+import isofarm.target.Target;
+import isofarm.worker.load.SlotCores;
+import isofarm.worker.load.StartConcurrency;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/** A slot's instances of the stand-in's snapshot engine, in this process. */
+public final class InMemoryBuilds {
+  private InMemoryBuilds() {}
+
+  public static SlotInstances openInstances(long seed, EnumSet<Feature> features, Bug... bugs) {
+    Campaign campaign =
+        Campaign.forTarget(
+            "test",
+            TargetSpec.forCommand(List.of("in-memory", "{port}")),
+            IsolationLevel.SNAPSHOT_ISOLATION,
+            ConsistencyModel.SNAPSHOT_ISOLATION);
+    SplittableRandom random = new SplittableRandom(seed);
+    Target target =
+        new Target(
+            campaign.target(),
+            () ->
+                new Instance(
+                    new InMemoryDriver(
+                        new Database(
+                            EngineKind.SNAPSHOT, Set.of(bugs), features, "", random.split()),
+                        () -> false)),
+            () -> {});
+    return new SlotInstances(
+        new Build(new CampaignDefinition("c1", campaign, null, null), target),
+        StartConcurrency.createSerial(),
+        SlotCores.createUnpinned());
+  }
+}
