@@ -1,5 +1,6 @@
 package isofarm.coordinator.state;
 
+import java.util.TreeMap;
 import isofarm.api.report.GroupStatus;
 import isofarm.api.work.Verdict;
 import isofarm.coordinator.command.Command;
@@ -34,7 +35,7 @@ final class CauseRouting {
   private final Backdating backdating;
 
   /** By plain cause key, the campaign's retests that reproduced a failure or may still do so. */
-  private final Map<String, List<RetestRecord>> openRetestsByKey = new HashMap<>();
+  private final Map<String, List<RetestRecord>> openRetestsByKey = new TreeMap<>();
 
   /** The groups of those retests. */
   private final Set<String> openGroupIds = new HashSet<>();
@@ -120,7 +121,44 @@ final class CauseRouting {
             () ->
                 findRoute(cause.asIntroduced().key())
                     .filter(unused -> members.stream().noneMatch(backdating::failsOnBaseline)))
-        .orElse(defaultId);
+ .or(() -> mayBeFurtherCases(defaultId, members) ? findContainedTrigger(cause) : Optional.empty())
+ .orElse(defaultId); }
+
+  /**
+   * Without a verdict from a baseline, a cause that no earlier campaign reported may be a bug that
+   * was just added, and must give a new group.
+   */
+  private boolean mayBeFurtherCases(String defaultId, List<GroupMember> members) {
+    return campaign.baselineId != null && !isOlder(defaultId)
+        && members.stream().allMatch(member -> backdating.findResult(member).isEmpty() || backdating.failsOnBaseline(member));
+  }
+
+  /**
+   * Returns the failing group of an earlier campaign with the most specific trigger that {@code cause}
+   * contains. Within one campaign this rule joins too many distinct bugs; see journal/introduced-groups.md.
+   */
+  private Optional<String> findContainedTrigger(Cause cause) {
+    return openRetestsByKey.values().stream().flatMap(List::stream)
+        .map(retest -> GroupMember.fromRetest(state, retest))
+        .filter(member -> containsTrigger(cause, member.findCause().orElseThrow()))
+        .max(Comparator.comparingInt(member -> splitKey(member.findCause().orElseThrow()).size()))
+        .map(matrix::getGroupId);
+  }
+
+  /** Returns whether {@code cause} has the symptom of {@code known}, and every condition in its key. */
+  private static boolean containsTrigger(Cause cause, Cause known) {
+    List<String> knownParts = splitKey(known);
+    Set<String> names = new HashSet<>(splitKey(cause));
+    names.addAll(cause.conditions());
+    // A key with a more specific condition names its symptom less precisely.
+    boolean hasSymptom = names.contains(knownParts.get(0))
+        || known.conditions().stream().anyMatch(name -> name.startsWith("symptom:") && names.contains(name));
+    return hasSymptom && names.containsAll(knownParts.subList(1, knownParts.size()));
+  }
+
+  /** Returns the symptom of a key such as {@code wrong-version+task:gc}, followed by its conditions. */
+  private static List<String> splitKey(Cause cause) {
+    return List.of(cause.getPlainKey().split("\\+", -1));
   }
 
   private Stream<GroupMember> streamOpenCases(Cause cause) {

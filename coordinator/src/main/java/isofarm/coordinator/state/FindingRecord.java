@@ -86,9 +86,15 @@ final class FindingRecord {
     return Optional.ofNullable(caseCause == null ? cause : caseCause);
   }
 
-  /** A case of format 1 has a variant and a title, but an empty cause key. */
+  /**
+   * Returns whether no new finding can get the cause key of the case. That of format 1 is empty, and
+   * format 2 had other keys, without conditions, for races and faults.
+   */
   boolean hasUnclassifiedCase() {
-    return caseCause != null && caseCause.key().isEmpty();
+    if (caseCause == null || !caseCause.conditions().isEmpty() || caseCause.variant().endsWith("+not-reproduced")) {
+      return false;
+    }
+    return caseCause.key().isEmpty() || caseCause.key().contains("race+") || !upload.origin().target().faults().isEmpty();
   }
 
   CaseRef getCase() {

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpServer;
 import isofarm.api.campaign.GroupEdit;
 import isofarm.api.report.GroupSummary;
+import isofarm.api.work.Task;
 import isofarm.api.work.Verdict;
 import isofarm.base.Json;
 import java.io.IOException;
@@ -144,7 +145,46 @@ class IntroducedGroupTest {
   }
 
   @Test
-  void caseWithoutEvidenceLeavesItsGroupUnknown() {
+  void triggerThatContainsAKnownOneIsAFurtherCaseUntilABuildSeparatesThem() {
+    startChangedNight();
+    publishCase("x", "stale-read+task:gc");
+    startChangedNight(REPRODUCED);
+    publishCase("x", "stale-read+task:gc+abort");
+    publishCase("x", "stale-read+scan");
+    reportBaselineVerdicts(REPRODUCED, REPRODUCED);
+    assertThat(listGroups()).containsExactly("g3 new false", "g1 still-failing false");
+
+    startChangedNight(ABSENT, REPRODUCED, ABSENT);
+    publishCase("x", "stale-read+task:gc+abort");
+    reportBaselineVerdicts(REPRODUCED);
+    assertThat(listGroups()).containsExactly("g1 still-failing false", "g3 fixed null", "g4 fixed null");
+  }
+
+  @Test
+  void triggerThatContainsAKnownOneIsNewUnlessItFailsOnTheBaseline() {
+    startChangedNight();
+    publishCase("x", "stale-read");
+    startChangedNight(REPRODUCED);
+    publishCase("x", "stale-read+abort");
+    publishCase("x", "stale-read+scan");
+    reportBaselineVerdicts(ABSENT, UNUSABLE);
+
+    assertThat(listGroups()).containsExactly("g2 new true", "g3 new null", "g1 still-failing false");
+  }
+
+  @Test
+  void raceOfFormat2KeepsItsGroupUnderItsPresentKey() {
+    startChangedNight();
+    publishCase("x", "race+commit+commit");
+    nights.startNight(bundleHash);
+    Task.Retest retest = nights.listRetests().get(0);
+    assertThat(retest.uploadsReproduction()).isTrue();
+    nights.reportVerdict(retest, REPRODUCED, publishCase("x", "intermediate-state+race:commit-and-commit"));
+
+    assertThat(listGroups()).containsExactly("g1 still-failing false");
+  }
+
+  @Test void caseWithoutEvidenceLeavesItsGroupUnknown() {
     startChangedNight();
     startChangedNight();
     publishCase("x", KEY);
