@@ -125,6 +125,7 @@ public final class FakeSource implements ReportSource {
         new GroupSummary(
             member.group(),
             List.of(),
+            List.of(),
             caseIds.isEmpty() && retests.isEmpty() && isProvisional,
             member.counterexample().failure().anomaly(),
             member.counterexample().failure().anomaly(),

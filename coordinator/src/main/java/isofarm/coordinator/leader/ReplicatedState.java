@@ -99,7 +99,7 @@ public final class ReplicatedState {
   CompletableFuture<Void> submitCommands(List<Command> commands) {
     return CompletableFuture.allOf(
         commands.stream()
-            .map(command -> submitCommand(command, Boolean.class))
+            .map(command -> submitCommand(command, Object.class))
             .toArray(CompletableFuture<?>[]::new));
   }
 

@@ -60,7 +60,8 @@ final class Backdating {
       boolean needsRange =
           !member.masked()
               && causeKeys.add(member.findCause().orElseThrow().key())
-              && member.finding().backdating == null;
+              && member.finding().backdating == null
+              && member.finding().confirmation == null;
       backdating.createTask(member, needsRange ? earlierIds : List.of()).ifPresent(tasks::add);
     }
     return tasks;

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -182,11 +183,14 @@ final class Backlog {
 
   private List<Job> listReplayJobs() {
     List<Job> jobs = new ArrayList<>();
-    for (Task task : Backdating.listTasks(state, campaign)) {
+    // A replay on earlier builds is leased only before the confirmation, as in logs of format 2.
+    Set<String> backdatedIds = new HashSet<>();
+    for (Task.Backdate task : Backdating.listTasks(state, campaign)) {
+      backdatedIds.add(task.findingId());
       jobs.add(Job.forTask(task, JobClass.REDUCTION, Urgency.PROMPT, Job.Rank.DEFAULT));
     }
     for (FindingRecord finding : state.listFindings(campaign.caseIds)) {
-      if (finding.confirmation == null) {
+      if (finding.confirmation == null && !backdatedIds.contains(finding.id)) {
         jobs.add(
             Job.forTask(
                 new Task.Confirm(0, campaign.getId(), finding.id),

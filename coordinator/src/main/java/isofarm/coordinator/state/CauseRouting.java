@@ -1,19 +1,18 @@
 package isofarm.coordinator.state;
 
-import java.util.TreeMap;
 import isofarm.api.report.GroupStatus;
 import isofarm.api.work.Verdict;
 import isofarm.coordinator.command.Command;
 import isofarm.history.finding.Cause;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -121,42 +120,59 @@ final class CauseRouting {
             () ->
                 findRoute(cause.asIntroduced().key())
                     .filter(unused -> members.stream().noneMatch(backdating::failsOnBaseline)))
- .or(() -> mayBeFurtherCases(defaultId, members) ? findContainedTrigger(cause) : Optional.empty())
- .orElse(defaultId); }
+        .or(
+            () ->
+                mayBeFurtherCases(defaultId, members)
+                    ? findContainedTrigger(cause)
+                    : Optional.empty())
+        .orElse(defaultId);
+  }
 
   /**
    * Without a verdict from a baseline, a cause that no earlier campaign reported may be a bug that
    * was just added, and must give a new group.
    */
   private boolean mayBeFurtherCases(String defaultId, List<GroupMember> members) {
-    return campaign.baselineId != null && !isOlder(defaultId)
-        && members.stream().allMatch(member -> backdating.findResult(member).isEmpty() || backdating.failsOnBaseline(member));
+    return campaign.baselineId != null
+        && !isOlder(defaultId)
+        && members.stream()
+            .allMatch(
+                member ->
+                    backdating.findResult(member).isEmpty() || backdating.failsOnBaseline(member));
   }
 
   /**
-   * Returns the failing group of an earlier campaign with the most specific trigger that {@code cause}
-   * contains. Within one campaign this rule joins too many distinct bugs; see journal/introduced-groups.md.
+   * Returns the failing group of an earlier campaign with the most specific trigger that {@code
+   * cause} contains. Within one campaign this rule joins too many distinct bugs; see
+   * journal/introduced-groups.md.
    */
   private Optional<String> findContainedTrigger(Cause cause) {
-    return openRetestsByKey.values().stream().flatMap(List::stream)
+    return openRetestsByKey.values().stream()
+        .flatMap(List::stream)
         .map(retest -> GroupMember.fromRetest(state, retest))
         .filter(member -> containsTrigger(cause, member.findCause().orElseThrow()))
         .max(Comparator.comparingInt(member -> splitKey(member.findCause().orElseThrow()).size()))
         .map(matrix::getGroupId);
   }
 
-  /** Returns whether {@code cause} has the symptom of {@code known}, and every condition in its key. */
+  /**
+   * Returns whether {@code cause} has the symptom of {@code known}, and every condition in its key.
+   */
   private static boolean containsTrigger(Cause cause, Cause known) {
     List<String> knownParts = splitKey(known);
     Set<String> names = new HashSet<>(splitKey(cause));
     names.addAll(cause.conditions());
     // A key with a more specific condition names its symptom less precisely.
-    boolean hasSymptom = names.contains(knownParts.get(0))
-        || known.conditions().stream().anyMatch(name -> name.startsWith("symptom:") && names.contains(name));
+    boolean hasSymptom =
+        names.contains(knownParts.get(0))
+            || known.conditions().stream()
+                .anyMatch(name -> name.startsWith("symptom:") && names.contains(name));
     return hasSymptom && names.containsAll(knownParts.subList(1, knownParts.size()));
   }
 
-  /** Returns the symptom of a key such as {@code wrong-version+task:gc}, followed by its conditions. */
+  /**
+   * Returns the symptom of a key such as {@code wrong-version+task:gc}, followed by its conditions.
+   */
   private static List<String> splitKey(Cause cause) {
     return List.of(cause.getPlainKey().split("\\+", -1));
   }

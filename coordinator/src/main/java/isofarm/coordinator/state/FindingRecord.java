@@ -87,14 +87,18 @@ final class FindingRecord {
   }
 
   /**
-   * Returns whether no new finding can get the cause key of the case. That of format 1 is empty, and
-   * format 2 had other keys, without conditions, for races and faults.
+   * Returns whether no new finding can get the cause key of the case. That of format 1 is empty,
+   * and format 2 had other keys, without conditions, for races and faults.
    */
   boolean hasUnclassifiedCase() {
-    if (caseCause == null || !caseCause.conditions().isEmpty() || caseCause.variant().endsWith("+not-reproduced")) {
+    if (caseCause == null
+        || !caseCause.conditions().isEmpty()
+        || caseCause.variant().endsWith("+not-reproduced")) {
       return false;
     }
-    return caseCause.key().isEmpty() || caseCause.key().contains("race+") || !upload.origin().target().faults().isEmpty();
+    return caseCause.key().isEmpty()
+        || caseCause.key().contains("race+")
+        || !upload.origin().target().faults().isEmpty();
   }
 
   CaseRef getCase() {

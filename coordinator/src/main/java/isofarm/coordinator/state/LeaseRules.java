@@ -168,6 +168,10 @@ final class LeaseRules {
     if (finding == null) {
       return false;
     }
+    if (grant.task() instanceof Task.Backdate backdate && backdate.baselineId() != null) {
+      return !campaign.grouping.baselineResults.containsKey(
+          new GroupMember(finding, backdate.retained()).getId());
+    }
     if (grant.task() instanceof Task.Reduce) {
       return finding.cause == null;
     }

@@ -11,8 +11,11 @@ import com.sun.net.httpserver.HttpServer;
 import isofarm.api.campaign.GroupEdit;
 import isofarm.api.report.GroupSummary;
 import isofarm.api.work.Task;
+import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
 import isofarm.base.Json;
+import isofarm.coordinator.command.Outcome;
+import isofarm.history.finding.Label;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -89,7 +92,9 @@ class IntroducedGroupTest {
   @Test
   void returningBugIsRegressedAndIntroduced() {
     startChangedNight();
-    publishCase("x", KEY);
+    farm.runTask(
+        new Task.Confirm(0, "c1", publishCase("x", KEY)),
+        new Outcome.Plain(new TaskResult.Replayed(Label.CONFIRMED, NightDriver.HIT)));
     startChangedNight(ABSENT);
     startChangedNight(REPRODUCED);
     String caseId = publishCase("x", INTRODUCED_KEY);
@@ -157,7 +162,8 @@ class IntroducedGroupTest {
     startChangedNight(ABSENT, REPRODUCED, ABSENT);
     publishCase("x", "stale-read+task:gc+abort");
     reportBaselineVerdicts(REPRODUCED);
-    assertThat(listGroups()).containsExactly("g1 still-failing false", "g3 fixed null", "g4 fixed null");
+    assertThat(listGroups())
+        .containsExactly("g1 still-failing false", "g3 fixed null", "g4 fixed null");
   }
 
   @Test
@@ -169,7 +175,8 @@ class IntroducedGroupTest {
     publishCase("x", "stale-read+scan");
     reportBaselineVerdicts(ABSENT, UNUSABLE);
 
-    assertThat(listGroups()).containsExactly("g2 new true", "g3 new null", "g1 still-failing false");
+    assertThat(listGroups())
+        .containsExactly("g2 new true", "g3 new null", "g1 still-failing false");
   }
 
   @Test
@@ -179,12 +186,14 @@ class IntroducedGroupTest {
     nights.startNight(bundleHash);
     Task.Retest retest = nights.listRetests().get(0);
     assertThat(retest.uploadsReproduction()).isTrue();
-    nights.reportVerdict(retest, REPRODUCED, publishCase("x", "intermediate-state+race:commit-and-commit"));
+    nights.reportVerdict(
+        retest, REPRODUCED, publishCase("x", "intermediate-state+race:commit-and-commit"));
 
     assertThat(listGroups()).containsExactly("g1 still-failing false");
   }
 
-  @Test void caseWithoutEvidenceLeavesItsGroupUnknown() {
+  @Test
+  void caseWithoutEvidenceLeavesItsGroupUnknown() {
     startChangedNight();
     startChangedNight();
     publishCase("x", KEY);

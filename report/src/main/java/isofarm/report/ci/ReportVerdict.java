@@ -171,7 +171,8 @@ public record ReportVerdict(Outcome outcome, String reason) {
     return groups.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            "no replay on a baseline shows whether this build introduced " + groups.stream().map(GroupSummary::id).collect(joining(", ")));
+            "no replay on a baseline shows whether this build introduced "
+                + groups.stream().map(GroupSummary::id).collect(joining(", ")));
   }
 
   /**
