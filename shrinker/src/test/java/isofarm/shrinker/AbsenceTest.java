@@ -1,0 +1,122 @@
+package isofarm.shrinker;
+
+import static isofarm.shrinker.Scripts.LOST_UPDATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.execution.replay.Replayer;
+import isofarm.history.finding.Case;
+import isofarm.history.finding.CaseVerdict;
+import isofarm.history.finding.Finding;
+import isofarm.history.finding.Label;
+import isofarm.history.finding.ReplayCounts;
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import isofarm.shrinker.retest.Retest;
+import isofarm.shrinker.retest.RetestResult;
+import isofarm.standin.engine.Bug;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Builds that pass the stored schedule although they may still have its bug. */
+class AbsenceTest {
+  private final InMemoryBuild oldBuild = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
+  private final InMemoryBuild fixedBuild = oldBuild.withoutBugs();
+  private final Finding lostUpdate = oldBuild.recordFinding(LOST_UPDATE);
+
+  /** The case had {@code hitCount} hits in 20 runs. */
+  private static Retest createRetest(Finding finding, int hitCount, Replayer build) {
+    ReplayCounts replays = new ReplayCounts(20, hitCount);
+    return new Retest(
+        new Case("c1", "g1", finding.origin(), finding.counterexample(), Label.FLAKY, replays, null, 0, ""),
+        build);
+  }
+
+  private Replayer createBuildThatFailsIf(Predicate<List<Step>> hasTrigger) {
+    return new SynchronousReplayer(
+        (schedule, mode) ->
+            (hasTrigger.test(schedule) ? oldBuild : fixedBuild).replaySchedule(schedule, mode).join());
+  }
+
+  @Test
+  void buildWithoutPausePointsDoesNotExecuteTheTrigger() throws Exception {
+    InMemoryBuild buggy = InMemoryBuild.withBugs(Bug.PUBLISH_BEFORE_INSTALL);
+    Finding finding =
+        buggy.recordFinding(
+            "1 YIELDS ON; 1 PUT y 1; 1 PUT x 2; 1 COMMIT; 1 RESUME; 2 GET x; 2 GET y; 2 COMMIT; 1 RESUME");
+    Step sleep = new Step(0, new Action.Sleep(0), Reply.OK, 0);
+    Replayer withoutPauses =
+        new SynchronousReplayer(
+            (schedule, mode) ->
+                buggy
+                    .replaySchedule(
+                        schedule.stream().map(step -> step.hasVerb(Verb.YIELDS) ? sleep : step).toList(), mode)
+                    .join());
+
+    RetestResult result = createRetest(finding, 20, withoutPauses).decideVerdict();
+
+    assertThat(result.verdict()).isEqualTo(CaseVerdict.INCONCLUSIVE);
+    assertThat(result.reason()).contains("did not pause with +YIELD commit-installing");
+    assertThat(result.undecidable()).isFalse();
+    assertThat(createRetest(finding, 20, fixedBuild).decideVerdict().verdict()).isEqualTo(CaseVerdict.ABSENT);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PUT", "COMMIT"})
+  void raisedThresholdStillFails(Verb countedVerb) throws Exception {
+    Finding finding = oldBuild.recordFinding(Scripts.createFiller("row", 8) + LOST_UPDATE);
+    Replayer build =
+        createBuildThatFailsIf(
+            schedule -> schedule.stream().filter(step -> step.hasVerb(countedVerb)).count() > 32);
+
+    RetestResult result = createRetest(finding, 20, build).decideVerdict();
+
+    assertThat(result.verdict()).isEqualTo(CaseVerdict.STILL_FAILING);
+    assertThat(result.reason()).contains("4 times its counts");
+  }
+
+  /** Without a stored cause, the control supplies it. */
+  @ParameterizedTest
+  @CsvSource({", STILL_FAILING", "another cause, FIXED"})
+  void failingOriginalCountsOnlyWithTheCauseOfTheCase(String causeKey, CaseVerdict expected) throws Exception {
+    Finding original = oldBuild.recordFinding(LOST_UPDATE.replace("account", "other"));
+    Replayer build =
+        createBuildThatFailsIf(schedule -> !Scripts.formatScript(schedule).contains("account"));
+
+    RetestResult result =
+        createRetest(lostUpdate, 20, build)
+            .withOriginal(original.counterexample())
+            .withControl(oldBuild)
+            .withNeighbors(oldBuild.startInstance().getInfo(), causeKey)
+            .decideVerdict();
+
+    assertThat(result.verdict()).isEqualTo(expected);
+    assertThat(result.reproduction()).isEqualTo(original.counterexample());
+  }
+
+  @Test
+  void findingIsAbsentOnlyAfterAControlHasMeasuredItsRate() throws Exception {
+    Case pending = Case.forPendingFinding("c1", "g1", lostUpdate, "");
+
+    assertThat(new Retest(pending, fixedBuild).decideVerdict().undecidable()).isTrue();
+    assertThat(new Retest(pending, fixedBuild).withControl(fixedBuild).decideVerdict().undecidable()).isTrue();
+    assertThat(new Retest(pending, fixedBuild).withControl(oldBuild).decideVerdict().verdict())
+        .isEqualTo(CaseVerdict.FIXED);
+    assertThat(new Retest(pending, fixedBuild).withMeasuredCounts(new ReplayCounts(3, 3)).decideVerdict().verdict())
+        .isEqualTo(CaseVerdict.ABSENT);
+  }
+
+  @Test
+  void runCountFollowsFromTheHitRate() throws Exception {
+    RetestResult rare = createRetest(lostUpdate, 2, fixedBuild).decideVerdict();
+
+    assertThat(rare.verdict()).isEqualTo(CaseVerdict.ABSENT);
+    assertThat(rare.stored().runs()).isGreaterThan(250);
+    assertThat(createRetest(lostUpdate, 1, fixedBuild).decideVerdict().undecidable()).isTrue();
+  }
+}
