@@ -70,7 +70,7 @@ final class JdbcSection {
   /** Instances that shared a database would read each other's writes, which are false alarms. */
   private static String checkUrl(String url, boolean hasCommand) {
     if (!url.startsWith("jdbc:")) {
-      throw new InvalidInputException("expected a URL that starts with jdbc:, got " + url);
+      throw new InvalidInputException("expected a URL that starts with jdbc:, got " + Secrets.hideUrlCredentials(url));
     }
     boolean isPrivate =
         url.contains("{data_dir}")
@@ -80,7 +80,7 @@ final class JdbcSection {
     if (!isPrivate) {
       throw new InvalidInputException(
           "all instances would share "
-              + url
+              + Secrets.hideUrlCredentials(url)
               + "; expected an in-memory database, {data_dir}, or {port} with a command that starts the server");
     }
     return url;

@@ -42,8 +42,8 @@ public final class Targets {
     ProcessLauncher launcher = new ProcessLauncher(spec, workDirectory, keepsData);
     InstanceFactory factory =
         spec.protocol().isSql()
-            ? new SqlInstanceFactory(spec, launcher)
-            : new RespInstanceFactory(spec, launcher);
+            ? new SqlInstanceFactory(launcher.getSpec(), launcher)
+            : new RespInstanceFactory(launcher.getSpec(), launcher);
     return new Target(spec, factory, launcher::close);
   }
 
@@ -76,7 +76,7 @@ public final class Targets {
   public static boolean querySetting(TargetSpec spec, String name) {
     try (ProcessLauncher launcher =
         new ProcessLauncher(spec, Path.of(System.getProperty("java.io.tmpdir")), false)) {
-      return new SqlInstanceFactory(spec, launcher).querySetting(name);
+      return new SqlInstanceFactory(launcher.getSpec(), launcher).querySetting(name);
     } catch (InvalidInputException | InconclusiveException e) {
       LOGGER.warn(
           "cannot ask the server for {}, so target.settings decides the model: {}",

@@ -32,6 +32,11 @@ public final class CampaignFollower {
   /** Runs before each poll. */
   public interface Supervisor {
     void superviseProcesses() throws IOException, InterruptedException;
+
+    /** Returns whether the campaign is to be cancelled now. */
+    default boolean pollCancellation() {
+      return false;
+    }
   }
 
   /** A request that is repeated through an outage. */
@@ -105,6 +110,13 @@ public final class CampaignFollower {
   private CampaignReport awaitCampaignEnd(ReportWriter writer, String campaignId)
       throws IOException, InterruptedException {
     while (true) {
+      if (supervisor.pollCancellation()) {
+        awaitReply(
+            leader -> {
+              leader.cancelCampaign(campaignId);
+              return campaignId;
+            });
+      }
       CampaignReport report = awaitReply(unused -> writer.updateReport(campaignId));
       lastReport = report;
       if (report.summary().state().hasEnded()) {

@@ -1,5 +1,7 @@
 package isofarm.cli.campaign;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
 import isofarm.api.CoordinatorClient;
 import isofarm.api.campaign.Submission;
 import isofarm.api.status.Member;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Three coordinator processes and some workers on loopback. Their state is in one directory; their
  * secrets are not, so that the directory can be published.
  */
-public final class LocalCluster implements AutoCloseable {
+public final class LocalCluster implements CampaignFollower.Supervisor, AutoCloseable {
   private static final int REPLICA_COUNT = 3;
 
   /**
@@ -38,11 +40,17 @@ public final class LocalCluster implements AutoCloseable {
    */
   private static final Duration MIN_OPTIMIZED_SLOT_TIME = Duration.ofMinutes(6);
 
+  /** Covers the stop of the workers, a restart of the replicas and the download of the findings. */
+  private static final Duration FINAL_REPORT_TIMEOUT = Duration.ofMinutes(1);
+
   private final Path directory;
   private final FileChannel directoryLock;
   private final TemporaryDirectory configDirectory;
   private final List<ChildProcess> replicas = new ArrayList<>();
   private final List<ChildProcess> workers = new ArrayList<>();
+  private final CompletableFuture<@Nullable Void> closed = new CompletableFuture<>();
+  private volatile boolean defersExit;
+  private volatile boolean isSignalled;
   private boolean isClosed;
 
   public LocalCluster(Path directory) throws IOException {
@@ -53,7 +61,7 @@ public final class LocalCluster implements AutoCloseable {
         DirectoryLocks.lockDirectory(
             directory, "another run uses " + directory + "; choose another --out");
     configDirectory = new TemporaryDirectory("isofarm-config");
-    ShutdownHooks.addHook(this::close);
+    ShutdownHooks.addHook(this::handleSignal);
   }
 
   /** Returns whether {@code path} holds the state of this or of an earlier cluster. */
@@ -78,12 +86,14 @@ public final class LocalCluster implements AutoCloseable {
     return cluster.openClient(Role.ADMIN);
   }
 
-  public synchronized void startWorkers(WorkerLayout layout, Duration duration) throws IOException {
+  /** Starts the workers with the additional environment variables {@code secrets}. */
+  public synchronized void startWorkers(WorkerLayout layout, Duration duration, Map<String, String> secrets) throws IOException {
     boolean isShort =
         duration.compareTo(
                 MIN_OPTIMIZED_SLOT_TIME.dividedBy(layout.slotCount() / layout.workerCount()))
             < 0;
-    Map<String, String> environment = isShort ? createUnoptimizedEnvironment() : Map.of();
+    Map<String, String> environment = isShort ? createUnoptimizedEnvironment() : new HashMap<>();
+    environment.putAll(secrets);
     for (int index = 0; index < layout.workerCount(); index++) {
       workers.add(
           startChild("worker", "w" + (index + 1), layout.listWorkerOptions(index), environment));
@@ -96,14 +106,38 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Restarts the processes that died, or throws if one keeps failing. */
+  @Override
   public synchronized void superviseProcesses() throws IOException, InterruptedException {
     while (isClosed) {
       // The shutdown hook has run, and the JVM is about to halt.
       wait();
     }
+    if (isSignalled) {
+      ChildProcess.stopProcesses(workers);
+      workers.clear();
+    }
     for (ChildProcess child : Stream.concat(replicas.stream(), workers.stream()).toList()) {
       child.restartIfExited();
     }
+  }
+
+  /**
+   * Returns whether SIGINT or SIGTERM has arrived and the workers have stopped. After the first call,
+   * a signal leaves the caller time to write its report and close this cluster.
+   */
+  @Override
+  public synchronized boolean pollCancellation() {
+    defersExit = true;
+    return isSignalled && workers.isEmpty();
+  }
+
+  private void handleSignal() {
+    isSignalled = true;
+    if (defersExit) {
+      System.err.println("\nisofarm: stopping, and writing the report");
+      closed.completeOnTimeout(null, FINAL_REPORT_TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
+    }
+    close();
   }
 
   /** Returns a child's environment that turns off the JVM's optimizing compiler. */
@@ -137,6 +171,8 @@ public final class LocalCluster implements AutoCloseable {
       configDirectory.close();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    } finally {
+      closed.complete(null);
     }
   }
 }

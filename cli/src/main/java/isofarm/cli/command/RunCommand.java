@@ -1,5 +1,9 @@
 package isofarm.cli.command;
 
+import isofarm.config.TargetSpec;
+import isofarm.config.Secrets;
+import java.util.HashMap;
+import java.util.Map;
 import isofarm.api.CoordinatorClient;
 import isofarm.api.campaign.Submission;
 import isofarm.api.report.CampaignSummary;
@@ -72,7 +76,8 @@ public final class RunCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     ReportWriter.checkDirectory(outputDirectory);
     Path file = campaignFile != null ? campaignFile : Demonstration.writeCampaign(outputDirectory);
-    Campaign campaign = campaignOptions.readCampaign(file);
+    Map<String, String> secrets = new HashMap<>();
+    Campaign campaign = moveCredentials(campaignOptions.readCampaign(file), secrets);
     int coreCount =
         Math.min(
             Runtime.getRuntime().availableProcessors(),
@@ -82,17 +87,25 @@ public final class RunCommand implements Callable<Integer> {
       report.saveOptions(file, failOn.getRules());
       CampaignFollower follower =
           new CampaignFollower(
-              cluster.startReplicas(campaign.webhook()), cluster::superviseProcesses);
+              cluster.startReplicas(campaign.webhook()), cluster);
       cluster.startWorkers(
           WorkerLayout.chooseLayout(
               workerCount, slotCount, coreCount, campaign.target().maxInstances() != null),
-          campaign.duration());
+          campaign.duration(), secrets);
       System.err.println("cluster: --config " + cluster.getConfigDirectory());
       Submission submission = follower.awaitReply(client -> prepareSubmission(client, campaign));
       String campaignId = follower.awaitReply(client -> client.submitCampaign(submission));
       return follower.followCampaign(
           campaignId, outputDirectory, report.createReplayCommand(file), failOn.getRules());
     }
+  }
+
+  /** The cluster's state is in the output directory, which is often published. */
+  private static Campaign moveCredentials(Campaign campaign, Map<String, String> environment) {
+    TargetSpec baseline = campaign.baseline();
+    return campaign
+        .withTarget(Secrets.moveCredentials(campaign.target(), "", environment))
+        .withBaseline(baseline == null ? null : Secrets.moveCredentials(baseline, "BASELINE_", environment));
   }
 
   /**

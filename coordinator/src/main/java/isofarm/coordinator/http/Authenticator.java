@@ -24,6 +24,7 @@ import javax.crypto.spec.SecretKeySpec;
 /** Maps tokens to roles, in constant time. */
 public final class Authenticator {
   private static final String BEARER_PREFIX = "Bearer ";
+  private static final String ROLE_ATTRIBUTE = "isofarm.role";
 
   private final Map<Role, String> tokens;
 
@@ -57,7 +58,13 @@ public final class Authenticator {
       throw new ApiException(
           ErrorCode.FORBIDDEN, "the " + role + " token does not permit this request");
     }
+    context.attribute(ROLE_ATTRIBUTE, role);
     return role;
+  }
+
+  /** Returns the role of a request that has passed {@link #requireRole}. */
+  static Role getRole(Context context) {
+    return Objects.requireNonNull(context.attribute(ROLE_ATTRIBUTE));
   }
 
   Optional<Role> findRole(String token) {

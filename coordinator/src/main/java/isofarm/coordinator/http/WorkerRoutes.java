@@ -1,5 +1,8 @@
 package isofarm.coordinator.http;
 
+import isofarm.config.TargetSpec;
+import isofarm.config.Secrets;
+import isofarm.config.Campaign;
 import static io.javalin.http.HandlerType.DELETE;
 import static io.javalin.http.HandlerType.GET;
 import static io.javalin.http.HandlerType.POST;
@@ -135,13 +138,21 @@ final class WorkerRoutes {
     return length;
   }
 
-  /** The webhook URL is often a secret, and workers do not need it. */
+  /** The webhook URL is often a secret, and workers do not need it. Only they need the target's secrets. */
   private CampaignDefinition getDefinition(Context context) {
     CampaignDefinition definition =
         services.state().readLocal(view -> view.getDefinition(context.pathParam("id")));
+    Campaign campaign = definition.campaign().withWebhook(null);
+    if (!Authenticator.getRole(context).includesRole(Role.WORKER)) {
+      TargetSpec baseline = campaign.baseline();
+      campaign =
+          campaign
+              .withTarget(Secrets.hideSecrets(campaign.target()))
+              .withBaseline(baseline == null ? null : Secrets.hideSecrets(baseline));
+    }
     return new CampaignDefinition(
         definition.id(),
-        definition.campaign().withWebhook(null),
+        campaign,
         definition.bundleHash(),
         definition.baselineId());
   }

@@ -1,5 +1,6 @@
 package isofarm.history.finding;
 
+import isofarm.config.Secrets;
 import com.fasterxml.jackson.databind.JsonNode;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
@@ -11,6 +12,7 @@ import isofarm.config.TargetSpec;
  *
  * @param parameters the stored run parameters, which fix the run together with {@code seed}
  * @param build the target's reply to BUILD
+ * @param target with references instead of its {@link Secrets}
  */
 public record RunOrigin(
     long seed,
@@ -22,11 +24,11 @@ public record RunOrigin(
   public static RunOrigin forCampaign(
       Campaign campaign, long seed, JsonNode parameters, String build) {
     return new RunOrigin(
-        seed, parameters, build, campaign.target(), campaign.isolation(), campaign.model());
+        seed, parameters, build, Secrets.hideSecrets(campaign.target()), campaign.isolation(), campaign.model());
   }
 
   /** Returns the origin of a schedule that was recorded again on {@code newTarget}. */
   public RunOrigin withTarget(TargetSpec newTarget, String newBuild) {
-    return new RunOrigin(seed, parameters, newBuild, newTarget, isolation, model);
+    return new RunOrigin(seed, parameters, newBuild, Secrets.hideSecrets(newTarget), isolation, model);
   }
 }

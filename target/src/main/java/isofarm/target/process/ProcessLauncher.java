@@ -1,5 +1,7 @@
 package isofarm.target.process;
 
+import java.util.function.UnaryOperator;
+import isofarm.config.Secrets;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.config.FaultType;
@@ -24,6 +26,7 @@ public final class ProcessLauncher implements AutoCloseable {
   private final Path workingDirectory;
   private final ProcessMarker marker = ProcessMarker.createLauncherMarker();
   private final Watchdog watchdog;
+  private final UnaryOperator<String> logMask;
   private final Thread shutdownHook = new Thread(this::stopProcesses, "target-cleanup");
   private final AtomicInteger processCount = new AtomicInteger();
   private volatile boolean isClosed;
@@ -38,7 +41,8 @@ public final class ProcessLauncher implements AutoCloseable {
    * @param keepsData whether the directory and the log of a process remain after it stops
    */
   public ProcessLauncher(TargetSpec spec, Path workDirectory, boolean keepsData) {
-    this.spec = spec;
+    this.spec = Secrets.resolveReferences(spec, System.getenv());
+    logMask = Secrets.createLogMask(spec, System.getenv());
     this.keepsData = keepsData;
     try {
       directory =
@@ -168,7 +172,12 @@ public final class ProcessLauncher implements AutoCloseable {
     }
   }
 
-  TargetSpec getSpec() {
+  String maskSecrets(String text) {
+    return logMask.apply(text);
+  }
+
+  /** Returns the target with its secrets, which must be neither stored nor shown. */
+  public TargetSpec getSpec() {
     return spec;
   }
 

@@ -211,7 +211,7 @@ public final class TargetProcess implements AutoCloseable {
    */
   public String describeCommandAndLog() {
     List<String> logLines = readLog().lines().toList();
-    StringBuilder text = new StringBuilder("\n  command: ").append(String.join(" ", command));
+    StringBuilder text = new StringBuilder("\n  command: ").append(launcher.maskSecrets(String.join(" ", command)));
     for (String line :
         logLines.subList(Math.max(0, logLines.size() - MESSAGE_LOG_LINES), logLines.size())) {
       text.append("\n  log: ").append(line);
@@ -232,7 +232,7 @@ public final class TargetProcess implements AutoCloseable {
     if (!getProcess().isAlive()) {
       log.awaitEndOfStream();
     }
-    return TemporaryDirectory.removeNotices(log.readText());
+    return launcher.maskSecrets(TemporaryDirectory.removeNotices(log.readText()));
   }
 
   /** Returns whether the command runs, or has succeeded and left a server in the background. */
@@ -310,7 +310,7 @@ public final class TargetProcess implements AutoCloseable {
       }
       if (launcher.keepsData()) {
         log.awaitEndOfStream();
-        Files.writeString(directory.resolve("target.log"), log.readText());
+        Files.writeString(directory.resolve("target.log"), launcher.maskSecrets(log.readText()));
       } else {
         PathUtils.deleteDirectory(directory);
       }

@@ -1,0 +1,189 @@
+package isofarm.config;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import isofarm.base.InvalidInputException;
+import isofarm.base.Json;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * Keeps the secrets of a target out of what isofarm stores and shows.
+ *
+ * <p>The <em>reference</em> {@code {secret:NAME}} stands for the environment variable NAME of the
+ * process that starts the target. Secrets that a campaign file contains literally are replaced by
+ * references in every copy of the target that others can read.
+ */
+public final class Secrets {
+  private static final Pattern REFERENCE = Pattern.compile("\\{secret:([^{}]+)}");
+  private static final Pattern ONLY_PLACEHOLDERS =
+      Pattern.compile("(?:\\{(?:secret:[^{}]+|(?:port|proxy|proxies|node|data_dir)[\\w:.-]*)})*");
+
+  private static final String CREDENTIAL_WORD =
+      "(?:password|passwd|passphrase|pwd|secret|token|credentials?|(?:access|api|license|private|secret)[-_]?key)";
+  private static final Pattern CREDENTIAL_NAME = Pattern.compile("(?i)[\\w.-]*" + CREDENTIAL_WORD);
+
+  /** Matches {@code ://user:VALUE@} or {@code password=VALUE}, with the value in a group. */
+  private static final Pattern EMBEDDED_CREDENTIAL =
+      Pattern.compile("(?i)://[^/:@\\s]*:([^/\\s]+)@|" + CREDENTIAL_WORD + "=([^;&\\s]+)");
+
+  /**
+   * A shorter value of {@code env} is more likely a flag than a secret, and occurs in logs by chance.
+   * This is the minimum length of a password in NIST SP 800-63B.
+   */
+  private static final int MIN_MASKED_LENGTH = 8;
+
+  private final String variablePrefix;
+
+  /** By variable name, the literal values that have been replaced so far. */
+  private final Map<String, String> values = new LinkedHashMap<>();
+
+  /** One text of a target. {@code name} is its key, or the option that precedes it in the command. */
+  private record Field(String section, String name, String text) {}
+
+  private interface FieldMapping {
+    String mapField(Field field);
+  }
+
+  private Secrets(String variablePrefix) {
+    this.variablePrefix = variablePrefix;
+  }
+
+  /** Returns {@code spec} with references instead of its credentials and all values of its env. */
+  public static TargetSpec hideSecrets(TargetSpec spec) {
+    return mapFields(spec, new Secrets("")::hideField);
+  }
+
+  /**
+   * Returns {@code spec} with references instead of its credentials, and defines these in {@code
+   * environment} under names that start with {@code variablePrefix}.
+   */
+  public static TargetSpec moveCredentials(
+      TargetSpec spec, String variablePrefix, Map<String, String> environment) {
+    Secrets secrets = new Secrets(variablePrefix);
+    TargetSpec hidden = mapFields(spec, secrets::hideCredentials);
+    environment.putAll(secrets.values);
+    return hidden;
+  }
+
+  /** Returns {@code url} without its credentials, for a message. */
+  static String hideUrlCredentials(String url) {
+    return new Secrets("").hideCredentials(new Field("url", "", url));
+  }
+
+  /** Replaces the references in {@code spec}. The result must only be used to start the target. */
+  public static TargetSpec resolveReferences(TargetSpec spec, Map<String, String> environment) {
+    return mapFields(
+        spec,
+        field ->
+            REFERENCE
+                .matcher(field.text())
+                .replaceAll(
+                    reference -> {
+                      String value = environment.get(reference.group(1));
+                      if (value == null) {
+                        throw new InvalidInputException(
+                            "target.%s contains %s, but the environment variable %s is not set"
+                                .formatted(field.section(), reference.group(), reference.group(1)));
+                      }
+                      return Matcher.quoteReplacement(value);
+                    }));
+  }
+
+  /** Returns a function that replaces the secrets of {@code spec} in a log by their references. */
+  public static UnaryOperator<String> createLogMask(TargetSpec spec, Map<String, String> environment) {
+    Map<String, String> secrets = new HashMap<>();
+    mapFields(
+        moveCredentials(spec, "", secrets),
+        field -> {
+          REFERENCE
+              .matcher(field.text())
+              .results()
+              .forEach(each -> secrets.putIfAbsent(each.group(1), environment.getOrDefault(each.group(1), "")));
+          if (field.section().equals("env") && field.text().length() >= MIN_MASKED_LENGTH) {
+            secrets.putIfAbsent(field.name(), field.text());
+          }
+          return field.text();
+        });
+    Map<String, String> namesByValue = new HashMap<>();
+    secrets.forEach((name, value) -> namesByValue.put(value, name));
+    namesByValue.remove("");
+    if (namesByValue.isEmpty()) {
+      return UnaryOperator.identity();
+    }
+    Pattern pattern =
+        Pattern.compile(
+            namesByValue.keySet().stream()
+                .sorted(Comparator.comparingInt(String::length).reversed())
+                .map(
+                    value ->
+                        value.length() < MIN_MASKED_LENGTH
+                            ? "(?<!\\w)" + Pattern.quote(value) + "(?!\\w)"
+                            : Pattern.quote(value))
+                .collect(Collectors.joining("|")));
+    return log ->
+        pattern
+            .matcher(log)
+            .replaceAll(match -> Matcher.quoteReplacement("{secret:" + namesByValue.get(match.group()) + "}"));
+  }
+
+  private String hideField(Field field) {
+    return field.section().equals("env") ? createReference(field.name(), field.text()) : hideCredentials(field);
+  }
+
+  private String hideCredentials(Field field) {
+    if (CREDENTIAL_NAME.matcher(field.name()).matches()) {
+      return field.section().equals("env") ? hideField(field) : createNumberedReference(field.text());
+    }
+    return EMBEDDED_CREDENTIAL
+        .matcher(field.text())
+        .replaceAll(
+            match -> {
+              int group = match.start(1) < 0 ? 2 : 1;
+              return Matcher.quoteReplacement(
+                  field.text().substring(match.start(), match.start(group))
+                      + createNumberedReference(match.group(group))
+                      + field.text().substring(match.end(group), match.end()));
+            });
+  }
+
+  private String createNumberedReference(String value) {
+    return createReference("ISOFARM_CREDENTIAL_" + (values.size() + 1), value);
+  }
+
+  private String createReference(String name, String value) {
+    if (ONLY_PLACEHOLDERS.matcher(value).matches()) {
+      return value;
+    }
+    values.put(variablePrefix + name, value);
+    return "{secret:" + variablePrefix + name + "}";
+  }
+
+  /** Maps {@code env} last, so that it does not affect the numbers of the other credentials. */
+  private static TargetSpec mapFields(TargetSpec spec, FieldMapping mapping) {
+    ObjectNode root = Json.MAPPER.valueToTree(spec);
+    ArrayNode command = root.putArray("command");
+    String previous = "";
+    for (String word : spec.command()) {
+      boolean isOptionValue = previous.startsWith("-") && !word.startsWith("--");
+      command.add(mapping.mapField(new Field("command", isOptionValue ? previous : "", word)));
+      previous = word;
+    }
+    if (spec.jdbc() != null) {
+      root.withObjectProperty("jdbc").put("url", mapping.mapField(new Field("url", "", spec.jdbc().url())));
+    }
+    for (String section : new String[] {"settings", "env"}) {
+      for (Map.Entry<String, JsonNode> entry : root.get(section).properties()) {
+        entry.setValue(root.textNode(mapping.mapField(new Field(section, entry.getKey(), entry.getValue().asText()))));
+      }
+    }
+    return Json.MAPPER.convertValue(root, TargetSpec.class);
+  }
+}
