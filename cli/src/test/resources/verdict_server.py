@@ -2,8 +2,9 @@
 
 Usage: verdict_server.py PORT START_LOG
 
-Each line of build.txt has the name of a behavior and a probability. Each process appends a byte
-to START_LOG and seeds its generator with the new size, so a series of starts is repeatable.
+Each line of build.txt has the name of a behavior and a probability or count. Each process
+appends a byte to START_LOG and seeds its generator with the new size, so a series of starts
+is repeatable.
 """
 
 from __future__ import annotations
@@ -77,7 +78,7 @@ class Transaction:
         for key in sorted(keys, reverse=draw_behavior("reverse_scan")):
             if (value := self.read_key(key)) is not None:
                 words += [key, value] * (2 if draw_behavior("repeat_row") else 1)
-        return words
+        return words[: 2 * int(PROBABILITIES.get("max_scan_rows", len(words)))]
 
     def run_operation(self, verb: bytes, key: bytes, argument: bytes = b"") -> bytes:
         if draw_behavior("fail_write" if verb in WRITE_VERBS else f"fail_{verb.decode().lower()}"):

@@ -38,6 +38,11 @@ class FaultRetestTest {
           new Step(0, new Action.Kill(1), Reply.OK, 0),
           new Step(0, new Action.Start(1), Reply.OK, 0),
           new Step(2, BEGIN, Reply.OK, 0),
+          new Step(2, new Request(Verb.PUT, "later", "1"), Reply.OK, 0),
+          new Step(2, Request.COMMIT, Reply.OK, 0),
+          new Step(0, new Action.Quiesce(2000), Reply.OK, 0),
+          new Step(2, BEGIN, Reply.OK, 0),
+          new Step(2, new Request(Verb.GET, "later", ""), WRITTEN, 0),
           new Step(2, new Request(Verb.GET, "x", ""), Reply.NIL, 0),
           new Step(2, Request.COMMIT, Reply.OK, 0));
 
@@ -70,7 +75,7 @@ class FaultRetestTest {
               steps.replaceAll(
                   step ->
                       step.hasVerb(Verb.GET)
-                          ? new Step(step.session(), step.action(), read, 0)
+                          ? new Step(step.session(), step.action(), step.request().first().equals("later") ? WRITTEN : read, 0)
                           : step);
               if (isUnanswered) {
                 steps.set(COMMIT_INDEX, new Step(1, Request.COMMIT, Reply.CLOSED, 1));

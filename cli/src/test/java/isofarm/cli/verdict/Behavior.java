@@ -17,6 +17,8 @@ enum Behavior {
   CONNECTION_LIMIT(Kind.CORRECT, "limit_connections 1"),
   NO_VALIDATION(Kind.ANOMALY, "skip_validation 1"),
   INTERMITTENT_VALIDATION(Kind.ANOMALY, "skip_validation 0.5"),
+  RARE_VALIDATION_SKIP(Kind.ANOMALY, "skip_validation 0.05"),
+  SCANS_TRUNCATED_AT_5(Kind.ANOMALY, "max_scan_rows 5"),
   DROPPED_COMMITS(Kind.ANOMALY, "drop_commit 0.5"),
   DROPPED_DELETES(Kind.ANOMALY, "drop_delete 1"),
   STALE_SNAPSHOTS(Kind.ANOMALY, "stale_snapshot 1"),

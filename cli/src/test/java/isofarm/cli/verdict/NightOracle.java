@@ -29,7 +29,7 @@ final class NightOracle {
   }
 
   private record Group(
-      String id, Kind kind, String status, boolean isAbsent, boolean isMuted, boolean hasCase) {
+      String id, Kind kind, String status, String verdict, boolean isMuted, boolean hasCase) {
     static Group parseGroup(JsonNode group) {
       return new Group(
           group.get("id").asText(),
@@ -37,9 +37,18 @@ final class NightOracle {
               ? Kind.TARGET_FAILURE
               : Kind.ANOMALY,
           group.get("status").asText(),
-          group.get("verdict").asText().equals("absent"),
+          group.get("verdict").asText(),
           group.get("muted").asBoolean(),
           !group.get("case_ids").isEmpty() || !group.get("retests").isEmpty());
+    }
+
+    boolean isAbsent() {
+      return verdict.equals("absent") || status.equals("lapsed");
+    }
+
+    /** Replay cannot decide the group, and its bug was sighted too rarely for a lapse so far. */
+    boolean awaitsLapse() {
+      return verdict.equals("undecidable") && !isAbsent();
     }
 
     boolean isFailing() {
@@ -110,7 +119,7 @@ final class NightOracle {
     Set<String> selected =
         night.failOn().equals("any") ? FAILING : Set.of(night.failOn().split(","));
     if (night.isCorrectExcept(Kind.CORRECT)) {
-      assertThat(exitCode).as("exit code of a correct build").isZero();
+      assertThat(exitCode).as("exit code of a correct build").isEqualTo(groups.stream().anyMatch(each -> each.awaitsLapse() && !each.isMuted()) ? 3 : 0);
     } else if (night.hasKind(Kind.UNUSABLE)) {
       assertThat(exitCode).as("exit code of an unusable build").isEqualTo(3);
     } else if (groups.stream()
@@ -137,7 +146,7 @@ final class NightOracle {
     }
     if (night.hasKind(group.kind())) {
       assertThat(group.isAbsent()).as("absence of %s, whose bug is present", group).isFalse();
-    } else if (night.isCorrectExcept(Kind.CORRECT)) {
+    } else if (night.isCorrectExcept(Kind.CORRECT) && !group.verdict().equals("undecidable")) {
       assertThat(group.status()).as("%s", group).isEqualTo(usesBundle ? "fixed" : "inconclusive");
     }
     Group previous = lastDecidedGroups.get(group.id());
@@ -171,8 +180,8 @@ final class NightOracle {
       bugStates.put(
           kind, groups.stream().allMatch(Group::isFailing) ? BugState.FAILING : BugState.UNDECIDED);
     } else if (night.isCorrectExcept(Kind.CORRECT) && !groups.isEmpty()) {
-      assertThat(groups).as("groups on a correct build").allMatch(Group::isAbsent);
-      bugStates.put(kind, BugState.ABSENT);
+      assertThat(groups).as("groups on a correct build").allMatch(each -> each.isAbsent() || each.awaitsLapse());
+      bugStates.put(kind, groups.stream().allMatch(Group::isAbsent) ? BugState.ABSENT : BugState.UNDECIDED);
     } else if (!groups.isEmpty()) {
       bugStates.put(kind, state == BugState.ABSENT ? state : BugState.UNDECIDED);
     } else {

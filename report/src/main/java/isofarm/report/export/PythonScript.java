@@ -1,5 +1,7 @@
 package isofarm.report.export;
 
+import isofarm.history.finding.AbsenceRule;
+import java.util.OptionalInt;
 import static java.util.stream.Collectors.joining;
 
 import isofarm.config.TargetSpec;
@@ -51,6 +53,7 @@ public final class PythonScript {
             + "\n";
     return fillTemplate(
         header
+            + formatAbsenceRule(exportedCase)
             + formatSettings(
                 counterexample.failure().anomaly(),
                 target.statementTimeout(),
@@ -65,13 +68,39 @@ public final class PythonScript {
   /** Renders a run that ended in a target failure, as a script that detects a crash or a hang. */
   public static String renderFailureScript(List<Step> steps) {
     return fillTemplate(
-        formatSettings(
+        formatAbsenceRule(AbsenceRule.MINIMUM_RUN_COUNT, "") + formatSettings(
             "crash or hang",
             TargetSpec.DEFAULT_STATEMENT_TIMEOUT,
             TargetSpec.DEFAULT_START_TIMEOUT),
         Transactions.splitSteps(steps).getFaults().getHighestNode(),
         steps,
         Set.of());
+  }
+
+  /** The script has no checker, so it cannot judge a schedule with larger counts. */
+  private static String formatAbsenceRule(Case exportedCase) {
+    OptionalInt runCount = AbsenceRule.countRequiredRuns(AbsenceRule.computeFloor(exportedCase.replays()));
+    Counterexample counterexample = exportedCase.counterexample();
+    int citedCount = counterexample.failure().proof().listEvidence().size();
+    boolean isMostlyUncited = citedCount > 0 && counterexample.countOperations() > 2 * citedCount;
+    return formatAbsenceRule(
+        runCount.orElse(AbsenceRule.MINIMUM_RUN_COUNT),
+        runCount.isEmpty()
+            ? "the hit rate of this schedule is unknown or too low to show absence"
+            : isMostlyUncited ? "only `isofarm replay` can rule out that the build merely raised a threshold" : "");
+  }
+
+  private static String formatAbsenceRule(int runCount, String obstacle) {
+    return "RUN_COUNT = " + runCount + "\nABSENCE_OBSTACLE = " + quoteString(obstacle) + "\n";
+  }
+
+  /** Returns whether another session runs while the statement at {@code index} is paused. */
+  private static boolean staysPaused(List<Step> steps, int index) {
+    Step step = steps.get(index);
+    return Reply.isYield(step.reply())
+        && !step.isBlocked()
+        && index + 1 < steps.size()
+        && steps.get(index + 1).session() != step.session();
   }
 
   private static String formatSettings(
@@ -127,7 +156,7 @@ public final class PythonScript {
               step,
               transactions.getFaults().getNode(step.session()),
               finalReplies[index],
-              decisiveSteps.contains(index)));
+              decisiveSteps.contains(index), staysPaused(steps, index)));
     }
     return DATA_BLOCK.matcher(TEMPLATE).replaceFirst(Matcher.quoteReplacement(data + "]\n"));
   }
@@ -166,8 +195,8 @@ public final class PythonScript {
         || (step.hasVerb(Verb.COMMIT) && transaction.outcome() != Outcome.UNKNOWN);
   }
 
-  private static String formatStep(Step step, int node, Reply finalReply, boolean isDecisive) {
-    if (step.action() instanceof Action.Sleep sleep) {
+  private static String formatStep(Step step, int node, Reply finalReply, boolean isDecisive, boolean staysPaused) {
+    if (step.action() instanceof Action.Delay sleep) {
       return "    Step(0, [], \"+OK\", sleep=" + sleep.millis() / 1000.0 + "),\n";
     } else if (!step.action().listNodes().isEmpty()) {
       Stream<Integer> counts =
@@ -198,6 +227,7 @@ public final class PythonScript {
         + (step.delay() > 0 ? ", delay=" + step.delay() : "")
         + (step.raced() ? ", raced=True" : "")
         + (step.reply().equals(Reply.CLOSED) ? ", closes=True" : "")
+        + (staysPaused ? ", pause=" + formatReply(step.reply()) : "")
         + (isDecisive ? ", decisive=True" : "")
         + "),\n";
   }

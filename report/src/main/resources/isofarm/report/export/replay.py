@@ -49,6 +49,7 @@ class Step:
     raced: bool = False  # the next step is sent without waiting for this one
     closes: bool = False  # the connection was closed before this request's reply
     decisive: bool = False  # the anomaly recurs if every decisive step gets its recorded result
+    pause: str = ""  # the +YIELD reply at which the statement stays while other sessions run
     sleep: float = 0.0
     node: int = 1  # the node of the session
     action: str = ""  # a fault, its end, or await-recovery
@@ -59,6 +60,8 @@ class Step:
 ANOMALY = ""
 TIMEOUT = 0.0
 START_TIMEOUT = 0.0
+RUN_COUNT = 1
+ABSENCE_OBSTACLE = ""
 NODE_TOTAL = 1
 REPEAT_COUNT = 0
 CORE_COUNT = 1
@@ -131,6 +134,7 @@ class Session:
     statement_index: int = -1  # the step that the next reply answers
     outstanding_index: int | None = None  # the step that was sent and has no reply yet
     paused: bool = False
+    last_reply: Reply = None
     aborted: bool = False  # the rest of the transaction is skipped
 
 
@@ -140,6 +144,7 @@ class Replay:
         self.prefix = prefix
         # A listed waiter may still be woken by deadlock resolution, so the full timeout applies.
         self.trust_waits = False
+        self.missed_pause: str | None = None
         self.lines: list[str] = []
         self.deployment = deployment
         self.port = deployment.get_port(1)
@@ -184,6 +189,9 @@ class Replay:
             self.release_step(index, step)
             if not step.raced:
                 self.settle_sessions(index)
+            paused = self.sessions.get(step.session) if step.pause else None
+            if paused and not paused.aborted and paused.last_reply != step.pause:
+                self.missed_pause = f"step {index + 1} did not pause with {step.pause}"
         for session in self.sessions.values():
             self.finish_statement(session)
 
@@ -277,6 +285,7 @@ class Replay:
             self.close_session(session)
             return
         session.outstanding_index = None
+        session.last_reply = reply
         session.paused = isinstance(reply, str) and reply.startswith("+YIELD")
         if not session.paused:
             session.aborted = isinstance(reply, str) and reply.startswith("-")
@@ -290,7 +299,8 @@ class Replay:
         if not are_equivalent(reply, step.reply):
             line += f"  (recorded: {abbreviate_value(step.reply)})"
         self.lines.append(line)
-        if are_equivalent(reply, "-ERR") and (not HAS_FAULTS or ANOMALY == "error-reply"):
+        is_error = are_equivalent(reply, "-ERR") and step.request[0] != "YIELDS"
+        if is_error and (not HAS_FAULTS or ANOMALY == "error-reply"):
             raise ServerFailure(f"step {index + 1} got {abbreviate_value(reply)}")
 
     def check_reads(self) -> None:
@@ -478,13 +488,17 @@ def list_serial_transactions() -> list[list[list[str]]]:
     return transactions + [[transactions[0][0], ["GET", key]] for key in sorted(keys)]
 
 
-def find_serial_difference(connection: Connection, prefix: str) -> str | None:
-    """Commits the transactions one at a time, and describes the first error reply.
+def find_serial_difference(
+    connection: Connection,
+    prefix: str,
+    transactions: list[list[list[str]]],
+    committed_rows: dict[bytes, bytes],
+) -> str | None:
+    """Commits transactions one at a time, updates committed_rows, and describes the first error reply.
 
     Raises SerialReadMismatch if a read returns an unexpected value.
     """
-    committed_rows: dict[bytes, bytes] = {}
-    for requests in list_serial_transactions():
+    for requests in transactions:
         for attempt in range(1, SERIAL_ATTEMPT_COUNT + 1):
             rows = dict(committed_rows)
             for request in (*requests, ["COMMIT"]):
@@ -497,7 +511,8 @@ def find_serial_difference(connection: Connection, prefix: str) -> str | None:
                         return difference
                     raise SerialReadMismatch(difference)
             else:
-                committed_rows = rows
+                committed_rows.clear()
+                committed_rows.update(rows)
                 break
     return None
 
@@ -553,7 +568,7 @@ def parse_arguments() -> argparse.Namespace:
         default=0.05 if HAS_FAULTS else 0.5,
         help="seconds for a statement to reach a fault, or its lock on a server without WAITS",
     )
-    parser.add_argument("--runs", type=int, default=20, help="replays before exit status 0")
+    parser.add_argument("--runs", type=int, default=RUN_COUNT, help="replays before exit 0")
     parser.add_argument("command", nargs="*", help="the server's command line, after --")
     arguments = parser.parse_args()
     if (arguments.port is None) == (not arguments.command):
@@ -565,9 +580,29 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
-def judge_replay(replay: Replay, serial_prefix: str) -> str | None:
-    """Raises ServerFailure, or returns why the run is inconclusive, or None if it passed."""
+def rotate_nodes() -> None:
+    """Moves every session and fault to the next node, because another node may be the primary."""
+    for step in STEPS:
+        node_count = 2 if step.action in ("stall", "heal", "reset") else 1
+        nodes = [node % NODE_TOTAL + 1 for node in step.arguments[:node_count]]
+        step.arguments = (*nodes, *step.arguments[node_count:])
+        step.node = step.node % NODE_TOTAL + 1
+
+
+def judge_replay(replay: Replay, serial_prefix: str, writes_marker: bool) -> str | None:
+    """Raises ServerFailure, or returns why the run is inconclusive, or None if it passed.
+
+    A marker that is written before the steps must survive them: a server that loses everything
+    would otherwise pass a case whose keys are all deleted.
+    """
+    transactions = list_serial_transactions()
+    rows: dict[bytes, bytes] = {}
     try:
+        if writes_marker and transactions:
+            begin = transactions[0][0]
+            write = [[begin, ["PUT", "marker", "1"]]]
+            if find_serial_difference(replay.control, serial_prefix, write, rows) is None:
+                transactions.append([begin, ["GET", "marker"]])
         try:
             replay.run_steps()
         except ScheduleBlocked as blocked:
@@ -579,8 +614,8 @@ def judge_replay(replay: Replay, serial_prefix: str) -> str | None:
         replay.close()
         start_all_nodes(replay.deployment, replay.start_timeout)
         with contextlib.closing(Connection(replay.port, replay.timeout)) as connection:
-            difference = find_serial_difference(connection, serial_prefix)
-        return replay.find_unknown_outcome() or difference
+            difference = find_serial_difference(connection, serial_prefix, transactions, rows)
+        return replay.missed_pause or replay.find_unknown_outcome() or difference
     except OSError as error:
         if isinstance(error, ConnectionError) and is_ready(replay.port):
             return str(error)
@@ -613,7 +648,7 @@ def replay_case(arguments: argparse.Namespace) -> int:
             resources.callback(replay.close)
             replay.trust_waits = was_blocked
             try:
-                problem = judge_replay(replay, f"!{run_index};")
+                problem = judge_replay(replay, f"!{run_index};", HAS_FAULTS and run_index % 2 == 1)
             except ServerFailure as failure:
                 print(*replay.lines, f"reproduced: {failure}", sep="\n")
                 return 1
@@ -626,6 +661,7 @@ def replay_case(arguments: argparse.Namespace) -> int:
                 print(*replay.lines, sep="\n")
             if problem:
                 problems.append(problem)
+        rotate_nodes()
     # A correct server may abort or time out now and then.
     if 2 * unknown_run_count > arguments.runs:
         print(f"reproduced: an unknown outcome in {unknown_run_count} of {arguments.runs} runs")
@@ -639,6 +675,9 @@ def replay_case(arguments: argparse.Namespace) -> int:
         return 3
     if HAS_UNSUPPORTED_STEP:
         print("inconclusive: only `isofarm replay` can run every step of this case", file=sys.stderr)
+        return 3
+    if ABSENCE_OBSTACLE:
+        print(f"inconclusive: {ABSENCE_OBSTACLE}", file=sys.stderr)
         return 3
     print(f"not reproduced: no {ANOMALY} in {arguments.runs} runs")
     return 0

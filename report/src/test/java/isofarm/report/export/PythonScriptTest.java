@@ -100,6 +100,17 @@ class PythonScriptTest {
     assertThat(fixed.exitCode()).as(fixed.output()).isZero();
   }
 
+  @Test
+  void buildWithoutPausePointsIsInconclusive() throws Exception {
+    String arguments = "--engine snapshot --bug publish-before-install";
+    Path script = exportScript(recordSchedule(buildCommand(arguments), PAUSED_COMMIT));
+
+    Result result = runScript(script, buildCommand(arguments + " --features append,scan,waits"));
+
+    assertThat(result.exitCode()).as(result.output()).isEqualTo(3);
+    assertThat(result.output()).contains("did not pause");
+  }
+
   @ParameterizedTest
   @CsvSource({"--crashes 100, 1", "--crashes 0, 0"})
   void failureScriptExitsWith1OnlyIfServerFails(String noise, int expectedExitCode)

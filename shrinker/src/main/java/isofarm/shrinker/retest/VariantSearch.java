@@ -1,5 +1,6 @@
 package isofarm.shrinker.retest;
 
+import isofarm.history.step.Action;
 import static isofarm.history.step.NodePermutation.createRotation;
 import static isofarm.history.step.NodePermutation.renumberNodes;
 
@@ -66,7 +67,8 @@ final class VariantSearch {
    * lock wait still fails a neighbor, which differs from the stored schedule at one context switch.
    */
   List<Variant> listRelatedVariants(@Nullable Counterexample original, boolean includesNeighbors) {
-    boolean hasNeighbors = includesNeighbors && isWorthEditing();
+    // A rotation must remain the last step.
+    boolean hasNeighbors = includesNeighbors && isWorthEditing() && stored.schedule().getSteps().stream().noneMatch(step -> step.action() instanceof Action.Rotate);
     List<Variant> variants =
         createVariants(
             "a neighbor of the stored schedule",
