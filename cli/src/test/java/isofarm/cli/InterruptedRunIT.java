@@ -1,13 +1,13 @@
 package isofarm.cli;
 
-import isofarm.coordinator.setup.Role;
-import isofarm.coordinator.setup.ClusterDirectory;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import isofarm.api.CoordinatorClient;
 import isofarm.cli.IsofarmProcess.Result;
+import isofarm.coordinator.setup.ClusterDirectory;
+import isofarm.coordinator.setup.Role;
 import isofarm.history.format.FindingFormat;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,9 +45,19 @@ class InterruptedRunIT {
     Result result;
     try (IsofarmProcess run =
         new IsofarmProcess(
-            Map.of("LICENSE", "private-literal-2"), IsofarmProcess.LAUNCHER, directory, "run", "test.yaml", "--out=out", "--slots=2")) {
-      CoordinatorClient client = new ClusterDirectory(run.awaitConfigDirectory()).openClient(Role.READ);
-      await().atMost(Duration.ofMinutes(3)).ignoreExceptions().until(() -> !client.getReport("c1").cases().isEmpty());
+            Map.of("LICENSE", "private-literal-2"),
+            IsofarmProcess.LAUNCHER,
+            directory,
+            "run",
+            "test.yaml",
+            "--out=out",
+            "--slots=2")) {
+      CoordinatorClient client =
+          new ClusterDirectory(run.awaitConfigDirectory()).openClient(Role.READ);
+      await()
+          .atMost(Duration.ofMinutes(3))
+          .ignoreExceptions()
+          .until(() -> !client.getReport("c1").cases().isEmpty());
       findingId = client.getReport("c1").cases().get(0).id();
       assertThat(client.getDefinition("c1").toString()).doesNotContain("private-");
 
@@ -55,7 +65,9 @@ class InterruptedRunIT {
       List<String> command =
           Stream.concat(
                   Stream.of("kill", "-INT"),
-                  Stream.concat(Stream.of(run.getHandle()), run.getHandle().children()).filter(each -> each.info().command().orElse("").endsWith("java")).map(each -> Long.toString(each.pid())))
+                  Stream.concat(Stream.of(run.getHandle()), run.getHandle().children())
+                      .filter(each -> each.info().command().orElse("").endsWith("java"))
+                      .map(each -> Long.toString(each.pid())))
               .toList();
       new ProcessBuilder(command).start().waitFor();
       result = run.waitForExit();
@@ -64,7 +76,10 @@ class InterruptedRunIT {
     assertThat(result.exitCode()).isEqualTo(130);
     assertThat(result.stdout()).contains("Anomalies found").doesNotContain("private-");
     Path out = directory.resolve("out");
-    assertThat(FindingFormat.readFinding(out.resolve("findings/" + findingId + ".finding")).origin().toString())
+    assertThat(
+            FindingFormat.readFinding(out.resolve("findings/" + findingId + ".finding"))
+                .origin()
+                .toString())
         .doesNotContain("private-");
     assertThat(out.resolve("cases/" + findingId + ".json"))
         .content()
@@ -73,7 +88,8 @@ class InterruptedRunIT {
       for (Path file : paths.filter(Files::isRegularFile).toList()) {
         assertThat(Files.readString(file, ISO_8859_1))
             .as("%s", file)
-            .doesNotContain(file.startsWith(out.resolve("cluster")) ? "private-literal" : "private-");
+            .doesNotContain(
+                file.startsWith(out.resolve("cluster")) ? "private-literal" : "private-");
       }
     }
   }

@@ -70,7 +70,8 @@ final class JdbcSection {
   /** Instances that shared a database would read each other's writes, which are false alarms. */
   private static String checkUrl(String url, boolean hasCommand) {
     if (!url.startsWith("jdbc:")) {
-      throw new InvalidInputException("expected a URL that starts with jdbc:, got " + Secrets.hideUrlCredentials(url));
+      throw new InvalidInputException(
+          "expected a URL that starts with jdbc:, got " + Secrets.hideUrlCredentials(url));
     }
     boolean isPrivate =
         url.contains("{data_dir}")

@@ -35,8 +35,8 @@ public final class Secrets {
       Pattern.compile("(?i)://[^/:@\\s]*:([^/\\s]+)@|" + CREDENTIAL_WORD + "=([^;&\\s]+)");
 
   /**
-   * A shorter value of {@code env} is more likely a flag than a secret, and occurs in logs by chance.
-   * This is the minimum length of a password in NIST SP 800-63B.
+   * A shorter value of {@code env} is more likely a flag than a secret, and occurs in logs by
+   * chance. This is the minimum length of a password in NIST SP 800-63B.
    */
   private static final int MIN_MASKED_LENGTH = 8;
 
@@ -45,7 +45,9 @@ public final class Secrets {
   /** By variable name, the literal values that have been replaced so far. */
   private final Map<String, String> values = new LinkedHashMap<>();
 
-  /** One text of a target. {@code name} is its key, or the option that precedes it in the command. */
+  /**
+   * One text of a target. {@code name} is its key, or the option that precedes it in the command.
+   */
   private record Field(String section, String name, String text) {}
 
   private interface FieldMapping {
@@ -98,7 +100,8 @@ public final class Secrets {
   }
 
   /** Returns a function that replaces the secrets of {@code spec} in a log by their references. */
-  public static UnaryOperator<String> createLogMask(TargetSpec spec, Map<String, String> environment) {
+  public static UnaryOperator<String> createLogMask(
+      TargetSpec spec, Map<String, String> environment) {
     Map<String, String> secrets = new HashMap<>();
     mapFields(
         moveCredentials(spec, "", secrets),
@@ -106,7 +109,10 @@ public final class Secrets {
           REFERENCE
               .matcher(field.text())
               .results()
-              .forEach(each -> secrets.putIfAbsent(each.group(1), environment.getOrDefault(each.group(1), "")));
+              .forEach(
+                  each ->
+                      secrets.putIfAbsent(
+                          each.group(1), environment.getOrDefault(each.group(1), "")));
           if (field.section().equals("env") && field.text().length() >= MIN_MASKED_LENGTH) {
             secrets.putIfAbsent(field.name(), field.text());
           }
@@ -131,16 +137,22 @@ public final class Secrets {
     return log ->
         pattern
             .matcher(log)
-            .replaceAll(match -> Matcher.quoteReplacement("{secret:" + namesByValue.get(match.group()) + "}"));
+            .replaceAll(
+                match ->
+                    Matcher.quoteReplacement("{secret:" + namesByValue.get(match.group()) + "}"));
   }
 
   private String hideField(Field field) {
-    return field.section().equals("env") ? createReference(field.name(), field.text()) : hideCredentials(field);
+    return field.section().equals("env")
+        ? createReference(field.name(), field.text())
+        : hideCredentials(field);
   }
 
   private String hideCredentials(Field field) {
     if (CREDENTIAL_NAME.matcher(field.name()).matches()) {
-      return field.section().equals("env") ? hideField(field) : createNumberedReference(field.text());
+      return field.section().equals("env")
+          ? hideField(field)
+          : createNumberedReference(field.text());
     }
     return EMBEDDED_CREDENTIAL
         .matcher(field.text())
@@ -177,11 +189,14 @@ public final class Secrets {
       previous = word;
     }
     if (spec.jdbc() != null) {
-      root.withObjectProperty("jdbc").put("url", mapping.mapField(new Field("url", "", spec.jdbc().url())));
+      root.withObjectProperty("jdbc")
+          .put("url", mapping.mapField(new Field("url", "", spec.jdbc().url())));
     }
     for (String section : new String[] {"settings", "env"}) {
       for (Map.Entry<String, JsonNode> entry : root.get(section).properties()) {
-        entry.setValue(root.textNode(mapping.mapField(new Field(section, entry.getKey(), entry.getValue().asText()))));
+        entry.setValue(
+            root.textNode(
+                mapping.mapField(new Field(section, entry.getKey(), entry.getValue().asText()))));
       }
     }
     return Json.MAPPER.convertValue(root, TargetSpec.class);

@@ -29,7 +29,9 @@ class SecretsTest {
           env: {ANY_NAME: hidden-5, SYNC: "1", DATA: "{data_dir}"}
         isolation: serializable
         """;
-    spec = CampaignFile.readCampaign(Files.writeString(directory.resolve("a.yaml"), campaign)).target();
+    spec =
+        CampaignFile.readCampaign(Files.writeString(directory.resolve("a.yaml"), campaign))
+            .target();
   }
 
   @Test
@@ -38,7 +40,13 @@ class SecretsTest {
 
     assertThat(hidden.toString())
         .doesNotContain("hid")
-        .contains("user=SA", "=md5", "@localhost:{port}/kv", "&ssl=false", "DATA={data_dir}", "SYNC={secret:SYNC}");
+        .contains(
+            "user=SA",
+            "=md5",
+            "@localhost:{port}/kv",
+            "&ssl=false",
+            "DATA={data_dir}",
+            "SYNC={secret:SYNC}");
     assertThat(Secrets.hideSecrets(hidden)).isEqualTo(hidden);
   }
 
@@ -55,7 +63,10 @@ class SecretsTest {
 
   @Test
   void logMaskReplacesSecretsButNotFlags() {
-    assertThat(Secrets.createLogMask(spec, environment).apply("hidden-$0 hidden-3 hidden-5 hid hide 1"))
-        .isEqualTo("{secret:LICENSE} {secret:ISOFARM_CREDENTIAL_3} {secret:ANY_NAME} {secret:ISOFARM_CREDENTIAL_5} hide 1");
+    assertThat(
+            Secrets.createLogMask(spec, environment)
+                .apply("hidden-$0 hidden-3 hidden-5 hid hide 1"))
+        .isEqualTo(
+            "{secret:LICENSE} {secret:ISOFARM_CREDENTIAL_3} {secret:ANY_NAME} {secret:ISOFARM_CREDENTIAL_5} hide 1");
   }
 }

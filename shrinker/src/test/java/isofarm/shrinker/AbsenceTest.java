@@ -33,14 +33,25 @@ class AbsenceTest {
   private static Retest createRetest(Finding finding, int hitCount, Replayer build) {
     ReplayCounts replays = new ReplayCounts(20, hitCount);
     return new Retest(
-        new Case("c1", "g1", finding.origin(), finding.counterexample(), Label.FLAKY, replays, null, 0, ""),
+        new Case(
+            "c1",
+            "g1",
+            finding.origin(),
+            finding.counterexample(),
+            Label.FLAKY,
+            replays,
+            null,
+            0,
+            ""),
         build);
   }
 
   private Replayer createBuildThatFailsIf(Predicate<List<Step>> hasTrigger) {
     return new SynchronousReplayer(
         (schedule, mode) ->
-            (hasTrigger.test(schedule) ? oldBuild : fixedBuild).replaySchedule(schedule, mode).join());
+            (hasTrigger.test(schedule) ? oldBuild : fixedBuild)
+                .replaySchedule(schedule, mode)
+                .join());
   }
 
   @Test
@@ -55,7 +66,10 @@ class AbsenceTest {
             (schedule, mode) ->
                 buggy
                     .replaySchedule(
-                        schedule.stream().map(step -> step.hasVerb(Verb.YIELDS) ? sleep : step).toList(), mode)
+                        schedule.stream()
+                            .map(step -> step.hasVerb(Verb.YIELDS) ? sleep : step)
+                            .toList(),
+                        mode)
                     .join());
 
     RetestResult result = createRetest(finding, 20, withoutPauses).decideVerdict();
@@ -63,7 +77,8 @@ class AbsenceTest {
     assertThat(result.verdict()).isEqualTo(CaseVerdict.INCONCLUSIVE);
     assertThat(result.reason()).contains("did not pause with +YIELD commit-installing");
     assertThat(result.undecidable()).isFalse();
-    assertThat(createRetest(finding, 20, fixedBuild).decideVerdict().verdict()).isEqualTo(CaseVerdict.ABSENT);
+    assertThat(createRetest(finding, 20, fixedBuild).decideVerdict().verdict())
+        .isEqualTo(CaseVerdict.ABSENT);
   }
 
   @ParameterizedTest
@@ -83,7 +98,8 @@ class AbsenceTest {
   /** Without a stored cause, the control supplies it. */
   @ParameterizedTest
   @CsvSource({", STILL_FAILING", "another cause, FIXED"})
-  void failingOriginalCountsOnlyWithTheCauseOfTheCase(String causeKey, CaseVerdict expected) throws Exception {
+  void failingOriginalCountsOnlyWithTheCauseOfTheCase(String causeKey, CaseVerdict expected)
+      throws Exception {
     Finding original = oldBuild.recordFinding(LOST_UPDATE.replace("account", "other"));
     Replayer build =
         createBuildThatFailsIf(schedule -> !Scripts.formatScript(schedule).contains("account"));
@@ -104,10 +120,16 @@ class AbsenceTest {
     Case pending = Case.forPendingFinding("c1", "g1", lostUpdate, "");
 
     assertThat(new Retest(pending, fixedBuild).decideVerdict().undecidable()).isTrue();
-    assertThat(new Retest(pending, fixedBuild).withControl(fixedBuild).decideVerdict().undecidable()).isTrue();
+    assertThat(
+            new Retest(pending, fixedBuild).withControl(fixedBuild).decideVerdict().undecidable())
+        .isTrue();
     assertThat(new Retest(pending, fixedBuild).withControl(oldBuild).decideVerdict().verdict())
         .isEqualTo(CaseVerdict.FIXED);
-    assertThat(new Retest(pending, fixedBuild).withMeasuredCounts(new ReplayCounts(3, 3)).decideVerdict().verdict())
+    assertThat(
+            new Retest(pending, fixedBuild)
+                .withMeasuredCounts(new ReplayCounts(3, 3))
+                .decideVerdict()
+                .verdict())
         .isEqualTo(CaseVerdict.ABSENT);
   }
 

@@ -75,7 +75,11 @@ class FaultRetestTest {
               steps.replaceAll(
                   step ->
                       step.hasVerb(Verb.GET)
-                          ? new Step(step.session(), step.action(), step.request().first().equals("later") ? WRITTEN : read, 0)
+                          ? new Step(
+                              step.session(),
+                              step.action(),
+                              step.request().first().equals("later") ? WRITTEN : read,
+                              0)
                           : step);
               if (isUnanswered) {
                 steps.set(COMMIT_INDEX, new Step(1, Request.COMMIT, Reply.CLOSED, 1));

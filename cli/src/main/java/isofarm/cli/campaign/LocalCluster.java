@@ -1,7 +1,5 @@
 package isofarm.cli.campaign;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
 import isofarm.api.CoordinatorClient;
 import isofarm.api.campaign.Submission;
 import isofarm.api.status.Member;
@@ -24,6 +22,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -87,7 +87,8 @@ public final class LocalCluster implements CampaignFollower.Supervisor, AutoClos
   }
 
   /** Starts the workers with the additional environment variables {@code secrets}. */
-  public synchronized void startWorkers(WorkerLayout layout, Duration duration, Map<String, String> secrets) throws IOException {
+  public synchronized void startWorkers(
+      WorkerLayout layout, Duration duration, Map<String, String> secrets) throws IOException {
     boolean isShort =
         duration.compareTo(
                 MIN_OPTIMIZED_SLOT_TIME.dividedBy(layout.slotCount() / layout.workerCount()))
@@ -122,8 +123,8 @@ public final class LocalCluster implements CampaignFollower.Supervisor, AutoClos
   }
 
   /**
-   * Returns whether SIGINT or SIGTERM has arrived and the workers have stopped. After the first call,
-   * a signal leaves the caller time to write its report and close this cluster.
+   * Returns whether SIGINT or SIGTERM has arrived and the workers have stopped. After the first
+   * call, a signal leaves the caller time to write its report and close this cluster.
    */
   @Override
   public synchronized boolean pollCancellation() {

@@ -50,8 +50,7 @@ public record LocalReport(Path directory) {
             : Options.DEFAULT;
     ReplayCommand replayCommand = createReplayCommand(options.campaignFile());
     try (LocalCluster cluster = new LocalCluster(getStateDirectory())) {
-      CampaignFollower follower =
-          new CampaignFollower(cluster.startReplicas(null), cluster::superviseProcesses);
+      CampaignFollower follower = new CampaignFollower(cluster.startReplicas(null), cluster);
       String resultId = follower.awaitReply(client -> client.editGroup(groupId, edit));
       follower.awaitReply(
           client ->

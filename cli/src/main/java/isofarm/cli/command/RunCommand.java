@@ -1,9 +1,5 @@
 package isofarm.cli.command;
 
-import isofarm.config.TargetSpec;
-import isofarm.config.Secrets;
-import java.util.HashMap;
-import java.util.Map;
 import isofarm.api.CoordinatorClient;
 import isofarm.api.campaign.Submission;
 import isofarm.api.report.CampaignSummary;
@@ -15,13 +11,17 @@ import isofarm.cli.campaign.LocalCluster;
 import isofarm.cli.campaign.LocalReport;
 import isofarm.cli.campaign.WorkerLayout;
 import isofarm.config.Campaign;
+import isofarm.config.Secrets;
+import isofarm.config.TargetSpec;
 import isofarm.report.ReportWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
+import java.util.HashMap;
 import java.util.Locale;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -86,12 +86,12 @@ public final class RunCommand implements Callable<Integer> {
     try (LocalCluster cluster = new LocalCluster(report.getStateDirectory())) {
       report.saveOptions(file, failOn.getRules());
       CampaignFollower follower =
-          new CampaignFollower(
-              cluster.startReplicas(campaign.webhook()), cluster);
+          new CampaignFollower(cluster.startReplicas(campaign.webhook()), cluster);
       cluster.startWorkers(
           WorkerLayout.chooseLayout(
               workerCount, slotCount, coreCount, campaign.target().maxInstances() != null),
-          campaign.duration(), secrets);
+          campaign.duration(),
+          secrets);
       System.err.println("cluster: --config " + cluster.getConfigDirectory());
       Submission submission = follower.awaitReply(client -> prepareSubmission(client, campaign));
       String campaignId = follower.awaitReply(client -> client.submitCampaign(submission));
@@ -105,7 +105,8 @@ public final class RunCommand implements Callable<Integer> {
     TargetSpec baseline = campaign.baseline();
     return campaign
         .withTarget(Secrets.moveCredentials(campaign.target(), "", environment))
-        .withBaseline(baseline == null ? null : Secrets.moveCredentials(baseline, "BASELINE_", environment));
+        .withBaseline(
+            baseline == null ? null : Secrets.moveCredentials(baseline, "BASELINE_", environment));
   }
 
   /**

@@ -119,7 +119,10 @@ final class NightOracle {
     Set<String> selected =
         night.failOn().equals("any") ? FAILING : Set.of(night.failOn().split(","));
     if (night.isCorrectExcept(Kind.CORRECT)) {
-      assertThat(exitCode).as("exit code of a correct build").isEqualTo(groups.stream().anyMatch(each -> each.awaitsLapse() && !each.isMuted()) ? 3 : 0);
+      assertThat(exitCode)
+          .as("exit code of a correct build")
+          .isEqualTo(
+              groups.stream().anyMatch(each -> each.awaitsLapse() && !each.isMuted()) ? 3 : 0);
     } else if (night.hasKind(Kind.UNUSABLE)) {
       assertThat(exitCode).as("exit code of an unusable build").isEqualTo(3);
     } else if (groups.stream()
@@ -180,8 +183,11 @@ final class NightOracle {
       bugStates.put(
           kind, groups.stream().allMatch(Group::isFailing) ? BugState.FAILING : BugState.UNDECIDED);
     } else if (night.isCorrectExcept(Kind.CORRECT) && !groups.isEmpty()) {
-      assertThat(groups).as("groups on a correct build").allMatch(each -> each.isAbsent() || each.awaitsLapse());
-      bugStates.put(kind, groups.stream().allMatch(Group::isAbsent) ? BugState.ABSENT : BugState.UNDECIDED);
+      assertThat(groups)
+          .as("groups on a correct build")
+          .allMatch(each -> each.isAbsent() || each.awaitsLapse());
+      bugStates.put(
+          kind, groups.stream().allMatch(Group::isAbsent) ? BugState.ABSENT : BugState.UNDECIDED);
     } else if (!groups.isEmpty()) {
       bugStates.put(kind, state == BugState.ABSENT ? state : BugState.UNDECIDED);
     } else {

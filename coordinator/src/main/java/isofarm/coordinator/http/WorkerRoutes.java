@@ -1,8 +1,5 @@
 package isofarm.coordinator.http;
 
-import isofarm.config.TargetSpec;
-import isofarm.config.Secrets;
-import isofarm.config.Campaign;
 import static io.javalin.http.HandlerType.DELETE;
 import static io.javalin.http.HandlerType.GET;
 import static io.javalin.http.HandlerType.POST;
@@ -20,6 +17,9 @@ import isofarm.api.work.LeaseRequest;
 import isofarm.api.work.OfflineResult;
 import isofarm.api.work.ReplayBatch;
 import isofarm.api.work.TaskReport;
+import isofarm.config.Campaign;
+import isofarm.config.Secrets;
+import isofarm.config.TargetSpec;
 import isofarm.coordinator.leader.FindingIntake;
 import isofarm.coordinator.leader.Services;
 import isofarm.coordinator.leader.TaskDispatcher;
@@ -138,7 +138,10 @@ final class WorkerRoutes {
     return length;
   }
 
-  /** The webhook URL is often a secret, and workers do not need it. Only they need the target's secrets. */
+  /**
+   * The webhook URL is often a secret, and workers do not need it. Only they need the target's
+   * secrets.
+   */
   private CampaignDefinition getDefinition(Context context) {
     CampaignDefinition definition =
         services.state().readLocal(view -> view.getDefinition(context.pathParam("id")));
@@ -151,10 +154,7 @@ final class WorkerRoutes {
               .withBaseline(baseline == null ? null : Secrets.hideSecrets(baseline));
     }
     return new CampaignDefinition(
-        definition.id(),
-        campaign,
-        definition.bundleHash(),
-        definition.baselineId());
+        definition.id(), campaign, definition.bundleHash(), definition.baselineId());
   }
 
   private Object downloadBundle(Context context) throws Exception {

@@ -1,10 +1,10 @@
 package isofarm.history.finding;
 
-import isofarm.config.Secrets;
 import com.fasterxml.jackson.databind.JsonNode;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.IsolationLevel;
+import isofarm.config.Secrets;
 import isofarm.config.TargetSpec;
 
 /**
@@ -24,11 +24,17 @@ public record RunOrigin(
   public static RunOrigin forCampaign(
       Campaign campaign, long seed, JsonNode parameters, String build) {
     return new RunOrigin(
-        seed, parameters, build, Secrets.hideSecrets(campaign.target()), campaign.isolation(), campaign.model());
+        seed,
+        parameters,
+        build,
+        Secrets.hideSecrets(campaign.target()),
+        campaign.isolation(),
+        campaign.model());
   }
 
   /** Returns the origin of a schedule that was recorded again on {@code newTarget}. */
   public RunOrigin withTarget(TargetSpec newTarget, String newBuild) {
-    return new RunOrigin(seed, parameters, newBuild, Secrets.hideSecrets(newTarget), isolation, model);
+    return new RunOrigin(
+        seed, parameters, newBuild, Secrets.hideSecrets(newTarget), isolation, model);
   }
 }

@@ -1,10 +1,9 @@
 package isofarm.report.export;
 
-import isofarm.history.finding.AbsenceRule;
-import java.util.OptionalInt;
 import static java.util.stream.Collectors.joining;
 
 import isofarm.config.TargetSpec;
+import isofarm.history.finding.AbsenceRule;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.proof.Anomaly;
@@ -23,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -68,10 +68,11 @@ public final class PythonScript {
   /** Renders a run that ended in a target failure, as a script that detects a crash or a hang. */
   public static String renderFailureScript(List<Step> steps) {
     return fillTemplate(
-        formatAbsenceRule(AbsenceRule.MINIMUM_RUN_COUNT, "") + formatSettings(
-            "crash or hang",
-            TargetSpec.DEFAULT_STATEMENT_TIMEOUT,
-            TargetSpec.DEFAULT_START_TIMEOUT),
+        formatAbsenceRule(AbsenceRule.MINIMUM_RUN_COUNT, "")
+            + formatSettings(
+                "crash or hang",
+                TargetSpec.DEFAULT_STATEMENT_TIMEOUT,
+                TargetSpec.DEFAULT_START_TIMEOUT),
         Transactions.splitSteps(steps).getFaults().getHighestNode(),
         steps,
         Set.of());
@@ -79,7 +80,8 @@ public final class PythonScript {
 
   /** The script has no checker, so it cannot judge a schedule with larger counts. */
   private static String formatAbsenceRule(Case exportedCase) {
-    OptionalInt runCount = AbsenceRule.countRequiredRuns(AbsenceRule.computeFloor(exportedCase.replays()));
+    OptionalInt runCount =
+        AbsenceRule.countRequiredRuns(AbsenceRule.computeFloor(exportedCase.replays()));
     Counterexample counterexample = exportedCase.counterexample();
     int citedCount = counterexample.failure().proof().listEvidence().size();
     boolean isMostlyUncited = citedCount > 0 && counterexample.countOperations() > 2 * citedCount;
@@ -87,7 +89,9 @@ public final class PythonScript {
         runCount.orElse(AbsenceRule.MINIMUM_RUN_COUNT),
         runCount.isEmpty()
             ? "the hit rate of this schedule is unknown or too low to show absence"
-            : isMostlyUncited ? "only `isofarm replay` can rule out that the build merely raised a threshold" : "");
+            : isMostlyUncited
+                ? "only `isofarm replay` can rule out that the build merely raised a threshold"
+                : "");
   }
 
   private static String formatAbsenceRule(int runCount, String obstacle) {
@@ -156,7 +160,8 @@ public final class PythonScript {
               step,
               transactions.getFaults().getNode(step.session()),
               finalReplies[index],
-              decisiveSteps.contains(index), staysPaused(steps, index)));
+              decisiveSteps.contains(index),
+              staysPaused(steps, index)));
     }
     return DATA_BLOCK.matcher(TEMPLATE).replaceFirst(Matcher.quoteReplacement(data + "]\n"));
   }
@@ -195,7 +200,8 @@ public final class PythonScript {
         || (step.hasVerb(Verb.COMMIT) && transaction.outcome() != Outcome.UNKNOWN);
   }
 
-  private static String formatStep(Step step, int node, Reply finalReply, boolean isDecisive, boolean staysPaused) {
+  private static String formatStep(
+      Step step, int node, Reply finalReply, boolean isDecisive, boolean staysPaused) {
     if (step.action() instanceof Action.Delay sleep) {
       return "    Step(0, [], \"+OK\", sleep=" + sleep.millis() / 1000.0 + "),\n";
     } else if (!step.action().listNodes().isEmpty()) {

@@ -1,6 +1,5 @@
 package isofarm.shrinker.retest;
 
-import isofarm.history.step.Action;
 import static isofarm.history.step.NodePermutation.createRotation;
 import static isofarm.history.step.NodePermutation.renumberNodes;
 
@@ -10,6 +9,7 @@ import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Action;
 import isofarm.history.step.Step;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Reordering;
@@ -68,7 +68,11 @@ final class VariantSearch {
    */
   List<Variant> listRelatedVariants(@Nullable Counterexample original, boolean includesNeighbors) {
     // A rotation must remain the last step.
-    boolean hasNeighbors = includesNeighbors && isWorthEditing() && stored.schedule().getSteps().stream().noneMatch(step -> step.action() instanceof Action.Rotate);
+    boolean hasNeighbors =
+        includesNeighbors
+            && isWorthEditing()
+            && stored.schedule().getSteps().stream()
+                .noneMatch(step -> step.action() instanceof Action.Rotate);
     List<Variant> variants =
         createVariants(
             "a neighbor of the stored schedule",

@@ -1,10 +1,9 @@
 package isofarm.target.process;
 
-import java.util.function.UnaryOperator;
-import isofarm.config.Secrets;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.config.FaultType;
+import isofarm.config.Secrets;
 import isofarm.config.TargetSpec;
 import isofarm.target.bundle.BundleUnpacker;
 import java.io.IOException;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 
 /** Starts the processes of one target, none of which outlives this launcher. Thread-safe. */
 public final class ProcessLauncher implements AutoCloseable {

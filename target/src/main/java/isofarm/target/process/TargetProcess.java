@@ -211,7 +211,8 @@ public final class TargetProcess implements AutoCloseable {
    */
   public String describeCommandAndLog() {
     List<String> logLines = readLog().lines().toList();
-    StringBuilder text = new StringBuilder("\n  command: ").append(launcher.maskSecrets(String.join(" ", command)));
+    StringBuilder text =
+        new StringBuilder("\n  command: ").append(launcher.maskSecrets(String.join(" ", command)));
     for (String line :
         logLines.subList(Math.max(0, logLines.size() - MESSAGE_LOG_LINES), logLines.size())) {
       text.append("\n  log: ").append(line);
