@@ -184,6 +184,7 @@ public final class Shrinker {
     SearchContext context = createContext(effort);
     // The cause is checked with replays of its own, because the cached ones gave that cause.
     evaluator.setCache(new ReplayCache());
+    evaluator.setSkipsQuietPeriods(false);
     Recording own = Recording.fromCounterexample(reduced.counterexample());
     Publisher publisher = new Publisher(context, classifier, own, reduced.cause(), progress);
     Optional<Recording> candidate =
@@ -246,6 +247,7 @@ public final class Shrinker {
   private SearchContext createContext(int effort, @Nullable BaselineCheck requiredBaseline) {
     // A retry must not be answered by the cached misses of the attempt that it follows.
     evaluator.setCache(effort == 0 ? classifier.getCache() : new ReplayCache());
+    evaluator.setSkipsQuietPeriods(effort == 0);
     return new SearchContext(
         evaluator, model, target, classifier.getBegin(), effort, requiredBaseline);
   }
@@ -294,7 +296,8 @@ public final class Shrinker {
     reduction.setGainListener(
         gain -> {
           reportGain(gain, slice.mode());
-          if (slice.mode() == ReplayMode.FRESH) {
+          // The first attempt is short, and each checkpoint costs a start.
+          if (slice.mode() == ReplayMode.FRESH && context.effort() > 0) {
             progress.offerCheckpoint(context, gain);
           }
         });

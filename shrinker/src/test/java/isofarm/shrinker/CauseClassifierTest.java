@@ -6,9 +6,11 @@ import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Finding;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
+import isofarm.history.step.RaceBlock;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
@@ -40,6 +42,35 @@ class CauseClassifierTest {
           .as("seed %d", seed)
           .isEqualTo(expectedKey);
     }
+  }
+
+  @Test
+  void titleOfACaseNamesTheAnomalyThatItProves() throws Exception {
+    InMemoryBuild build = InMemoryBuild.withBugs(Bug.EMPTY_RANGE_UNLOCKED);
+    Finding finding = build.recordFinding("1 SCAN a c; 2 PUT b 1; 2 COMMIT; 1 SCAN a c; 1 COMMIT");
+
+    assertThat(Shrunk.shrinkFinding(finding, build).minimal().cause().title())
+        .isEqualTo("missed read lock, proved as phantom; needs a scan");
+  }
+
+  @Test
+  void raceHasOneKeyWhicheverStatementWasSuspended() throws Exception {
+    Cause cause = classifyRace("1 SCAN a b; 2 PUT a 1");
+
+    assertThat(cause.title()).isEqualTo("crash; needs a race of read and write");
+    assertThat(cause.key())
+        .isEqualTo(classifyRace("1 PUT a 1; 2 GET a").key())
+        .isNotEqualTo(classifyRace("1 SCAN a b; 2 COMMIT").key());
+  }
+
+  private static Cause classifyRace(String statements) throws InterruptedException {
+    InMemoryBuild build = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
+    List<Step> steps = Scripts.parseScript("1 BEGIN; 2 BEGIN; " + statements, build.getIsolation());
+    RaceBlock block = new RaceBlock(RaceBlock.markRace(steps, 2, 4), new Action.Repeat(20, 1, 0));
+    return classifyCase(
+        new Counterexample(block.toSchedule(), new TargetFailure.Crash("the target exited")),
+        build,
+        build);
   }
 
   @Test

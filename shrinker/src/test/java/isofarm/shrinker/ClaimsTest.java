@@ -5,20 +5,26 @@ import static isofarm.shrinker.Shrunk.shrinkFinding;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.execution.replay.Replayer;
+import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
 import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
 import isofarm.shrinker.cause.CauseClassifier;
 import isofarm.shrinker.publication.LabelSeries;
 import isofarm.shrinker.retest.ReplaySeries;
 import isofarm.standin.engine.Bug;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,18 +34,12 @@ class ClaimsTest {
   private static final String WITH_EXTRA_READ = "1 GET extra; " + LOST_UPDATE;
 
   private final InMemoryBuild buggy = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
-  private final InMemoryBuild correct = buggy.withoutBugs();
+
   private final Finding finding = buggy.recordFinding(LOST_UPDATE);
   private final AtomicInteger counter = new AtomicInteger();
 
-  private Replayer failWhen(BiPredicate<List<Step>, ReplayMode> isBugOn) {
-    return new SynchronousReplayer(
-        (schedule, mode) ->
-            (isBugOn.test(schedule, mode) ? buggy : correct).replaySchedule(schedule, mode).join());
-  }
-
   private Replayer missFirstRuns(int missCount) {
-    return failWhen((schedule, mode) -> counter.incrementAndGet() > missCount);
+    return buggy.failWhen((schedule, mode) -> counter.incrementAndGet() > missCount);
   }
 
   private static long countOperations(List<Step> schedule) {
@@ -71,7 +71,7 @@ class ClaimsTest {
   void eachMissLengthensTheSeries(int missCount, int runCount, Label expected) throws Exception {
     // The first fresh replay of the whole case is the verification, and the others are the series.
     Replayer replayer =
-        failWhen(
+        buggy.failWhen(
             (schedule, mode) ->
                 mode == ReplayMode.ACCELERATED
                     || schedule.size() < 8
@@ -87,7 +87,7 @@ class ClaimsTest {
   @Test
   void bugInTheBatchPathGetsACaseWithABatchStep() throws Exception {
     Replayer replayer =
-        failWhen(
+        buggy.failWhen(
             (schedule, mode) ->
                 mode == ReplayMode.ACCELERATED
                     || schedule.stream().anyMatch(step -> step.action() instanceof Action.Batch));
@@ -108,7 +108,7 @@ class ClaimsTest {
     SplittableRandom random = new SplittableRandom(1);
     // Without RESET, a reused process sees other keys.
     Replayer replayer =
-        failWhen(
+        buggy.failWhen(
             (schedule, mode) ->
                 countOperations(schedule) > 4
                     || (mode == ReplayMode.FRESH && random.nextBoolean()));
@@ -162,7 +162,7 @@ class ClaimsTest {
   @Test
   void flakyRemovalIsFoundAndTheConfirmedParentIsOffered() throws Exception {
     Replayer replayer =
-        failWhen(
+        buggy.failWhen(
             (schedule, mode) ->
                 countOperations(schedule) > 4
                     || (mode == ReplayMode.FRESH && counter.incrementAndGet() % 2 == 0));
@@ -178,13 +178,94 @@ class ClaimsTest {
   @Test
   void gainThatOnlyAResetInstanceShowsIsDiscarded() throws Exception {
     Replayer replayer =
-        failWhen(
+        buggy.failWhen(
             (schedule, mode) -> countOperations(schedule) > 4 || mode == ReplayMode.ACCELERATED);
 
     Shrunk result = shrinkFinding(buggy.recordFinding(WITH_EXTRA_READ), replayer);
 
     assertThat(result.counterexample().countOperations()).isEqualTo(5);
     assertThat(result.label()).isEqualTo(Label.CONFIRMED);
+  }
+
+  @Test
+  void removalThatLeavesOnlyADeleteAsItsReadIsReplayed() throws Exception {
+    List<List<Step>> freshSchedules = new ArrayList<>();
+    InMemoryBuild build = InMemoryBuild.withBugs(Bug.UNLOCK_BEFORE_UNDO);
+    Replayer replayer =
+        build.failWhen(
+            (schedule, mode) -> {
+              if (mode == ReplayMode.FRESH) {
+                freshSchedules.add(schedule);
+              }
+              return schedule.stream().anyMatch(step -> step.hasVerb(Verb.DELETE));
+            });
+
+    shrinkFinding(
+        build.recordFinding(
+            "1 YIELDS ON; 1 PUT x 1; 1 ROLLBACK; 2 DELETE y; 2 GET x; 2 COMMIT; 1 RESUME"),
+        replayer);
+
+    assertThat(freshSchedules)
+        .anyMatch(schedule -> schedule.stream().noneMatch(step -> step.hasVerb(Verb.GET)));
+  }
+
+  @Test
+  void scheduleThatFailedOnlyOnceIsNoCheckpoint() throws Exception {
+    Finding padded =
+        buggy.recordFinding(
+            "1 GET a; 1 GET b; 1 GET c; 1 GET d; 2 GET e; 2 GET f; 2 GET g; 2 GET h;"
+                + LOST_UPDATE);
+    Set<String> seenScripts = new HashSet<>();
+    Replayer replayer =
+        buggy.failWhen(
+            (schedule, mode) ->
+                mode == ReplayMode.FRESH
+                    && (countOperations(schedule) == 12
+                        || seenScripts.add(Scripts.formatScript(schedule))));
+    List<Counterexample> checkpoints = new ArrayList<>();
+    List<Counterexample> gains = new ArrayList<>();
+    ShrinkListener listener =
+        new ShrinkListener() {
+          @Override
+          public void acceptCheckpoint(Counterexample checkpoint) {
+            checkpoints.add(checkpoint);
+          }
+
+          @Override
+          public void acceptReduction(Counterexample reduction) {
+            gains.add(reduction);
+          }
+        };
+
+    var unused =
+        Shrunk.createShrinker(padded, replayer, listener).reduceFinding(padded.counterexample(), 1);
+
+    assertThat(gains).anyMatch(gain -> gain.countOperations() == 4);
+    assertThat(checkpoints).isEmpty();
+  }
+
+  @Test
+  void findingThatReplaysOnlyOnOtherTransactionsGetsACase() throws Exception {
+    Finding twice = buggy.recordFinding(LOST_UPDATE + LOST_UPDATE.replace("account", "balance"));
+    String citedKey = twice.counterexample().failure().proof().listEvidence().get(0).key();
+    // The replays lose the other update: a transaction that writes the cited key never commits.
+    Replayer replayer =
+        new SynchronousReplayer(
+            (schedule, mode) -> {
+              List<Step> steps = new ArrayList<>(schedule);
+              for (int index = 1; index < steps.size(); index++) {
+                Step previous = steps.get(index - 1);
+                if (previous.hasVerb(Verb.PUT)
+                    && previous.request().coversKey(citedKey)
+                    && steps.get(index).hasVerb(Verb.COMMIT)) {
+                  steps.set(
+                      index, new Step(steps.get(index).session(), Request.ROLLBACK, Reply.OK, 0));
+                }
+              }
+              return buggy.replaySchedule(steps, mode).join();
+            });
+
+    assertThat(shrinkFinding(twice, replayer).counterexample().countOperations()).isEqualTo(4);
   }
 
   @Test

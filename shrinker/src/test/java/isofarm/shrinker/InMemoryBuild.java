@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 
 /** A seeded, synchronous replayer on one configuration of the stand-in's engine. */
 final class InMemoryBuild implements Replayer {
@@ -109,19 +110,17 @@ final class InMemoryBuild implements Replayer {
     }
   }
 
-  /** The engine has no timers, so each sleep runs for 0 ms and is restored in the recording. */
+  /** The engine has no timers or nodes, so sleeps and faults do nothing, but are recorded. */
   private Replay replayWithoutDelay(List<Step> schedule) throws InterruptedException {
     Step noSleep = new Step(0, new Action.Sleep(0), Reply.OK, 0);
     Replay replay =
         ScheduleReplay.replaySchedule(
             new Instance(reusedDriver),
-            schedule.stream()
-                .map(step -> step.action() instanceof Action.Sleep ? noSleep : step)
-                .toList(),
+            schedule.stream().map(step -> isIgnored(step) ? noSleep : step).toList(),
             ReplayObserver.NONE);
     List<Step> steps = new ArrayList<>(replay.steps());
     for (int index = 0; index < steps.size(); index++) {
-      if (steps.get(index).action() instanceof Action.Sleep) {
+      if (steps.get(index).equals(noSleep)) {
         steps.set(index, schedule.get(replay.sourceIndexes()[index]));
       }
     }
@@ -132,6 +131,20 @@ final class InMemoryBuild implements Replayer {
         replay.failures(),
         replay.isComplete(),
         "in-memory log");
+  }
+
+  private static boolean isIgnored(Step step) {
+    return step.action() instanceof Action.Sleep || !step.action().listNodes().isEmpty();
+  }
+
+  /**
+   * Returns a replayer that has this build's bugs only in the replays that {@code isBugOn} selects.
+   */
+  Replayer failWhen(BiPredicate<List<Step>, ReplayMode> isBugOn) {
+    InMemoryBuild correct = withoutBugs();
+    return new SynchronousReplayer(
+        (schedule, mode) ->
+            (isBugOn.test(schedule, mode) ? this : correct).replaySchedule(schedule, mode).join());
   }
 
   @Override

@@ -2,7 +2,6 @@ package isofarm.execution.replay;
 
 import isofarm.execution.AdaptiveTimeout;
 import isofarm.history.run.ReplayMode;
-import isofarm.history.step.Action;
 import isofarm.history.step.RaceBlock;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
@@ -10,7 +9,6 @@ import isofarm.history.step.Step;
 import isofarm.target.DaemonThreadFactory;
 import isofarm.target.Instance;
 import isofarm.target.InstancePool;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -85,9 +83,9 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
   /** Replays on the calling thread. */
   public Replay runReplay(List<Step> schedule, ReplayMode mode) throws InterruptedException {
     // Every published result rests on fresh replays, so only those wait through a quiet period.
-    if (mode == ReplayMode.ACCELERATED
-        && schedule.stream().anyMatch(LocalReplayer::isQuietPeriod)) {
-      return replayWithoutQuietPeriods(schedule);
+    if (mode == ReplayMode.ACCELERATED && schedule.stream().anyMatch(QuietPeriods::isQuietPeriod)) {
+      return QuietPeriods.restoreWaits(
+          schedule, runReplay(QuietPeriods.removeWaits(schedule), mode));
     }
     boolean sendsBatches = unbatchedReplayCount.getAndUpdate(count -> Math.max(0, count - 1)) == 0;
     Replay replay =
@@ -97,25 +95,6 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
     }
     unbatchedReplayCount.set(UNBATCHED_REPLAYS_AFTER_FAILURE);
     return Objects.requireNonNull(tryReplay(schedule, mode, false));
-  }
-
-  private static boolean isQuietPeriod(Step step) {
-    return step.action() instanceof Action.Quiesce period && period.millis() > 0;
-  }
-
-  private Replay replayWithoutQuietPeriods(List<Step> schedule) throws InterruptedException {
-    Step emptyPeriod = new Step(0, new Action.Quiesce(0), Reply.OK, 0);
-    Replay replay =
-        runReplay(
-            schedule.stream().map(step -> isQuietPeriod(step) ? emptyPeriod : step).toList(),
-            ReplayMode.ACCELERATED);
-    List<Step> steps = new ArrayList<>(replay.steps());
-    for (int index = 0; index < steps.size(); index++) {
-      if (steps.get(index).equals(emptyPeriod)) {
-        steps.set(index, schedule.get(replay.sourceIndexes()[index]));
-      }
-    }
-    return replay.withSteps(steps);
   }
 
   /**

@@ -45,6 +45,14 @@ final class Analysis {
   private static final Set<WorkloadFeature> READ_FEATURES =
       EnumSet.of(WorkloadFeature.SCAN, WorkloadFeature.LOCKING_READ);
 
+  /** The features that go with the removal of a unit, and need no pass of their own. */
+  private static final Set<WorkloadFeature> UNIT_FEATURES =
+      EnumSet.of(
+          WorkloadFeature.FAULT,
+          WorkloadFeature.UNREACHABLE_NODE,
+          WorkloadFeature.TASK,
+          WorkloadFeature.SLEEP);
+
   private final SearchContext context;
   private final Symptom recorded;
   private final Oracle oracle;
@@ -94,16 +102,17 @@ final class Analysis {
       // The exact size of a volume does not affect the cause.
       return new Reducer(List.of(UnitRemoval::removeHalves));
     }
-    passes.add(UnitRemoval::removeUnits);
+    // With faults, each replay takes a restart. The reduction has then tested the units, and the
+    // witnesses that it had to keep matter only if they look like a volume.
+    if (!hasFault() || collectFeatures().stream().anyMatch(WorkloadFeature::isVolume)) {
+      passes.add(UnitRemoval::removeUnits);
+    }
     passes.add(Simplifier::removeYields);
-    if (!recorded.recording().isHang()) {
+    if (!reduction.getCurrent().isCostly()) {
       passes.add(this::normalizeNames);
     }
-    // The reduction has already tried to remove each fault, which takes a restart.
     Stream.of(WorkloadFeature.values())
-        .filter(
-            feature ->
-                feature != WorkloadFeature.FAULT && feature != WorkloadFeature.UNREACHABLE_NODE)
+        .filter(feature -> !UNIT_FEATURES.contains(feature))
         .filter(feature -> replacesReads || !READ_FEATURES.contains(feature))
         .forEach(feature -> passes.add(new EditPass(feature)));
     // These edits only refine the context, which the key of a fault's cause omits.
@@ -201,8 +210,9 @@ final class Analysis {
     Optional<Schedule> schedule = ScheduleRewrites.replaceRollback(locateCore(), context.begin());
     if (schedule.isPresent()
         && context.target().features().contains(Feature.DELETE)
-        && reduction.getSchedule().isShort()) {
-      reduction.adoptVariant(schedule.get());
+        && reduction.getSchedule().isShort()
+        && reduction.adoptVariant(schedule.get())) {
+      createReducer(areReadsMinimal).runPasses(reduction);
     }
   }
 

@@ -155,7 +155,7 @@ public final class CauseFormatter {
         failure instanceof TargetFailure ? formatFailureKey(failure) : "not-reproduced",
         failure.anomaly() + "+not-reproduced",
         failure.anomaly().replace('-', ' ') + "; trigger unknown",
-        "Replays did not show this failure often enough to find what it conditions.");
+        "Replays did not show this failure often enough to find what it needs.");
   }
 
   /** Returns the cause of every cycle on a build that does not protect reads at all. */

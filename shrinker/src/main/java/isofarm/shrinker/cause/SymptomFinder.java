@@ -172,7 +172,8 @@ record SymptomFinder(SearchContext context, BuildProbes probes) {
         .flatMap(
             phenomenon ->
                 detector
-                    .findOccurrence(phenomenon, trace, isRelevant)
+                    .findOccurrence(
+                        phenomenon, trace, core -> isRelevant.test(core.get(core.size() - 1)))
                     .map(each -> new Candidate(phenomenon, each))
                     .stream());
   }

@@ -1,13 +1,17 @@
 package isofarm.shrinker.phenomenon;
 
+import isofarm.execution.replay.Replay;
 import isofarm.history.step.Reply;
 import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
+import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.trial.Oracle;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -24,19 +28,41 @@ public record PhenomenonDetector(SnapshotTime snapshotTime) {
       Comparator.comparingInt(Access::replyIndex).thenComparingInt(Access::stepIndex);
 
   public Oracle createOracle(Phenomenon phenomenon) {
-    return (schedule, replay) ->
-        findOccurrence(phenomenon, new Trace(schedule.mapReplay(replay)))
-            .map(occurrence -> occurrence.toRecording(phenomenon));
+    return new PhenomenonOracle(this, phenomenon, id -> true);
+  }
+
+  /** {@code isRelevantId} tests the step identifier of a transaction's BEGIN. */
+  private record PhenomenonOracle(
+      PhenomenonDetector detector, Phenomenon phenomenon, IntPredicate isRelevantId)
+      implements Oracle {
+    @Override
+    public Optional<Recording> matchTrace(Schedule schedule, Replay trace) {
+      Schedule recorded = schedule.mapReplay(trace);
+      return detector
+          .findOccurrence(
+              phenomenon,
+              new Trace(recorded),
+              core ->
+                  core.stream()
+                      .mapToInt(access -> recorded.getId(access.transaction().id()))
+                      .allMatch(isRelevantId))
+          .map(occurrence -> occurrence.toRecording(phenomenon));
+    }
+
+    @Override
+    public Oracle restrictTo(Recording reference) {
+      return new PhenomenonOracle(detector, phenomenon, reference.listCitedIds()::contains);
+    }
   }
 
   /** Returns the occurrence of {@code phenomenon} whose accesses complete first. */
   public Optional<Occurrence> findOccurrence(Phenomenon phenomenon, Trace trace) {
-    return findOccurrence(phenomenon, trace, access -> true);
+    return findOccurrence(phenomenon, trace, core -> true);
   }
 
-  /** Considers only the occurrences in which the last access of the core {@code isRelevant}. */
+  /** Considers only the occurrences whose core {@code isRelevant}. */
   public Optional<Occurrence> findOccurrence(
-      Phenomenon phenomenon, Trace trace, Predicate<Access> isRelevant) {
+      Phenomenon phenomenon, Trace trace, Predicate<List<Access>> isRelevant) {
     Stream<List<Access>> cores =
         switch (phenomenon) {
           case CYCLE -> new ConflictGraph(trace).findShortestCycle().stream();
@@ -49,9 +75,7 @@ public record PhenomenonDetector(SnapshotTime snapshotTime) {
                   .flatMap(history -> streamPairs(phenomenon, trace, history));
         };
     return cores
-        .filter(
-            core ->
-                isRelevant.test(core.get(core.size() - 1)) && !isPermitted(phenomenon, trace, core))
+        .filter(core -> isRelevant.test(core) && !isPermitted(phenomenon, trace, core))
         .map(core -> new Occurrence(trace, core))
         .min(Comparator.comparingInt(Occurrence::findEndIndex));
   }

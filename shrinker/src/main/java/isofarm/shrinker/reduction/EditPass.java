@@ -29,7 +29,7 @@ public record EditPass(Function<Site, List<Edit>> listEdits, boolean combinesSit
         reduction.listSites().stream()
             .flatMap(site -> listEdits.apply(site).stream().limit(1))
             .toList();
-    if (combinesSites && firstEdits.size() > 1) {
+    if (combinesSites && firstEdits.size() > 1 && reduction.markEdit(this)) {
       // Most features are not needed at all, which one replay shows.
       adoptFirstEdit(
           reduction,
@@ -46,11 +46,14 @@ public record EditPass(Function<Site, List<Edit>> listEdits, boolean combinesSit
             : 0;
     while (remainingCount > 0) {
       List<Edit> edits = listEdits.apply(reduction.listSites().get(remainingCount - 1));
-      adoptFirstEdit(
-          reduction,
-          reduction.getCurrent().isCostly()
-              ? edits.stream().limit(COSTLY_ALTERNATIVE_COUNT).toList()
-              : edits);
+      if (!edits.isEmpty()
+          && reduction.markEdit(List.of(this, reduction.getSchedule().getId(remainingCount - 1)))) {
+        adoptFirstEdit(
+            reduction,
+            reduction.getCurrent().isCostly()
+                ? edits.stream().limit(COSTLY_ALTERNATIVE_COUNT).toList()
+                : edits);
+      }
       remainingCount = Math.min(remainingCount - 1, reduction.listSites().size());
     }
   }

@@ -17,6 +17,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The experiments that find which statements of a race block must overlap, if any. */
@@ -32,31 +33,51 @@ public final class RacePasses {
       return;
     }
     for (boolean movesEnd : List.of(true, false)) {
-      for (int size = countInnerSteps(reduction) / 2;
+      for (int size = countInnerSteps(reduction.getCurrent()) / 2;
           size > 0;
-          size = Math.min(size, countInnerSteps(reduction) / 2)) {
-        Recording previous = reduction.getCurrent();
-        RaceBlock block = RepeatCounts.getBlock(previous);
+          size = Math.min(size, countInnerSteps(reduction.getCurrent()) / 2)) {
+        RaceBlock block = RepeatCounts.getBlock(reduction.getCurrent());
         int outerIndex = block.findOuterIndex() + (movesEnd ? 0 : size);
-        int endIndex = block.findRaceEnd() - (movesEnd ? size : 0);
         Schedule moved =
-            new ScheduleEditor(previous.schedule())
+            new ScheduleEditor(reduction.getSchedule())
                 .moveStep(block.findOuterIndex(), outerIndex)
                 .buildSchedule();
-        int innerCount = countInnerSteps(reduction);
-        Optional<Recording> hit =
-            reduction.markEdit(List.of(movesEnd, size, innerCount))
-                ? reduction.findHit(
-                    moved.withSteps(RaceBlock.markRace(moved.getSteps(), outerIndex, endIndex)))
-                : Optional.empty();
-        hit.filter(each -> !outlastsRace(each) || outlastsRace(previous))
-            .ifPresent(reduction::setCurrent);
-        if (countInnerSteps(reduction) >= innerCount) {
-          reduction.setCurrent(previous);
-          size /= 2;
-        }
+        size /=
+            adoptRace(reduction, moved, outerIndex, block.findRaceEnd() - (movesEnd ? size : 0))
+                ? 1
+                : 2;
       }
     }
+    // A suspended outer statement can block the first inner one, which then races with the others.
+    RaceBlock block = RepeatCounts.getBlock(reduction.getCurrent());
+    List<Step> racing = block.listRacingSteps();
+    if (racing.size() > 2
+        && racing.get(1).session() != racing.get(2).session()
+        && adoptRace(
+            reduction, reduction.getSchedule(), block.findOuterIndex() + 1, block.findRaceEnd())) {
+      reduction.forgetEdits();
+      UnitRemoval.removeUnits(reduction);
+      narrowRace(reduction);
+    }
+  }
+
+  /** Adopts {@code schedule} with a race from {@code outerIndex} to before {@code endIndex}. */
+  private static boolean adoptRace(
+      Reduction reduction, Schedule schedule, int outerIndex, int endIndex)
+      throws InterruptedException {
+    Recording previous = reduction.getCurrent();
+    if (!reduction.markEdit(
+        IntStream.range(outerIndex, endIndex).mapToObj(schedule::getId).toList())) {
+      return false;
+    }
+    Optional<Recording> hit =
+        reduction
+            .findHit(
+                schedule.withSteps(RaceBlock.markRace(schedule.getSteps(), outerIndex, endIndex)))
+            .filter(each -> countInnerSteps(each) < countInnerSteps(previous))
+            .filter(each -> !outlastsRace(each) || outlastsRace(previous));
+    hit.ifPresent(reduction::setCurrent);
+    return hit.isPresent();
   }
 
   /**
@@ -67,8 +88,8 @@ public final class RacePasses {
     return !racing.isEmpty() && racing.get(0).delay() >= racing.size();
   }
 
-  private static int countInnerSteps(Reduction reduction) {
-    return RepeatCounts.getBlock(reduction.getCurrent()).listRacingSteps().size() - 1;
+  private static int countInnerSteps(Recording recording) {
+    return RepeatCounts.getBlock(recording).listRacingSteps().size() - 1;
   }
 
   /**

@@ -73,6 +73,7 @@ public record Reducer(List<ReductionPass> passes) {
   private static void redirectReads(Reduction reduction) throws InterruptedException {
     Recording current = reduction.getCurrent();
     if (!current.failure().isConfirmable()
+        && !current.isCostly()
         && current.schedule().isShort()
         && reduction.adoptVariant(Rewrites.redirectUncitedReads(current))) {
       UnitRemoval.removeUnits(reduction);

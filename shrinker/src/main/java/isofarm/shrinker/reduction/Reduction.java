@@ -56,7 +56,7 @@ public final class Reduction {
   private final Function<Recording, Oracle> createOracle;
   private final BiPredicate<Recording, Recording> isSimpler;
   private final LongSet rejectedHashes = new LongOpenHashSet();
-  private final Set<Object> triedEdits = new HashSet<>();
+  private final TriedEdits triedEdits = new TriedEdits();
   private final Set<Map<Integer, String>> usualErrors = new HashSet<>();
   private GainListener gainListener = unused -> {};
   private SequentialTest test = SequentialTest.forAbsence(RELIABLE_RATE, 1 - RELIABLE_RATE);
@@ -181,13 +181,11 @@ public final class Reduction {
     } else if (rate < 1) {
       // The estimate is lowered by half of its relative standard error.
       double floorRate = rate * (1 - 0.5 / Math.sqrt(precision.getHitCount(isCostly())));
-      triedEdits.clear();
+      triedEdits.forgetEdits();
       setTest(SequentialTest.forAbsence(floorRate, errorProbability));
-    } else if (precision == Precision.CLASSIFICATION && getSchedule().isShort()) {
+    } else if (precision == Precision.CLASSIFICATION && getSchedule().isShort() && !isCostly()) {
       // A candidate that has missed once must not be adopted for a later hit of another bug.
-      setTest(
-          new SequentialTest(
-              INTERMITTENT_RATE, RELIABLE_RATE, isCostly() ? 0.3 : 0.01, errorProbability));
+      setTest(new SequentialTest(INTERMITTENT_RATE, RELIABLE_RATE, 0.01, errorProbability));
     }
     return rate;
   }
@@ -204,7 +202,7 @@ public final class Reduction {
         SequentialTest.forAbsence(
             context.getLowestRate(),
             (isCostly ? Precision.REDUCTION : precision).getErrorProbability(false));
-    Trial trial = createTrial(recording, recording.schedule(), presence);
+    Trial trial = createTrial(recording, recording.schedule(), presence, true);
     int missStreak = 0;
     while (trial.getCounts().hits() < precision.getHitCount(isCostly)
         && missStreak < presence.countMissesToLow(0, 0)) {
@@ -232,7 +230,7 @@ public final class Reduction {
       if (hit.isPresent()) {
         setCurrent(hit.get());
         setTest(createReliabilityTest(precision));
-        triedEdits.clear();
+        triedEdits.forgetEdits();
         rate = 1;
         return true;
       }
@@ -242,9 +240,7 @@ public final class Reduction {
 
   private SequentialTest createReliabilityTest(Precision precision) {
     double errorProbability = Math.min(0.02, precision.getErrorProbability(isCostly()));
-    return current.isCostly()
-        ? DETERMINISM_TEST
-        : new SequentialTest(INTERMITTENT_RATE, RELIABLE_RATE, errorProbability, errorProbability);
+    return new SequentialTest(INTERMITTENT_RATE, RELIABLE_RATE, errorProbability, errorProbability);
   }
 
   /** Returns to {@code start} if it fails far more often. Later candidates must then do so too. */
@@ -254,7 +250,7 @@ public final class Reduction {
     }
     rate = Math.min(startRate, RELIABLE_RATE);
     setCurrent(start);
-    triedEdits.clear();
+    triedEdits.forgetEdits();
     setTest(
         new SequentialTest(rate / RATE_LOSS_FACTOR, rate, 1 - RELIABLE_RATE, 1 - RELIABLE_RATE));
     return true;
@@ -268,7 +264,7 @@ public final class Reduction {
   private Optional<Recording> findHit(Schedule schedule, SequentialTest hitTest)
       throws InterruptedException {
     return context
-        .searchTrials(List.of(createTrial(current, schedule, hitTest)).iterator(), mode)
+        .searchTrials(List.of(createTrial(schedule, hitTest)).iterator(), mode)
         .flatMap(Trial::findAcceptedHit);
   }
 
@@ -297,7 +293,7 @@ public final class Reduction {
                   Schedule candidate = applyEdit.apply(edit);
                   long hash = candidate.hashActions();
                   if (!rejectedHashes.contains(hash) && hashes.add(hash)) {
-                    Trial trial = createTrial(current, candidate, test);
+                    Trial trial = createTrial(candidate, test);
                     editsByTrial.put(trial, edit);
                     sink.accept(trial);
                   }
@@ -344,7 +340,16 @@ public final class Reduction {
    * rejects seldom succeeds in the next.
    */
   boolean markEdit(Object edit) {
-    return !current.isCostly() || triedEdits.add(edit);
+    return !current.isCostly() || triedEdits.addEdit(edit);
+  }
+
+  /** Like {@link #markEdit}, for the removal of {@code units}. */
+  boolean markRemoval(List<Unit> units) {
+    return !current.isCostly() || triedEdits.addRemoval(getSchedule(), units);
+  }
+
+  void forgetEdits() {
+    triedEdits.forgetEdits();
   }
 
   public void setCurrent(Recording recording) {
@@ -360,8 +365,20 @@ public final class Reduction {
     }
   }
 
-  private Trial createTrial(Recording reference, Schedule candidate, SequentialTest candidateTest) {
-    Oracle oracle = createOracle.apply(reference);
+  private Trial createTrial(Schedule candidate, SequentialTest candidateTest) {
+    return createTrial(current, candidate, candidateTest, candidateTest.lowRate() > 0);
+  }
+
+  /**
+   * A trial that {@code measuresRate} counts only hits on the transactions of {@code reference}.
+   * Otherwise a schedule that gives a coin toss several chances would look reliable.
+   */
+  private Trial createTrial(
+      Recording reference, Schedule candidate, SequentialTest candidateTest, boolean measuresRate) {
+    Oracle oracle =
+        measuresRate
+            ? createOracle.apply(reference).restrictTo(reference)
+            : createOracle.apply(reference);
     return new Trial(
             candidate,
             reference.isRepeated() ? RepeatCounts.requireSameRate(oracle, reference) : oracle,

@@ -103,7 +103,8 @@ public final class Simplifier {
 
   /** Turns pause points off on all sessions, or else on single ones. */
   public static void removeYields(Reduction reduction) throws InterruptedException {
-    if (applyRewrite(reduction, schedule -> Rewrites.removeYields(schedule, session -> true))
+    if (!reduction.markEdit(Verb.YIELDS)
+        || applyRewrite(reduction, schedule -> Rewrites.removeYields(schedule, session -> true))
         || applyRewrite(reduction, Rewrites::removeYieldsLate)) {
       return;
     }

@@ -30,7 +30,7 @@ public final class UnitRemoval {
    */
   private static final int SINGLE_REMOVAL_LIMIT = 64;
 
-  /** So few units are mostly needed, and where replays are costly their chunks do not pay. */
+  /** Where replays are costly, so few units are removed together or singly, and not in halves. */
   private static final int FEW_UNITS = 4;
 
   private static final Predicate<Unit> IS_CONCURRENT =
@@ -46,7 +46,7 @@ public final class UnitRemoval {
   public static void removeUnits(Reduction reduction) throws InterruptedException {
     UnitRemoval removal = new UnitRemoval(reduction);
     if (reduction.getCurrent().isCostly()) {
-      removal.removeLikelySurplus();
+      removal.removeUncitedKeys();
     }
     removal.removeUncitedUnits();
     removal.removeCitedUnit();
@@ -61,11 +61,8 @@ public final class UnitRemoval {
     removal.removeChunks(selector, Math.max(1, size));
   }
 
-  /** Most failures need one outage, and no key outside their proof. Few replays show that. */
-  private void removeLikelySurplus() throws InterruptedException {
-    for (int index = 0; index < listOutages().size() && listOutages().size() > 1; ) {
-      index += adoptRemoval(List.of(listOutages().get(index))) ? 0 : 1;
-    }
+  /** Most failures need no key outside their proof, which one replay shows. */
+  private void removeUncitedKeys() throws InterruptedException {
     Schedule schedule = reduction.getSchedule();
     List<String> keys = reduction.getCurrent().listCitedKeys();
     Predicate<Unit> isUnrelated =
@@ -79,6 +76,22 @@ public final class UnitRemoval {
                   ? Stream.of(root)
                   : root.children().stream().filter(isUnrelated));
     }
+  }
+
+  /**
+   * Removes whole outages, and then single faults. Chunks would nearly always hold a needed one.
+   */
+  private void removeFaults() throws InterruptedException {
+    for (int index = 0; index < listOutages().size(); ) {
+      Unit outage = listOutages().get(index);
+      boolean isRemoved =
+          adoptRemoval(List.of(outage))
+              || (reduction.getSchedule().hasSeveralNodes()
+                  && reduction.markEdit(reduction.getSchedule().getId(outage.getFirstIndex()))
+                  && reduction.adoptCandidate(reduction.getSchedule().removeFaultOnly(outage)));
+      index += isRemoved ? 0 : 1;
+    }
+    removeChunks(selectRoots(root -> root.kind() == Unit.Kind.FAULT), 1);
   }
 
   private List<Unit> listOutages() {
@@ -107,8 +120,7 @@ public final class UnitRemoval {
    */
   private Schedule createCandidate(List<Unit> units) {
     Schedule schedule = reduction.getSchedule();
-    if (!reduction.markEdit(
-        units.stream().map(unit -> schedule.getId(unit.getFirstIndex())).toList())) {
+    if (!reduction.markRemoval(units)) {
       return schedule;
     }
     return schedule.hasFault()
@@ -119,7 +131,17 @@ public final class UnitRemoval {
   private void removeUncitedUnits() throws InterruptedException {
 
     removeAtOnce(selectRoots(IS_CONCURRENT.and(root -> !root.changesState())));
-    removeInChunks(selectRoots(root -> root.kind() != Unit.Kind.TRANSACTION));
+    if (reduction.getSchedule().hasFault()) {
+      // Sleeps go first, because they prolong every later replay.
+      Predicate<Unit> isTask =
+          root -> reduction.getSchedule().getStep(root.getFirstIndex()).isRequest();
+      removeInChunks(
+          selectRoots(root -> root.kind() == Unit.Kind.BACKGROUND && !isTask.test(root)));
+      removeInChunks(selectRoots(root -> root.kind() == Unit.Kind.BACKGROUND && isTask.test(root)));
+      removeFaults();
+    } else {
+      removeInChunks(selectRoots(root -> root.kind() != Unit.Kind.TRANSACTION));
+    }
     removeInChunks(selectRoots(IS_CONCURRENT));
     removeAtOnce(selectChildren(IS_CONCURRENT, child -> !child.changesState()));
     removeAtOnce(
@@ -127,7 +149,8 @@ public final class UnitRemoval {
     removeAtOnce(selectChildren(IS_CONCURRENT, child -> true));
     removeInChunks(selectChildren(IS_CONCURRENT, child -> !child.isRepeated()));
     Selector uncitedOperations = selectChildren(Unit::isCited, child -> !child.isCited());
-    if (listUnits(uncitedOperations).size() > SINGLE_REMOVAL_LIMIT) {
+    if (listUnits(uncitedOperations).size() > SINGLE_REMOVAL_LIMIT
+        || reduction.getCurrent().isCostly()) {
       removeInChunks(uncitedOperations);
     } else {
       removeChunks(uncitedOperations, 1);
@@ -160,6 +183,7 @@ public final class UnitRemoval {
   private void removeInChunks(Selector selector) throws InterruptedException {
     int unitCount = listUnits(selector).size();
     if (unitCount <= FEW_UNITS && reduction.getCurrent().isCostly()) {
+      removeAtOnce(selector);
       removeChunks(selector, 1);
       return;
     }

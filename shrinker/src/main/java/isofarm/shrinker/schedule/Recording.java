@@ -33,6 +33,13 @@ public record Recording(Schedule schedule, Failure failure) {
         || schedule.hasLongSleep();
   }
 
+  /** Returns the step identifier of the BEGIN of each transaction that the proof cites. */
+  public List<Integer> listCitedIds() {
+    return failure.proof().listTransactions().stream()
+        .map(index -> schedule.getId(index.intValue()))
+        .toList();
+  }
+
   public List<String> listCitedKeys() {
     return failure.proof().listEvidence().stream().map(Observation::key).distinct().toList();
   }

@@ -84,7 +84,7 @@ public final class Schedule {
   }
 
   /** Returns whether an action other than a request {@code isMatch}. */
-  boolean hasAction(Predicate<Action> isMatch) {
+  public boolean hasAction(Predicate<Action> isMatch) {
     return IntStream.of(getControlIndexes())
         .anyMatch(index -> isMatch.test(steps.get(index).action()));
   }

@@ -56,6 +56,7 @@ public final class BaselineCheck {
       ReplayEvaluator tested, Recording slice, Oracle oracle, ReplayMode mode)
       throws InterruptedException {
     Schedule schedule = slice.schedule();
+    baseline.setSkipsQuietPeriods(tested.skipsQuietPeriods());
     int decisiveCount = slice.isCostly() ? COSTLY_DECISIVE_HIT_COUNT : DECISIVE_HIT_COUNT;
     int hitCount = 0;
     int missStreak = 0;

@@ -128,7 +128,8 @@ public record FailureMatcher(ConsistencyModel model, Recording reference, Criter
     Failure own = reference.failure();
     return failure.anomaly().equals(own.anomaly())
         && (failure.isConfirmable() || !own.isConfirmable())
-        && listIds(reference.schedule(), own.proof().listTransactions())
+        && reference
+            .listCitedIds()
             .containsAll(listIds(recorded, failure.proof().listCoreTransactions()))
         && !hasNewWaitingRead(recorded);
   }

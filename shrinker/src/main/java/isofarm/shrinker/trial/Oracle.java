@@ -19,6 +19,14 @@ public interface Oracle {
         .findFirst();
   }
 
+  /**
+   * Returns an oracle that, where it can, ignores transactions that {@code reference} does not
+   * cite.
+   */
+  default Oracle restrictTo(Recording reference) {
+    return this;
+  }
+
   /** Returns the number of matching repetitions of {@code replay}. */
   default int countMatches(Schedule schedule, Replay replay) {
     return replay.listTraces().stream()

@@ -2,9 +2,12 @@ package isofarm.shrinker.trial;
 
 import static java.util.Objects.requireNonNull;
 
+import isofarm.execution.replay.QuietPeriods;
 import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Action;
+import isofarm.history.step.Step;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.statistics.SequentialTest.Decision;
@@ -49,6 +52,7 @@ public final class ReplayEvaluator {
   private ReplayCache cache = new ReplayCache();
   private final Consumer<ReplayCost> costListener;
   private ReplayCost cost = ReplayCost.ZERO;
+  private boolean skipsQuietPeriods;
   private int statementsPerLockWait;
   private long costLimit = Long.MAX_VALUE;
 
@@ -65,6 +69,15 @@ public final class ReplayEvaluator {
   /** Sets the cache of the trials that {@linkplain Trial#shareEvidence share evidence}. */
   public void setCache(ReplayCache newCache) {
     cache = newCache;
+  }
+
+  /** Makes fresh replays skip quiet periods, as accelerated ones do. They then support no claim. */
+  public void setSkipsQuietPeriods(boolean skips) {
+    skipsQuietPeriods = skips;
+  }
+
+  boolean skipsQuietPeriods() {
+    return skipsQuietPeriods;
   }
 
   public ReplayCost getCost() {
@@ -258,7 +271,13 @@ public final class ReplayEvaluator {
       if (cost.countStatementEquivalents(statementsPerLockWait) >= costLimit) {
         throw new BudgetExceededException();
       }
-      CompletableFuture<Replay> future = replayer.replaySchedule(schedule.getSteps(), mode);
+      List<Step> steps = schedule.getSteps();
+      CompletableFuture<Replay> future =
+          skipsQuietPeriods && schedule.hasAction(Action.Quiesce.class::isInstance)
+              ? replayer
+                  .replaySchedule(QuietPeriods.removeWaits(steps), mode)
+                  .thenApply(replay -> QuietPeriods.restoreWaits(steps, replay))
+              : replayer.replaySchedule(steps, mode);
       owners.put(future, owner);
       var unused = future.whenComplete((replay, exception) -> completed.add(future));
     }

@@ -1,0 +1,75 @@
+package isofarm.shrinker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.execution.replay.Replayer;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Finding;
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
+import isofarm.standin.engine.Bug;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Schedules with faults take the same path as others, on builds with scripted triggers. */
+class FaultShrinkTest {
+  private final InMemoryBuild build = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
+
+  private static boolean hasAction(List<Step> schedule, Class<? extends Action> type) {
+    return schedule.stream().map(Step::action).anyMatch(type::isInstance);
+  }
+
+  /** Records {@code prefix}, a restart and a pause of node 2, and then {@code suffix}. */
+  private Finding recordAroundFaults(String prefix, String suffix) {
+    Action await = new Action.AwaitRecovery(2, 1000);
+    List<Step> steps = new ArrayList<>(Scripts.parseScript(prefix, build.getIsolation()));
+    Stream.of(
+            new Action.Kill(2),
+            new Action.Start(2),
+            await,
+            new Action.Pause(2),
+            new Action.Resume(2),
+            await)
+        .forEach(action -> steps.add(new Step(0, action, Reply.OK, 0)));
+    steps.addAll(Scripts.parseScript(suffix, build.getIsolation()));
+    List<Step> history = build.recordSteps(steps);
+    return build.createFinding(new Counterexample(history, build.findAnomalies(history).get(0)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1 GET account", "3 DELETE account; 3 COMMIT; 3 MAINTAIN gc; 1 SCAN a z"})
+  void stepsThatTheBugDoesNotNeedAreNoConditions(String prefix) throws Exception {
+    Replayer replayer = build.failWhen((schedule, mode) -> hasAction(schedule, Action.Kill.class));
+
+    Shrunk result =
+        Shrunk.shrinkFinding(
+            recordAroundFaults(
+                prefix, Scripts.LOST_UPDATE.replace("PUT account 70", "APPEND account 7,")),
+            replayer);
+
+    assertThat(result.minimal().cause().key()).isEqualTo("missed-conflict+fault:kill");
+    assertThat(result.counterexample().steps())
+        .filteredOn(step -> step.action().startsFault())
+        .hasSize(1);
+    assertThat(result.cost().freshReplayCount()).isLessThan(45);
+  }
+
+  @Test
+  void faultIsRemovedIfOnlyItsWaitForRecoveryIsNeeded() throws Exception {
+    Replayer replayer =
+        build.failWhen((schedule, mode) -> hasAction(schedule, Action.AwaitRecovery.class));
+
+    Shrunk result =
+        Shrunk.shrinkFinding(recordAroundFaults("1 GET account", Scripts.LOST_UPDATE), replayer);
+
+    assertThat(result.counterexample().steps())
+        .filteredOn(step -> !step.isRequest())
+        .extracting(Step::action)
+        .containsExactly(new Action.AwaitRecovery(2, 1000));
+  }
+}
