@@ -24,16 +24,16 @@ class FaultShrinkTest {
     return schedule.stream().map(Step::action).anyMatch(type::isInstance);
   }
 
-  /** Records {@code prefix}, a restart and a pause of node 2, and then {@code suffix}. */
+  /** Records {@code prefix}, a pause and a restart of node 2, and then {@code suffix}. */
   private Finding recordAroundFaults(String prefix, String suffix) {
-    Action await = new Action.AwaitRecovery(2, 1000);
+    Action await = new Action.AwaitRecovery(2, 60_000);
     List<Step> steps = new ArrayList<>(Scripts.parseScript(prefix, build.getIsolation()));
     Stream.of(
-            new Action.Kill(2),
-            new Action.Start(2),
-            await,
             new Action.Pause(2),
             new Action.Resume(2),
+            await,
+            new Action.Kill(2),
+            new Action.Start(2),
             await)
         .forEach(action -> steps.add(new Step(0, action, Reply.OK, 0)));
     steps.addAll(Scripts.parseScript(suffix, build.getIsolation()));
@@ -42,21 +42,20 @@ class FaultShrinkTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1 GET account", "3 DELETE account; 3 COMMIT; 3 MAINTAIN gc; 1 SCAN a z"})
+  @ValueSource(strings = {"3 GET account; 3 COMMIT", "3 DELETE other; 3 COMMIT; 3 MAINTAIN gc"})
   void stepsThatTheBugDoesNotNeedAreNoConditions(String prefix) throws Exception {
     Replayer replayer = build.failWhen((schedule, mode) -> hasAction(schedule, Action.Kill.class));
 
     Shrunk result =
         Shrunk.shrinkFinding(
-            recordAroundFaults(
-                prefix, Scripts.LOST_UPDATE.replace("PUT account 70", "APPEND account 7,")),
+            recordAroundFaults(prefix, Scripts.LOST_UPDATE.replace("2 GET account", "2 SCAN a b")),
             replayer);
 
     assertThat(result.minimal().cause().key()).isEqualTo("missed-conflict+fault:kill");
     assertThat(result.counterexample().steps())
         .filteredOn(step -> step.action().startsFault())
         .hasSize(1);
-    assertThat(result.cost().freshReplayCount()).isLessThan(45);
+    assertThat(result.cost().freshReplayCount()).isLessThan(60);
   }
 
   @Test
@@ -65,11 +64,12 @@ class FaultShrinkTest {
         build.failWhen((schedule, mode) -> hasAction(schedule, Action.AwaitRecovery.class));
 
     Shrunk result =
-        Shrunk.shrinkFinding(recordAroundFaults("1 GET account", Scripts.LOST_UPDATE), replayer);
+        Shrunk.shrinkFinding(
+            recordAroundFaults("3 GET account; 3 COMMIT", Scripts.LOST_UPDATE), replayer);
 
     assertThat(result.counterexample().steps())
         .filteredOn(step -> !step.isRequest())
         .extracting(Step::action)
-        .containsExactly(new Action.AwaitRecovery(2, 1000));
+        .containsExactly(new Action.AwaitRecovery(2, 60_000));
   }
 }

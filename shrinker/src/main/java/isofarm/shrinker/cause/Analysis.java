@@ -197,7 +197,11 @@ final class Analysis {
   private void replaceReads() throws InterruptedException {
     Recording original = reduction.getCurrent();
     Set<WorkloadFeature> lostFeatures = collectFeatures();
-    createReducer(true).runPasses(reduction);
+    if (reduction.getSchedule().isShort()
+        && !createReducer(true)
+            .reduceAtSameRate(reduction, Precision.CLASSIFICATION, unused -> List.of())) {
+      reduction.setCurrent(original);
+    }
     lostFeatures.removeAll(collectFeatures());
     areReadsMinimal = lostFeatures.stream().noneMatch(WorkloadFeature::isSpecific);
     if (!areReadsMinimal) {

@@ -3,7 +3,6 @@ package isofarm.shrinker.reduction;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Rewrites;
 import isofarm.shrinker.schedule.Schedule;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 
@@ -41,30 +40,42 @@ public record Reducer(List<ReductionPass> passes) {
   public boolean reduceAtSameRate(
       Reduction reduction, Precision precision, Function<Recording, List<Schedule>> listStabilized)
       throws InterruptedException {
-    Recording start = reduction.getCurrent();
+    Recording fallback = reduction.getCurrent();
+    boolean mayRestart = reduction.getRate() == 1;
     runPasses(reduction);
-    double rate = reduction.calibrateTest(precision);
-    if (rate < 1) {
-      double startRate = start.schedule().isShort() ? reduction.measureRate(start, precision) : 0;
-      List<Schedule> candidates =
-          new ArrayList<>(startRate == 1 ? List.of(start.schedule()) : List.of());
-      candidates.addAll(listStabilized.apply(reduction.getCurrent()));
-      if (reduction.adoptReliableCandidate(candidates, precision)
-          || reduction.restoreRate(start, startRate)) {
-        runPasses(reduction);
-        return true;
+    int gainCount;
+    do {
+      double rate = reduction.calibrateTest(precision);
+      if (rate < 1 && mayRestart) {
+        mayRestart = false;
+        if (restartFrom(fallback, reduction, precision, listStabilized)) {
+          runPasses(reduction);
+          rate = reduction.calibrateTest(precision);
+        }
       }
-    }
-    // The calibrated test gives the rejected candidates as many replays as the rate requires.
-    while (rate > 0) {
-      int gainCount = reduction.getGainCount();
+      if (rate == 0) {
+        return false;
+      }
+      // The calibrated test gives the rejected candidates as many replays as the rate requires.
+      fallback = reduction.getCurrent();
+      gainCount = reduction.getGainCount();
       runPasses(reduction);
-      if (reduction.getGainCount() == gainCount) {
-        return true;
-      }
-      rate = reduction.calibrateTest(precision);
-    }
-    return false;
+    } while (reduction.getGainCount() > gainCount);
+    return true;
+  }
+
+  /** Adopts {@code fallback} or a stabilized variant, if one fails clearly more often. */
+  private static boolean restartFrom(
+      Recording fallback,
+      Reduction reduction,
+      Precision precision,
+      Function<Recording, List<Schedule>> listStabilized)
+      throws InterruptedException {
+    double rate = fallback.schedule().isShort() ? reduction.measureRate(fallback, precision) : 0;
+    List<Schedule> stabilized = listStabilized.apply(reduction.getCurrent());
+    return (rate == 1 && reduction.restoreReliable(fallback, precision))
+        || reduction.adoptReliableCandidate(stabilized, precision)
+        || reduction.restoreRate(fallback, rate);
   }
 
   /**

@@ -59,7 +59,8 @@ public final class Reduction {
   private final TriedEdits triedEdits = new TriedEdits();
   private final Set<Map<Integer, String>> usualErrors = new HashSet<>();
   private GainListener gainListener = unused -> {};
-  private SequentialTest test = SequentialTest.forAbsence(RELIABLE_RATE, 1 - RELIABLE_RATE);
+  private SequentialTest test =
+      SequentialTest.forAbsence(RELIABLE_RATE, Precision.REDUCTION.getErrorProbability(false));
   private Recording current;
   private @Nullable List<Unit> roots;
   private @Nullable List<Site> sites;
@@ -183,9 +184,8 @@ public final class Reduction {
       double floorRate = rate * (1 - 0.5 / Math.sqrt(precision.getHitCount(isCostly())));
       triedEdits.forgetEdits();
       setTest(SequentialTest.forAbsence(floorRate, errorProbability));
-    } else if (precision == Precision.CLASSIFICATION && getSchedule().isShort() && !isCostly()) {
-      // A candidate that has missed once must not be adopted for a later hit of another bug.
-      setTest(new SequentialTest(INTERMITTENT_RATE, RELIABLE_RATE, 0.01, errorProbability));
+    } else if (test.lowRate() == 0 && getSchedule().isShort() && !isCostly()) {
+      setTest(SequentialTest.forAbsence(RELIABLE_RATE, errorProbability));
     }
     return rate;
   }
@@ -204,7 +204,10 @@ public final class Reduction {
             (isCostly ? Precision.REDUCTION : precision).getErrorProbability(false));
     Trial trial = createTrial(recording, recording.schedule(), presence, true);
     int missStreak = 0;
-    while (trial.getCounts().hits() < precision.getHitCount(isCostly)
+    // A first miss is put down to noise, so it takes twice the hits to rule out a coin toss.
+    while (trial.getCounts().hits()
+            < precision.getHitCount(isCostly)
+                * (isCostly || trial.getCounts().hits() == trial.getCounts().runs() ? 1 : 2)
         && missStreak < presence.countMissesToLow(0, 0)) {
       missStreak = context.evaluator().extendTrial(trial, mode) ? 0 : missStreak + 1;
     }
@@ -238,9 +241,25 @@ public final class Reduction {
     return false;
   }
 
+  /** Returns to {@code earlier} if it is reliable, on the transactions that it cites. */
+  boolean restoreReliable(Recording earlier, Precision precision) throws InterruptedException {
+    Recording latest = current;
+    setCurrent(earlier);
+    boolean isReliable = adoptReliableCandidate(List.of(earlier.schedule()), precision);
+    if (!isReliable) {
+      setCurrent(latest);
+    }
+    return isReliable;
+  }
+
+  /** One of a search's hundred candidates passing by chance would undo it, hence the low error. */
   private SequentialTest createReliabilityTest(Precision precision) {
     double errorProbability = Math.min(0.02, precision.getErrorProbability(isCostly()));
-    return new SequentialTest(INTERMITTENT_RATE, RELIABLE_RATE, errorProbability, errorProbability);
+    return new SequentialTest(
+        INTERMITTENT_RATE,
+        RELIABLE_RATE,
+        isCostly() ? errorProbability : errorProbability / 100,
+        errorProbability);
   }
 
   /** Returns to {@code start} if it fails far more often. Later candidates must then do so too. */
