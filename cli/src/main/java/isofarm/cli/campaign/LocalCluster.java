@@ -134,7 +134,7 @@ public final class LocalCluster implements CampaignFollower.Supervisor, AutoClos
 
   private void handleSignal() {
     isSignalled = true;
-    if (defersExit) {
+    if (defersExit && !closed.isDone()) {
       System.err.println("\nisofarm: stopping, and writing the report");
       closed.completeOnTimeout(null, FINAL_REPORT_TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
     }
