@@ -290,6 +290,15 @@ final class FaultInjector implements FaultState {
   }
 
   @Override
+  public void awaitService(int node, int timeoutMillis) {
+    try {
+      var unused = driver.awaitService(node, Duration.ofMillis(timeoutMillis));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  @Override
   public int getNodeCount() {
     return deployment.getNodeCount();
   }

@@ -18,4 +18,9 @@ public interface FaultState {
 
   /** Reads a monotonic clock. */
   long getClockMillis();
+
+  /**
+   * Waits up to {@code timeoutMillis} until {@code node} commits a transaction outside the history.
+   */
+  void awaitService(int node, int timeoutMillis);
 }

@@ -191,6 +191,11 @@ class FaultSourceTest {
     }
 
     @Override
+    public void awaitService(int node, int timeoutMillis) {
+      clockMillis += 300;
+    }
+
+    @Override
     public int getNodeCount() {
       return nodeCount;
     }

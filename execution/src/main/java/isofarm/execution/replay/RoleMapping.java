@@ -1,6 +1,7 @@
 package isofarm.execution.replay;
 
 import isofarm.history.step.Action;
+import isofarm.history.step.NodePermutation;
 import isofarm.history.step.Step;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -26,6 +27,7 @@ final class RoleMapping {
   /** The end of a fault must reach the nodes that its start did. */
   private final Map<List<Integer>, IntUnaryOperator> mappingsByFaultNodes = new HashMap<>();
 
+  private final BitSet deferredConnectIndexes = new BitSet();
   private Action.@Nullable AwaitLeader initialLeader;
   private IntUnaryOperator initialMapping = IntUnaryOperator.identity();
   private IntUnaryOperator mapping = IntUnaryOperator.identity();
@@ -44,6 +46,24 @@ final class RoleMapping {
         measuredIndexes.set(index);
       }
     }
+    Map<Integer, Integer> connectIndexesBySession = new HashMap<>();
+    for (int index = 0; index < schedule.size() && !measuredIndexes.isEmpty(); index++) {
+      Step step = schedule.get(index);
+      Integer connectIndex = connectIndexesBySession.remove(step.session());
+      if (step.action() instanceof Action.Connect) {
+        connectIndexesBySession.put(step.session(), index);
+      } else if (connectIndex != null && measuredIndexes.previousSetBit(index) > connectIndex) {
+        deferredConnectIndexes.set(connectIndex);
+      }
+    }
+  }
+
+  /**
+   * Returns whether step {@code index} connects a session whose next step follows a failover, and
+   * whose node is therefore not yet known.
+   */
+  boolean defersConnect(int index) {
+    return deferredConnectIndexes.get(index);
   }
 
   private static boolean isFaultAction(Action action) {
@@ -94,8 +114,7 @@ final class RoleMapping {
     int actual = leaderFinder.applyAsInt(step.timeoutMillis());
     int expected = mapping.applyAsInt(step.node());
     if (actual != 0 && actual != expected) {
-      mapping =
-          mapping.andThen(node -> node == expected ? actual : node == actual ? expected : node);
+      mapping = mapping.andThen(NodePermutation.createExchange(expected, actual));
     }
   }
 }

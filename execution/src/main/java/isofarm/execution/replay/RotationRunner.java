@@ -4,21 +4,91 @@ import isofarm.base.InvalidInputException;
 import isofarm.execution.AdaptiveTimeout;
 import isofarm.execution.RaceCounts;
 import isofarm.history.step.Action;
+import isofarm.history.step.FaultLog;
 import isofarm.history.step.NodePermutation;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Rotation;
 import isofarm.history.step.Step;
+import isofarm.history.step.Transactions;
 import isofarm.target.Instance;
 import isofarm.target.routing.RoutingDriver;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Replays a {@link Rotation} on one instance. */
+/** Repeats a schedule on one instance, as a {@link Rotation}. */
 final class RotationRunner {
+  /** One of two candidates loses this many elections in a row with probability 1/64. */
+  private static final int ELECTION_COUNT = 6;
+
   private RotationRunner() {}
+
+  /**
+   * Replays {@code schedule}, and repeats it while its replies differ and an election {@link
+   * #hasDifferentWinner has another winner}.
+   */
+  static Replay replayElection(
+      Instance instance, List<Step> schedule, ReplayObserver observer, AdaptiveTimeout timeout)
+      throws InterruptedException {
+    if (!(instance.getDriver() instanceof RoutingDriver driver)
+        || schedule.stream()
+            .map(Step::action)
+            .dropWhile(action -> !action.startsFault())
+            .noneMatch(Action.AwaitLeader.class::isInstance)) {
+      return ScheduleReplay.replayOnce(instance, schedule, observer, timeout);
+    }
+    return repeatWhile(
+        replay -> hasDifferentWinner(schedule, replay),
+        instance,
+        new Rotation(
+            schedule, new Action.Rotate(ELECTION_COUNT, driver.getDeployment().getNodeCount())),
+        observer,
+        timeout);
+  }
+
+  /**
+   * Returns whether {@code replay} elected another new leader than {@code schedule}, and exchanging
+   * the two in later steps cannot make up for that.
+   */
+  static boolean hasDifferentWinner(List<Step> schedule, Replay replay) {
+    List<Step> steps = replay.steps();
+    FaultLog faults = Transactions.splitSteps(steps).getFaults();
+    for (int index = 0; index < steps.size(); index++) {
+      if (steps.get(index).action() instanceof Action.AwaitLeader actual
+          && schedule.get(replay.sourceIndexes()[index]).action()
+              instanceof Action.AwaitLeader expected
+          && actual.node() != expected.node()) {
+        return actual.node() != faults.findLeader(index - 1)
+            && !areInterchangeable(steps.subList(0, index), faults, actual.node(), expected.node());
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether {@code steps} give both nodes the same faults, and neither a request once a
+   * fault has started.
+   */
+  private static boolean areInterchangeable(
+      List<Step> steps, FaultLog faults, int first, int second) {
+    Set<Action> starts =
+        steps.stream().map(Step::action).filter(Action::startsFault).collect(Collectors.toSet());
+    return starts.stream()
+            .allMatch(
+                start ->
+                    starts.contains(start.mapNodes(NodePermutation.createExchange(first, second))))
+        && steps.stream()
+            .dropWhile(step -> !step.action().startsFault())
+            .noneMatch(
+                step ->
+                    step.isRequest()
+                        && List.of(first, second).contains(faults.getNode(step.session())));
+  }
 
   static Optional<Action.Rotate> findRotateAction(List<Step> schedule) {
     return schedule.stream()
@@ -34,6 +104,16 @@ final class RotationRunner {
    */
   static Replay replayRotation(
       Instance instance, Rotation rotation, ReplayObserver observer, AdaptiveTimeout timeout)
+      throws InterruptedException {
+    return repeatWhile(replay -> true, instance, rotation, observer, timeout);
+  }
+
+  private static Replay repeatWhile(
+      Predicate<Replay> needsRepetition,
+      Instance instance,
+      Rotation rotation,
+      ReplayObserver observer,
+      AdaptiveTimeout timeout)
       throws InterruptedException {
     Action.Rotate rotate = rotation.rotate();
     if (!(instance.getDriver() instanceof RoutingDriver driver)
@@ -53,6 +133,7 @@ final class RotationRunner {
       if (count >= rotate.count()
           || !replay.isComplete()
           || hasRecordedReplies(rotation.steps(), replay)
+          || !needsRepetition.test(replay)
           || !driver.closeSessionsAndEndFaults()) {
         return new Replay(
             replay.steps(),

@@ -10,6 +10,7 @@ import isofarm.history.step.Reply;
 import isofarm.history.step.Rotation;
 import isofarm.history.step.Step;
 import isofarm.target.Instance;
+import isofarm.target.routing.RoutingDriver;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -41,7 +42,7 @@ public final class ScheduleReplay {
     return rotate.isPresent()
         ? RotationRunner.replayRotation(
             instance, new Rotation(schedule, rotate.get()), observer, timeout)
-        : replayOnce(instance, schedule, observer, timeout);
+        : RotationRunner.replayElection(instance, schedule, observer, timeout);
   }
 
   static Replay replayOnce(
@@ -57,7 +58,7 @@ public final class ScheduleReplay {
    */
   public static @Nullable Replay replayInBatches(
       Instance instance, List<Step> schedule, AdaptiveTimeout timeout) throws InterruptedException {
-    if (RaceBlock.isRepeated(schedule) || RotationRunner.findRotateAction(schedule).isPresent()) {
+    if (RaceBlock.isRepeated(schedule) || instance.getDriver() instanceof RoutingDriver) {
       return replaySchedule(instance, schedule, ReplayObserver.NONE);
     }
     ScheduleSource source = new ScheduleSource(schedule, ReplayObserver.NONE, true);

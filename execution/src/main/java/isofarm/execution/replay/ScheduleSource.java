@@ -47,6 +47,7 @@ final class ScheduleSource implements StatementSource {
   /** Scripts that have just become idle or dropped a step, and may need a repair. */
   private final Queue<SessionScript> changedScripts = new ArrayDeque<>();
 
+  private final Map<SessionScript, Integer> deferredConnectIndexes = new HashMap<>();
   private final IntStream.Builder sourceIndexes = IntStream.builder();
   private int highestSession;
   private int highestReleasedIndex = -1;
@@ -136,7 +137,11 @@ final class ScheduleSource implements StatementSource {
   }
 
   private @Nullable Release releaseNextStep(SessionScript script) {
-    if (script.needsNewConnection()) {
+    Integer connectIndex = deferredConnectIndexes.remove(script);
+    if (connectIndex != null) {
+      return createRelease(
+          script, roles.mapAction(schedule.get(connectIndex).action(), connectIndex), connectIndex);
+    } else if (script.needsNewConnection()) {
       continueScript(script, true);
       return null;
     }
@@ -146,7 +151,10 @@ final class ScheduleSource implements StatementSource {
     }
     int index = script.getNextIndex();
     highestReleasedIndex = Math.max(highestReleasedIndex, index);
-    if (script.advanceStep()) {
+    boolean canRun = script.advanceStep();
+    if (roles.defersConnect(index)) {
+      deferredConnectIndexes.put(script, index);
+    } else if (canRun) {
       return createRelease(script, roles.mapAction(schedule.get(index).action(), index), index);
     }
     changedScripts.add(script);

@@ -17,9 +17,13 @@ import isofarm.target.routing.RoutingDriver;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Replays schedules on the replicated stand-in, whose leaders differ from those of the recording.
@@ -109,6 +113,29 @@ class RoleReplayTest {
             new Action.AwaitLeader(1, 0),
             new Action.Kill(1),
             new Action.Heal(3, 2));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0 stall 1 2; 0 stall 1 3, 3, false",
+    "0 stall 1 2; 0 stall 1 3; 0 stall 2 1, 3, true",
+    "0 stall 1 2, 1, false",
+    "1 connect 2; 0 kill 1; 1 BEGIN, 3, true",
+    "1 connect 2; 0 kill 1; 1 BEGIN, 2, false"
+  })
+  void electionIsRepeatedOnlyIfItsWinnerCanMatter(String text, int actualLeader, boolean expected) {
+    IntFunction<List<Step>> createSteps =
+        leader ->
+            Stream.of(
+                    List.of(createStep(new Action.AwaitLeader(1, 0))),
+                    parseSteps(text),
+                    List.of(createStep(new Action.AwaitLeader(leader, 0))))
+                .flatMap(List::stream)
+                .toList();
+    List<Step> steps = createSteps.apply(actualLeader);
+    Replay replay =
+        new Replay(steps, IntStream.range(0, steps.size()).toArray(), -1, List.of(), true, "");
+    assertThat(RotationRunner.hasDifferentWinner(createSteps.apply(2), replay)).isEqualTo(expected);
   }
 
   /** Only a repetition that reads on node 2, which has lost the key, gets the recorded reply. */

@@ -22,4 +22,9 @@ public final class NodePermutation {
   public static IntUnaryOperator createRotation(int offset, int nodeCount) {
     return node -> node > nodeCount ? node : 1 + Math.floorMod(node - 1 + offset, nodeCount);
   }
+
+  /** Returns the permutation that exchanges {@code first} and {@code second}. */
+  public static IntUnaryOperator createExchange(int first, int second) {
+    return node -> node == first ? second : node == second ? first : node;
+  }
 }

@@ -11,6 +11,7 @@ import isofarm.search.swarm.SeededRandom;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What the outages of one run share, including what they have learned about the target. */
@@ -68,11 +69,11 @@ final class FaultRun {
         });
   }
 
-  /** Records the leader after a failover. */
-  void addLeaderChange() {
+  /** Records the new leader, if the old one is among {@code faultyNodes}. */
+  void addLeaderChange(Set<Integer> faultyNodes) {
     load.script.addInstruction(
         () -> {
-          if (leader != 0) {
+          if (faultyNodes.contains(leader) && load.hasWorkingMajority()) {
             recordLeader(timer.getFailoverTimeoutMillis());
           }
         });

@@ -107,9 +107,9 @@ public final class FaultSource implements StatementSource {
     outage.addInstructions();
     int timeoutMillis = (int) campaign.target().startTimeout().toMillis();
     load.nodes.forEach(node -> script.addAction(new Action.AwaitRecovery(node, timeoutMillis)));
+    faultRun.addLeader();
     load.addCompletion();
     script.addInstruction(() -> addAudit(outage.listWrittenKeys()));
-    faultRun.addLeader();
     script.addInstruction(() -> addFaultFreeInterval(outageStartMillis));
     return true;
   }

@@ -87,6 +87,12 @@ final class Load {
             .toList();
   }
 
+  /** Returns whether the active faults let a majority elect a leader and commit. */
+  boolean hasWorkingMajority() {
+    return 2 * listNodesBelow(Fault.Effect.ISOLATED).size() > nodes.size()
+        && activeFaults.stream().noneMatch(fault -> fault.effect() == Fault.Effect.DEGRADED);
+  }
+
   /** Returns one of the nodes that are most likely to have a quorum. */
   int drawHealthyNode() {
     return random.drawElement(

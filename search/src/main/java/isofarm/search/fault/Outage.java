@@ -230,7 +230,11 @@ final class Outage {
       if (!stopsNode) {
         probes.addWrite(firstNode);
       }
-      script.addInstruction(timer::addMeasurement);
+      timer.addMeasurement(
+          () -> {
+            run.addLeaderChange(faultyNodes);
+            addLoad();
+          });
     }
     script.addInstruction(this::addInterval);
   }
@@ -304,6 +308,7 @@ final class Outage {
       addLoad();
       if (length != Length.BRIEF) {
         timer.addFailoverWait();
+        run.addLeaderChange(faultyNodes);
         addLoad();
       }
       if (length == Length.ALL_TIMEOUTS) {
@@ -325,9 +330,7 @@ final class Outage {
   private void addNextChange() {
     if (startedCount < settings.faultCount()
         && (load.activeFaults.isEmpty() || random.drawChance(75))) {
-      if (hasHadLongestInterval && settings.length() != Length.BRIEF) {
-        run.addLeaderChange();
-      }
+
       script.addInstruction(this::addFurtherFault);
     } else if (!load.activeFaults.isEmpty()) {
       addFaultEnd();
@@ -416,6 +419,7 @@ final class Outage {
             }
           }
         });
+    load.addProgramSteps();
     timer.addElapsedTime();
   }
 

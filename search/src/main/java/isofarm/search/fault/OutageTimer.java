@@ -113,9 +113,7 @@ final class OutageTimer {
     addSleepUntil(millis);
     script.addInstruction(
         () -> {
-          if (2 * load.listNodesBelow(Fault.Effect.ISOLATED).size() > load.nodes.size()
-              && load.activeFaults.stream()
-                  .noneMatch(fault -> fault.effect() == Fault.Effect.DEGRADED)) {
+          if (load.hasWorkingMajority()) {
             addWait(new Action.AwaitRecovery(load.drawHealthyNode(), getFailoverTimeoutMillis()));
           } else {
             addSleepUntil(2 * millis);
@@ -129,16 +127,19 @@ final class OutageTimer {
   }
 
   /** Measures both timeouts. One node must just have been cut off from a majority. */
-  void addMeasurement() {
-    addWait(new Action.AwaitRecovery(load.drawHealthyNode(), statementTimeoutMillis));
+  void addMeasurement(Runnable afterFailover) {
     script.addInstruction(
         () -> {
+          // As a step, this wait would take its whole timeout in each replay without a failover.
+          state.awaitService(load.drawHealthyNode(), statementTimeoutMillis);
           int millis = Math.max(4 * RESOLUTION_MILLIS, getFaultMillis());
           timeouts =
               millis >= statementTimeoutMillis
                   ? DEFAULT_TIMEOUTS
                   : new TargetTimeouts(millis, FAILOVER_TIMEOUT_FACTOR * millis);
-          addReplyMeasurement(countBlockedStatements());
+          addElapsedTime();
+          afterFailover.run();
+          script.addInstruction(() -> addReplyMeasurement(countBlockedStatements()));
         });
   }
 
