@@ -65,7 +65,9 @@ public final class CampaignQueue {
       return Optional.empty();
     }
     boolean excludesOptional =
-        minUrgency == Urgency.OPTIONAL && sequence.hasFindingJobs && !budget.mayStartOptionalJob();
+        minUrgency == Urgency.OPTIONAL
+            && sequence.hasFindingJobs
+            && !budget.mayStartOptionalJob(sequence.jobClass);
     return sequence.cursor.findJob(excludesOptional ? Urgency.REQUIRED : minUrgency, filter);
   }
 }

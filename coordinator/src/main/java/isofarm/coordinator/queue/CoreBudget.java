@@ -99,10 +99,10 @@ public final class CoreBudget {
   }
 
   /**
-   * In a drain, optional jobs leave three quarters of the slots to the replays of required ones.
+   * In a drain, the optional jobs of a class leave half of the slots to replays and required jobs.
    */
-  boolean mayStartOptionalJob() {
-    return isFuzzing() || countFindingCores(JobClass.BACKGROUND::equals) < slotCount / 4;
+  boolean mayStartOptionalJob(JobClass jobClass) {
+    return isFuzzing() || countFindingCores(jobClass::equals) < Math.max(1, slotCount / 2);
   }
 
   int countLeasedCores() {

@@ -11,10 +11,11 @@ public enum JobClass {
   /** The publication of a cause's first case, and reductions while no finding has a cause. */
   FIRST_CASE(0.25),
   /**
-   * The first attempt to reduce a finding, and the replays that decide a failing group's status.
+   * The first attempt to reduce a finding or to publish a further case, and the replays that decide
+   * a failing group's status.
    */
   REDUCTION(0.15),
-  /** Further cases, repeated attempts, labels of findings, and retests without a control. */
+  /** Repeated attempts, labels of findings, and retests without a control. */
   BACKGROUND(0.05),
   /** Seeds, with the triage of their sightings. They get all the time that the others leave. */
   FUZZING(1);

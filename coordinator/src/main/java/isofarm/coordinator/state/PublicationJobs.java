@@ -35,6 +35,7 @@ final class PublicationJobs {
   private final List<Candidate> candidates = new ArrayList<>();
   private final Set<String> reliableVariants = new HashSet<>();
   private final Map<String, Label> labelsByCaseId = new HashMap<>();
+  private final List<Cause> caseCauses = new ArrayList<>();
   private boolean hasAcyclicCase;
   private int smallestOperationCount = Integer.MAX_VALUE;
 
@@ -85,6 +86,7 @@ final class PublicationJobs {
         Comparator.comparing((Candidate each) -> each.attempts.taskIds.isEmpty())
             .thenComparingInt(each -> each.attempts.missCount)
             .thenComparing(each -> !each.hasCheckpoint())
+            .thenComparing(each -> -measureDissimilarity(each.cause))
             .thenComparing(each -> slippedAnomalies.contains(each.finding.upload.anomaly()))
             .thenComparing(each -> !each.finding.upload.confirmable())
             .thenComparing(each -> each.getSchedule().size()));
@@ -119,6 +121,7 @@ final class PublicationJobs {
   }
 
   private void addCase(FindingRecord finding, CaseRef published, Cause cause) {
+    caseCauses.add(cause);
     hasAcyclicCase |= !finding.upload.confirmable();
     labelsByCaseId.put(finding.id, published.label());
     int operationCount = published.schedule().size().operationCount();
@@ -126,6 +129,21 @@ final class PublicationJobs {
     if (published.label() != Label.FLAKY || operationCount > MAX_REPEATED_OPERATION_COUNT) {
       reliableVariants.add(cause.variant());
     }
+  }
+
+  /**
+   * Returns the fewest conditions of a published case that {@code cause} lacks. A schedule that has
+   * all conditions of a case usually shows that case's bug.
+   */
+  private long measureDissimilarity(Cause cause) {
+    return caseCauses.stream()
+        .mapToLong(
+            published ->
+                published.conditions().stream()
+                    .filter(each -> !cause.conditions().contains(each))
+                    .count())
+        .min()
+        .orElse(0);
   }
 
   private Job createJob(Candidate candidate, Set<Improvement> plannedImprovements) {
@@ -151,8 +169,9 @@ final class PublicationJobs {
         attempts.missCount == 0
             ? findImprovement(candidate).filter(plannedImprovements::add).isPresent()
             : !attempts.wasReproduced && attempts.missCount < Backlog.REQUIRED_ATTEMPT_COUNT;
-    return Job.forTask(
-        task, JobClass.BACKGROUND, isRequired ? Urgency.REQUIRED : Urgency.OPTIONAL, rank);
+    // A further variant can be another bug, so its first attempt precedes all repeated ones.
+    JobClass jobClass = attempts.missCount == 0 ? JobClass.REDUCTION : JobClass.BACKGROUND;
+    return Job.forTask(task, jobClass, isRequired ? Urgency.REQUIRED : Urgency.OPTIONAL, rank);
   }
 
   private Optional<Improvement> findImprovement(Candidate candidate) {

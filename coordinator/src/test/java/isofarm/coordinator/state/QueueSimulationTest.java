@@ -47,7 +47,7 @@ class QueueSimulationTest {
 
   /** A case takes 12 s of one core, which is what it gets while two workers publish two bugs. */
   @ParameterizedTest(name = "{0} workers, seed {1}")
-  @CsvSource({"2, 1, 0.6, 13", "8, 1, 0.75, 5", "8, 2, 0.75, 5", "8, 3, 0.75, 5", "48, 1, 0.85, 5"})
+  @CsvSource({"2, 1, 0.55, 13", "8, 1, 0.7, 5", "8, 2, 0.7, 5", "8, 3, 0.7, 5", "48, 1, 0.75, 5"})
   void everyBugIsPublishedWhileFuzzingKeepsMostOfTheCores(
       int workerCount, long seed, double minFuzzShare, double maxFirstCaseSeconds) {
     random = new Random(seed);

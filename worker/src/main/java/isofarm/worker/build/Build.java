@@ -4,6 +4,7 @@ import isofarm.api.campaign.CampaignDefinition;
 import isofarm.config.Campaign;
 import isofarm.execution.doctor.Preflight;
 import isofarm.shrinker.cause.CauseClassifier;
+import isofarm.target.CpuAffinity;
 import isofarm.target.InstancePool;
 import isofarm.target.Target;
 import isofarm.target.TargetInfo;
@@ -19,10 +20,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class Build {
   private static final Logger LOGGER = LoggerFactory.getLogger(Build.class);
+  private static final int CORE_COUNT = CpuAffinity.listAllowedCores().size();
 
   private final CampaignDefinition definition;
   private final Target target;
-  private final Triage triage = new Triage();
+  private final Triage triage;
   private volatile boolean ignoresBaseline;
 
   private volatile @Nullable TargetInfo info;
@@ -33,6 +35,13 @@ public final class Build {
   Build(CampaignDefinition definition, Target target) {
     this.definition = definition;
     this.target = target;
+    // Replays of faults mostly wait, so the worker adds slots, whose restarts would starve
+    // publications.
+    triage =
+        new Triage(
+            definition.campaign().target().faults().isEmpty()
+                ? Integer.MAX_VALUE
+                : Math.max(1, CORE_COUNT / 2));
   }
 
   CampaignDefinition getDefinition() {

@@ -7,6 +7,7 @@ import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Action;
 import isofarm.history.step.Step;
 import isofarm.shrinker.BaselineComparison;
 import isofarm.shrinker.ShrinkListener;
@@ -15,6 +16,7 @@ import isofarm.target.TargetInfo;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Replays on one slot's instances of a build and of its baseline, on the calling thread. */
@@ -25,7 +27,6 @@ public final class SlotReplays {
   private final Runnable onReplayed;
   private long budgetStartNanos;
   private long budgetNanos = Long.MAX_VALUE;
-  private long remainingReplayCount;
 
   /** Ends the shrinker's call that has requested a replay beyond the budget. */
   public static final class BudgetExhaustedException extends RuntimeException {
@@ -47,11 +48,10 @@ public final class SlotReplays {
     return clock.getNanos();
   }
 
-  /** Permits replays until both {@code nanos} have passed and {@code replayCount} have run. */
-  public void startBudget(long nanos, long replayCount) {
+  /** Permits replays that start, and whose sleeps end, within {@code nanos}. */
+  public void startBudget(long nanos) {
     budgetStartNanos = clock.getNanos();
     budgetNanos = nanos;
-    remainingReplayCount = replayCount;
   }
 
   public Shrinker createShrinker(ShrinkListener listener) throws InterruptedException {
@@ -97,7 +97,12 @@ public final class SlotReplays {
 
     @Override
     public CompletableFuture<Replay> replaySchedule(List<Step> schedule, ReplayMode mode) {
-      if (remainingReplayCount-- <= 0 && clock.getNanos() - budgetStartNanos >= budgetNanos) {
+      long sleepMillis =
+          schedule.stream()
+              .mapToLong(step -> step.action() instanceof Action.Sleep sleep ? sleep.millis() : 0)
+              .sum();
+      if (clock.getNanos() - budgetStartNanos + TimeUnit.MILLISECONDS.toNanos(sleepMillis)
+          >= budgetNanos) {
         throw new BudgetExhaustedException();
       }
       try {

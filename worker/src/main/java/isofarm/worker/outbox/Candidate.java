@@ -24,8 +24,7 @@ public record Candidate(
 
   /** Returns the candidate for a sighting that triage has not reduced within its budget. */
   public static Candidate forUndecided(RunPrefix run, Sighting sighting, boolean isIntroduced) {
-    String prefix = isIntroduced ? "undecided/introduced/" : "undecided/";
-    return new Candidate(run, sighting, prefix + sighting.failure().anomaly(), null);
+    return new Candidate(run, sighting, isIntroduced ? "undecided/introduced" : "undecided", null);
   }
 
   /**

@@ -93,7 +93,10 @@ public record TaskRunner(
     } finally {
       instances.returnInstance(instance, isReusable);
     }
-    instances.getBuild().getTriage().addFuzzingTime(clock.getNanos() - startNanos);
+    instances
+        .getBuild()
+        .getTriage()
+        .addRun(clock.getNanos() - startNanos, result.statistics().statementCount());
     return run.createResult(result, examineSightings(task.campaignId(), held, instances));
   }
 

@@ -17,6 +17,12 @@ final class QueuedSighting {
   /** The smallest schedule so far that has shown the failure. */
   Counterexample schedule;
 
+  /** Whether {@link #schedule} has failed in a replay. */
+  boolean hasSlice;
+
+  /** Whether {@link #isIntroduced} is the result of a comparison. */
+  boolean isCompared;
+
   /** Whether {@link #schedule} passes on the baseline. */
   boolean isIntroduced;
 

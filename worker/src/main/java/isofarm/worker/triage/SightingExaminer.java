@@ -6,7 +6,6 @@ import isofarm.shrinker.ShrinkListener;
 import isofarm.shrinker.Shrinker;
 import isofarm.worker.build.SlotReplays;
 import isofarm.worker.outbox.Candidate;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -19,16 +18,10 @@ import org.slf4j.LoggerFactory;
 public final class SightingExaminer {
   private static final Logger LOGGER = LoggerFactory.getLogger(SightingExaminer.class);
 
-  /** Nine of ten reductions take less, and the others would take nine tenths of the time. */
-  private static final Duration FIRST_BUDGET = Duration.ofSeconds(2);
-
-  /** On a slow target, an attempt still gets enough replays to make progress. */
-  private static final int FIRST_REPLAY_COUNT = 16;
-
   /** The attempts at one sighting. The last has 128 times the first budget. */
   private static final int MAX_ATTEMPT_COUNT = 8;
 
-  /** After this many attempts, a sighting is also offered to the coordinator's reduce jobs. */
+  /** After this many attempts, a regression is also offered to the coordinator's reduce jobs. */
   private static final int ATTEMPTS_BEFORE_UPLOAD = 2;
 
   /** The first reduction uses a reused instance, and the second also fresh ones. */
@@ -60,9 +53,18 @@ public final class SightingExaminer {
 
   /** An interrupt returns the current sighting to the queue, with its progress. */
   public void examineSightings() throws InterruptedException {
+    if (triage.slotPermits.tryAcquire()) {
+      try {
+        runStages();
+      } finally {
+        triage.slotPermits.release();
+      }
+    }
+  }
+
+  private void runStages() throws InterruptedException {
     for (Stage stage = triage.chooseStage(); stage != null; stage = triage.chooseStage()) {
-      boolean isBatched =
-          replays.hasBaseline() && (stage == Stage.SLICING || stage == Stage.CONTROL);
+      boolean isBatched = replays.hasBaseline() && stage.isScreening();
       for (int count = isBatched ? SLICES_PER_BATCH : 1; count > 0; count--) {
         QueuedSighting queued = triage.takeSighting(stage);
         if (queued != null) {
@@ -76,18 +78,16 @@ public final class SightingExaminer {
     Stage stage = queued.stage;
     Stage nextStage = stage;
     long startNanos = replays.getNanos();
-    replays.startBudget(
-        FIRST_BUDGET.toNanos() << queued.attemptCount,
-        (long) FIRST_REPLAY_COUNT << queued.attemptCount);
+    replays.startBudget(triage.computeBudgetNanos(queued));
     try {
       nextStage =
           switch (stage) {
             case SLICING -> findSlice(queued);
             case CONTROL -> replayControls(queued);
-            case UNEXPLAINED, EXPLAINED -> reduceSighting(queued);
+            case UNEXPLAINED, RETRY, EXPLAINED -> reduceSighting(queued);
           };
     } catch (SlotReplays.BudgetExhaustedException e) {
-      nextStage = postponeSighting(queued);
+      nextStage = stage.isScreening() ? Stage.UNEXPLAINED : postponeSighting(queued);
     } catch (RuntimeException e) {
       if (Thread.interrupted()) {
         throw new InterruptedException();
@@ -111,14 +111,15 @@ public final class SightingExaminer {
   private Stage findSlice(QueuedSighting queued) throws InterruptedException {
     Optional<Counterexample> slice =
         replays.createShrinker(ShrinkListener.NONE).findFailingSlice(queued.schedule, 0);
-    replayedCount++;
+    replayedCount += queued.stage == Stage.SLICING ? 1 : 0;
+    queued.hasSlice = slice.isPresent();
     slice.ifPresent(each -> queued.schedule = each);
     return slice.isPresent() ? Stage.CONTROL : Stage.UNEXPLAINED;
   }
 
   private Stage replayControls(QueuedSighting queued) throws InterruptedException {
     Shrinker shrinker = replays.createShrinker(ShrinkListener.NONE);
-    queued.isIntroduced = replays.isIntroduced(shrinker, queued.schedule);
+    compareWithBaseline(queued);
     Set<String> present = shrinker.listConditions(queued.schedule);
     List<Set<String>> controls =
         triage.listKnownConditions(queued).stream()
@@ -133,7 +134,20 @@ public final class SightingExaminer {
     return Stage.UNEXPLAINED;
   }
 
+  private void compareWithBaseline(QueuedSighting queued) throws InterruptedException {
+    queued.isIntroduced =
+        replays.isIntroduced(replays.createShrinker(ShrinkListener.NONE), queued.schedule);
+    queued.isCompared = true;
+  }
+
   private @Nullable Stage reduceSighting(QueuedSighting queued) throws InterruptedException {
+    // Screening has exceeded its budget. Without the comparison, a regression could slip to an old
+    // bug.
+    if (replays.hasBaseline()
+        && !queued.isCompared
+        && (queued.hasSlice || findSlice(queued) == Stage.CONTROL)) {
+      compareWithBaseline(queued);
+    }
     Shrinker shrinker =
         replays.createShrinker(
             new ShrinkListener() {
@@ -149,6 +163,7 @@ public final class SightingExaminer {
     if (reduced.isEmpty()) {
       queued.missCount++;
       queued.schedule = queued.getHistory();
+      queued.hasSlice = false;
       return postponeSighting(queued);
     }
     queued.schedule = reduced.get().counterexample();
@@ -166,12 +181,15 @@ public final class SightingExaminer {
   /** Returns the stage of the next attempt, or null if there is none. */
   private @Nullable Stage postponeSighting(QueuedSighting queued) {
     triage.recordUndecided(queued);
-    if (++queued.attemptCount == ATTEMPTS_BEFORE_UPLOAD) {
+    boolean isLastAttempt =
+        ++queued.attemptCount == MAX_ATTEMPT_COUNT || queued.missCount == MAX_MISS_COUNT;
+    // These are the costliest findings, and the drain waits for each, so few are uploaded.
+    if (isLastAttempt || (queued.isIntroduced && queued.attemptCount == ATTEMPTS_BEFORE_UPLOAD)) {
       outbox.accept(Candidate.forUndecided(queued.run, queued.sighting, queued.isIntroduced));
     }
-    if (queued.attemptCount == MAX_ATTEMPT_COUNT || queued.missCount == MAX_MISS_COUNT) {
+    if (isLastAttempt) {
       return null;
     }
-    return queued.stage == Stage.EXPLAINED ? Stage.EXPLAINED : Stage.UNEXPLAINED;
+    return queued.stage == Stage.EXPLAINED ? Stage.EXPLAINED : Stage.RETRY;
   }
 }

@@ -8,6 +8,12 @@ enum Stage {
   CONTROL,
   /** The reduction of a sighting that no known cause explains. */
   UNEXPLAINED,
+  /** Another attempt, after one that exceeded its budget or did not reproduce the failure. */
+  RETRY,
   /** The reduction of a sighting that a known cause explains. */
-  EXPLAINED
+  EXPLAINED;
+
+  boolean isScreening() {
+    return this == SLICING || this == CONTROL;
+  }
 }

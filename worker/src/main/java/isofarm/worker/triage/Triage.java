@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import isofarm.history.finding.Cause;
 import isofarm.search.Sighting;
 import isofarm.worker.outbox.RunPrefix;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -15,6 +16,8 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +34,15 @@ public final class Triage {
   /** The sightings after which half of the runs end. Their triage takes a few seconds. */
   private static final int SIGHTINGS_PER_RUN = 256;
 
+  /** Nine of ten reductions take less, and the others would take nine tenths of the time. */
+  private static final Duration FIRST_BUDGET = Duration.ofSeconds(1);
+
+  /** The budget on a slow target: a typical reduction has 100 replays of 30 statements. */
+  private static final int STATEMENTS_PER_FIRST_BUDGET = 3000;
+
+  /** A slice or a control takes 5 ms in the median, but a few would take seconds. */
+  private static final int SCREENINGS_PER_FIRST_BUDGET = 8;
+
   private static final int MAX_SIGHTINGS_PER_STAGE = 4096;
 
   /** A queued sighting keeps its run in memory. This many steps take about 100 MB. */
@@ -42,6 +54,7 @@ public final class Triage {
           .thenComparingLong(each -> each.sequenceNumber);
 
   private final Map<Stage, NavigableSet<QueuedSighting>> queues = new EnumMap<>(Stage.class);
+  final Semaphore slotPermits;
   private final KnownCauses allCauses = new KnownCauses();
 
   /** No cause that the baseline has can explain a slice that passes on the baseline. */
@@ -51,8 +64,12 @@ public final class Triage {
   private long fuzzingNanos;
   private long screeningNanos;
   private long reductionNanos;
+  private long retryNanos;
+  private long statementCount;
 
-  public Triage() {
+  /** Creates a queue whose sightings at most {@code slotLimit} slots examine at once. */
+  public Triage(int slotLimit) {
+    slotPermits = new Semaphore(slotLimit);
     for (Stage stage : Stage.values()) {
       queues.put(stage, new TreeSet<>(BEST_FIRST));
     }
@@ -73,9 +90,10 @@ public final class Triage {
     sightings.forEach(each -> queueSighting(new QueuedSighting(run, each, sightingCount++)));
   }
 
-  /** Records the time of a run that has ended. */
-  public synchronized void addFuzzingTime(long nanos) {
+  /** Records a run that has ended. */
+  public synchronized void addRun(long nanos, long runStatementCount) {
     fuzzingNanos += nanos;
+    statementCount += runStatementCount;
     evictRuns();
   }
 
@@ -85,20 +103,43 @@ public final class Triage {
 
   /** Returns the stage whose turn it is, or null if it is that of fuzzing. */
   synchronized @Nullable Stage chooseStage() {
-    long triageNanos = screeningNanos + reductionNanos;
+    long triageNanos = screeningNanos + reductionNanos + retryNanos;
     if (triageNanos >= MAX_TRIAGE_TO_FUZZING_RATIO * fuzzingNanos) {
       return null;
-    } else if (hasSightings(Stage.UNEXPLAINED) && reductionNanos <= screeningNanos) {
-      return Stage.UNEXPLAINED;
     }
-    for (Stage stage : List.of(Stage.CONTROL, Stage.SLICING, Stage.UNEXPLAINED)) {
-      if (hasSightings(stage)) {
-        return stage;
-      }
+    Stage leastServed =
+        Stream.of(Stage.CONTROL, Stage.SLICING, Stage.UNEXPLAINED, Stage.RETRY)
+            .filter(this::hasSightings)
+            .min(Comparator.comparingLong(this::weighSpentTime))
+            .orElse(null);
+    if (leastServed != null) {
+      return leastServed;
     }
     return hasSightings(Stage.EXPLAINED) && triageNanos < EXPLAINED_TO_FUZZING_RATIO * fuzzingNanos
         ? Stage.EXPLAINED
         : null;
+  }
+
+  /**
+   * Divides the time 2:2:1 between screening, first reductions and retries, while all have work.
+   */
+  private long weighSpentTime(Stage stage) {
+    return switch (stage) {
+      case SLICING, CONTROL -> screeningNanos;
+      case UNEXPLAINED, EXPLAINED -> reductionNanos;
+      case RETRY -> 2 * retryNanos;
+    };
+  }
+
+  /** Returns the time for the next stage of {@code queued}. */
+  synchronized long computeBudgetNanos(QueuedSighting queued) {
+    long firstNanos =
+        Math.max(
+            FIRST_BUDGET.toNanos(),
+            fuzzingNanos / Math.max(1, statementCount) * STATEMENTS_PER_FIRST_BUDGET);
+    return queued.stage.isScreening()
+        ? firstNanos / SCREENINGS_PER_FIRST_BUDGET
+        : firstNanos << queued.attemptCount;
   }
 
   synchronized @Nullable QueuedSighting takeSighting(Stage stage) {
@@ -122,6 +163,7 @@ public final class Triage {
     switch (stage) {
       case SLICING, CONTROL -> screeningNanos += nanos;
       case UNEXPLAINED, EXPLAINED -> reductionNanos += nanos;
+      case RETRY -> retryNanos += nanos;
     }
   }
 

@@ -1,0 +1,165 @@
+package isofarm.worker.triage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import isofarm.base.Json;
+import isofarm.base.TimeSource;
+import isofarm.checker.Checker;
+import isofarm.config.Campaign;
+import isofarm.config.ConsistencyModel;
+import isofarm.history.finding.RunOrigin;
+import isofarm.history.run.ReplayMode;
+import isofarm.history.run.RunParameters;
+import isofarm.history.step.Step;
+import isofarm.search.RunListener;
+import isofarm.search.SearchGuide;
+import isofarm.search.SeedRunner;
+import isofarm.search.Sighting;
+import isofarm.shim.Feature;
+import isofarm.shrinker.ReducedFinding;
+import isofarm.standin.engine.Bug;
+import isofarm.target.Instance;
+import isofarm.worker.build.InMemoryBuilds;
+import isofarm.worker.build.SlotInstances;
+import isofarm.worker.build.SlotReplays;
+import isofarm.worker.outbox.Candidate;
+import isofarm.worker.outbox.RunPrefix;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Triage of real runs on in-process builds. Only replays advance the clock. */
+class SightingExaminerTest implements TimeSource {
+  private final EnumSet<Feature> features = EnumSet.allOf(Feature.class);
+  private final List<SlotInstances> openBuilds = new ArrayList<>();
+  private final List<Candidate> candidates = new ArrayList<>();
+  private Duration replayTime = Duration.ofMillis(1);
+  private long nanos;
+  private int sightingCount;
+
+  @AfterEach
+  void closeBuilds() {
+    openBuilds.forEach(SlotInstances::close);
+  }
+
+  @ParameterizedTest(name = "RESET {0}, {1} ms a replay")
+  @CsvSource({"false, 1", "true, 30000"})
+  void rareBugIsReducedInFloodOfAnother(boolean hasReset, int replayMillis) throws Exception {
+    if (!hasReset) {
+      features.remove(Feature.RESET);
+    }
+    replayTime = Duration.ofMillis(replayMillis);
+
+    int replayedCount = examineFlood(openBuild(Bug.LOST_UPDATE, Bug.GC_IGNORES_READERS), null, 600);
+
+    assertThat(replayedCount).isGreaterThan(sightingCount / 2);
+    assertThat(listReductions())
+        .anyMatch(each -> failsOn(each, Bug.GC_IGNORES_READERS) && !failsOn(each, Bug.LOST_UPDATE));
+  }
+
+  @Test
+  void onlyTheAddedBugIsIntroducedAlthoughBothLoseUpdates() throws Exception {
+    examineFlood(
+        openBuild(Bug.LAST_SHARD_UNCHECKED, Bug.LAST_COMMIT_ONLY),
+        openBuild(Bug.LAST_SHARD_UNCHECKED),
+        600);
+
+    assertThat(listReductions())
+        .filteredOn(each -> each.cause().isIntroduced())
+        .isNotEmpty()
+        .noneMatch(each -> failsOn(each, Bug.LAST_SHARD_UNCHECKED));
+  }
+
+  @Test
+  void intermittentBugOfBothBuildsIsNeverIntroduced() throws Exception {
+    examineFlood(openBuild(Bug.COIN_TOSS), openBuild(Bug.COIN_TOSS), 600);
+
+    assertThat(listReductions()).isNotEmpty().noneMatch(each -> each.cause().isIntroduced());
+  }
+
+  @Test
+  void fuzzingResumesWhileSightingsAreStillQueued() throws Exception {
+    SlotInstances build = openBuild(Bug.LOST_UPDATE);
+
+    assertThat(examineFlood(build, null, 20)).isBetween(1, 80);
+
+    assertThat(build.getBuild().getTriage().hasWork()).isFalse();
+    build.getBuild().getTriage().addRun(nanos, 1);
+    assertThat(build.getBuild().getTriage().hasWork()).isTrue();
+  }
+
+  private SlotInstances openBuild(Bug... bugs) {
+    openBuilds.add(InMemoryBuilds.openInstances(openBuilds.size(), features, bugs));
+    return openBuilds.get(openBuilds.size() - 1);
+  }
+
+  /**
+   * The runs count as long as {@code fuzzingReplayCount} replays. Returns the replayed sightings.
+   */
+  private int examineFlood(SlotInstances build, SlotInstances baseline, int fuzzingReplayCount)
+      throws InterruptedException {
+    Triage triage = build.getBuild().getTriage();
+    Campaign campaign = build.getCampaign();
+    for (long seed = 1; sightingCount < 150; seed++) {
+      ObjectNode drawn = Json.MAPPER.valueToTree(new SearchGuide(campaign).chooseParameters(seed));
+      RunParameters parameters =
+          Json.MAPPER.convertValue(drawn.put("sleep_millis", 0), RunParameters.class);
+      RunOrigin origin = RunOrigin.forCampaign(campaign, seed, null, "");
+      Instance instance = build.acquireInstanceForRun(parameters.races());
+      SeedRunner.runSeed(
+          instance,
+          Duration.ZERO,
+          campaign,
+          seed,
+          parameters,
+          new RunListener() {
+            @Override
+            public void acceptSightings(List<Step> steps, List<Sighting> sightings) {
+              sightingCount += sightings.size();
+              triage.addSightings(new RunPrefix(origin, steps, "", "", Instant.EPOCH), sightings);
+            }
+          });
+      build.returnInstance(instance, true);
+    }
+    triage.addRun(fuzzingReplayCount * replayTime.toNanos(), 10L * fuzzingReplayCount);
+    SightingExaminer examiner =
+        new SightingExaminer(
+            triage,
+            new SlotReplays(build, baseline, this, () -> nanos += replayTime.toNanos()),
+            candidates::add);
+    examiner.examineSightings();
+    return examiner.getReplayedCount();
+  }
+
+  private List<ReducedFinding> listReductions() {
+    return candidates.stream().map(Candidate::reduced).filter(Objects::nonNull).toList();
+  }
+
+  private boolean failsOn(ReducedFinding reduced, Bug bug) {
+    try (SlotInstances build = InMemoryBuilds.openInstances(1, features, bug)) {
+      List<Step> steps =
+          build.replaySchedule(reduced.counterexample().steps(), ReplayMode.FRESH).steps();
+      return !Checker.checkSteps(steps, ConsistencyModel.SNAPSHOT_ISOLATION).anomalies().isEmpty();
+    } catch (InterruptedException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  @Override
+  public long getNanos() {
+    return nanos;
+  }
+
+  @Override
+  public Instant getWallTime() {
+    return Instant.EPOCH;
+  }
+}
