@@ -29,16 +29,29 @@ import org.slf4j.LoggerFactory;
 public final class Coordinator implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
 
+  /** Short enough for the cluster of {@code isofarm run}, which lives for one campaign. */
+  private static final long ARCHIVE_INTERVAL_SECONDS = 10;
+
   private final Replica replica;
+  private final Services services;
   private final ScheduledExecutorService scheduler;
   private final Future<?> leaderLoop;
+  private final ScheduledExecutorService archiver =
+      Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "archiver"));
   private final ApiServer server;
 
   private Coordinator(
-      Replica replica, ScheduledExecutorService scheduler, LeaderLoop loop, ApiServer server) {
+      Replica replica, ScheduledExecutorService scheduler, Services services, ApiServer server) {
     this.replica = replica;
+    this.services = services;
     this.scheduler = scheduler;
-    this.leaderLoop = startLoop(scheduler, loop);
+    this.leaderLoop = startLoop(scheduler, new LeaderLoop(services));
+    Future<?> unused =
+        archiver.scheduleWithFixedDelay(
+            this::archiveDueCampaigns,
+            ARCHIVE_INTERVAL_SECONDS,
+            ARCHIVE_INTERVAL_SECONDS,
+            TimeUnit.SECONDS);
     this.server = server;
   }
 
@@ -82,7 +95,7 @@ public final class Coordinator implements AutoCloseable {
               settings.apiAddress(),
               config.tls() ? tls.loadContext() : null);
       LOG.info("replica {} listens at {}", member.id(), config.formatEndpoint(member));
-      return new Coordinator(replica, scheduler, new LeaderLoop(services), server);
+      return new Coordinator(replica, scheduler, services, server);
     } catch (IOException | RuntimeException e) {
       replica.close();
       scheduler.shutdown();
@@ -103,6 +116,16 @@ public final class Coordinator implements AutoCloseable {
         iteration, 0, LeaderLoop.PERIOD.toMillis(), TimeUnit.MILLISECONDS);
   }
 
+  synchronized void archiveDueCampaigns() {
+    try {
+      while (replica.getStatus().isOpenLeader() && services.archives().archiveDueCampaign()) {
+        LOG.debug("archived a campaign");
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("cannot archive a campaign, which stays in memory: {}", e.toString());
+    }
+  }
+
   public Replica getReplica() {
     return replica;
   }
@@ -113,6 +136,7 @@ public final class Coordinator implements AutoCloseable {
    */
   public void prepareExit() {
     leaderLoop.cancel(false);
+    archiver.shutdownNow();
     server.close();
     boolean isSaved = replica.prepareExit().handle((reply, failure) -> failure == null).join();
     CompletableFuture<Void> closing =
@@ -125,6 +149,7 @@ public final class Coordinator implements AutoCloseable {
   @Override
   public void close() {
     leaderLoop.cancel(false);
+    archiver.shutdownNow();
     server.close();
     replica.close();
     // Requests wait for futures that the scheduler completes, so it stops last.

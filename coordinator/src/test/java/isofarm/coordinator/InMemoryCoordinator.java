@@ -29,7 +29,10 @@ import isofarm.coordinator.setup.ClusterConfig;
 import isofarm.coordinator.state.StateMachine;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
+import isofarm.replication.BlobHash;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -128,11 +131,27 @@ public final class InMemoryCoordinator implements WorkerApi, TimeSource {
   }
 
   public CampaignReport getReport(String campaignId) {
-    return machine.readState(view -> view.getReports().getReport(campaignId));
+    return callService(
+        () ->
+            services
+                .archives()
+                .readCampaign(campaignId, view -> view.getReports().getReport(campaignId)));
   }
 
   public List<FindingSummary> listFindings(String campaignId) {
-    return machine.readState(view -> view.getReports().listFindings(campaignId));
+    return callService(
+        () ->
+            services
+                .archives()
+                .readCampaign(campaignId, view -> view.getReports().listFindings(campaignId)));
+  }
+
+  public BlobHash stageBlob(byte[] content) {
+    return callService(() -> replica.stageBlob(new ByteArrayInputStream(content)));
+  }
+
+  public void archiveDueCampaigns() {
+    while (callService(services.archives()::archiveDueCampaign)) {}
   }
 
   @Override
@@ -192,7 +211,7 @@ public final class InMemoryCoordinator implements WorkerApi, TimeSource {
 
   @Override
   public void downloadBundle(String hash, Path file) {
-    callService(() -> Files.write(file, Files.readAllBytes(services.schedules().fetchBlob(hash))));
+    callService(() -> Files.write(file, Files.readAllBytes(services.state().fetchBlob(hash))));
   }
 
   @Override
@@ -225,7 +244,12 @@ public final class InMemoryCoordinator implements WorkerApi, TimeSource {
 
   @Override
   public byte[] downloadFinding(String findingId) {
-    return callService(() -> Files.readAllBytes(services.schedules().fetchHistory(findingId)));
+    return callService(
+        () -> {
+          try (InputStream history = services.schedules().openHistory(findingId)) {
+            return history.readAllBytes();
+          }
+        });
   }
 
   @Override

@@ -82,6 +82,10 @@ final class TestCluster implements AutoCloseable {
     running.remove(id).close();
   }
 
+  void archiveDueCampaigns() {
+    running.values().forEach(Coordinator::archiveDueCampaigns);
+  }
+
   void awaitOpenReplicas() {
     await()
         .atMost(Duration.ofMinutes(2))

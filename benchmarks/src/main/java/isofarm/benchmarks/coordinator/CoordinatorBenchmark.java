@@ -16,7 +16,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** {@code benchmarks/run coordinator}. Every scenario ends by checking the seed accounting. */
+/**
+ * {@code benchmarks/run coordinator}. Every scenario ends by checking the accounting of seeds or
+ * findings.
+ */
 @Command(
     name = "coordinator",
     description = "Measure coordinator processes under protocol-level workers.")
@@ -27,10 +30,11 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
     STEADY,
     FLOOD,
     FAILOVER,
-    NIGHT
+    NIGHT,
+    YEAR
   }
 
-  @Parameters(description = "steady, flood, failover or night.")
+  @Parameters(description = "steady, flood, failover, night or year.")
   private Scenario scenario = Scenario.STEADY;
 
   @Option(names = "--replicas", description = "Default: ${DEFAULT-VALUE}.")
@@ -73,6 +77,16 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
       description = "The time before a measurement or a failover (default: 15s).")
   private Duration warmUp = Duration.ofSeconds(15);
 
+  @Option(
+      names = "--nights",
+      description = "year: the number of campaigns (default: ${DEFAULT-VALUE}).")
+  private int nightCount = 365;
+
+  @Option(
+      names = "--findings",
+      description = "year: the findings of each night (default: ${DEFAULT-VALUE}).")
+  private int findingsPerNight = 600;
+
   @Option(names = "--tls", description = "Use HTTPS, except in night.")
   private boolean usesTls;
 
@@ -92,6 +106,10 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
     try (CoordinatorProcesses cluster =
         new CoordinatorProcesses(
             replicaCount, usesTls && scenario != Scenario.NIGHT, replicaCores)) {
+      if (scenario == Scenario.YEAR) {
+        new YearScenario(cluster, findingsPerNight).runNights(nightCount);
+        return 0;
+      }
       String campaignId =
           cluster.admin.submitCampaign(
               new Submission("key", SyntheticData.CAMPAIGN, 1, null, false, false));

@@ -13,6 +13,7 @@ import isofarm.coordinator.setup.ClusterDirectory;
 import isofarm.coordinator.setup.ClusterInitializer;
 import isofarm.coordinator.setup.Role;
 import isofarm.replication.tls.TlsFiles;
+import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -121,6 +122,26 @@ final class CoordinatorProcesses implements AutoCloseable {
 
   void sendSignal(String id, String signal) throws IOException, InterruptedException {
     runCommand("sh", "-c", "kill -" + signal + " " + getProcess(id).pid());
+  }
+
+  /** Sends SIGTERM, after which each replica writes a snapshot, and waits for the exits. */
+  void stopReplicas() throws InterruptedException {
+    processes.values().forEach(process -> process.toHandle().destroy());
+    for (Process process : processes.values()) {
+      process.waitFor();
+    }
+  }
+
+  double measureSnapshotMegabytes() throws IOException {
+    try (Stream<Path> paths = Files.walk(root)) {
+      return paths
+              .map(Path::toFile)
+              .filter(file -> file.getName().startsWith("snapshot."))
+              .max(Comparator.comparingLong(File::lastModified))
+              .orElseThrow()
+              .length()
+          / 1e6;
+    }
   }
 
   void killReplica(String id) throws InterruptedException {

@@ -25,7 +25,7 @@ final class Latencies {
       return "no sample";
     }
     Collections.sort(nanos);
-    return "min %.0f, p50 %.0f, p99 %.0f, max %.0f ms (n=%d)"
+    return "min %.0f, p50 %.1f, p99 %.0f, max %.0f ms (n=%d)"
         .formatted(getMillis(0), getMillis(0.5), getMillis(0.99), getMillis(1), nanos.size());
   }
 

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.AddRetests.class, name = "add-retests"),
   @JsonSubTypes.Type(value = Command.ChangePhase.class, name = "change-phase"),
   @JsonSubTypes.Type(value = Command.RemoveBundles.class, name = "remove-bundles"),
+  @JsonSubTypes.Type(value = Command.ArchiveCampaign.class, name = "archive-campaign"),
   @JsonSubTypes.Type(value = Command.RecordResult.class, name = "record-result"),
   @JsonSubTypes.Type(value = Command.RecordOffline.class, name = "record-offline"),
   @JsonSubTypes.Type(value = Command.RemoveWorker.class, name = "remove-worker"),
@@ -112,6 +113,14 @@ public sealed interface Command {
 
   /** Forgets those of the bundles that no active campaign uses. */
   record RemoveBundles(List<String> hashes) implements Command {}
+
+  /**
+   * Registers the attached blobs as an ended campaign's archive, and then applies {@code pruning}.
+   * The result is false, and nothing changes, if the campaign no longer has the archived {@code
+   * revision}.
+   */
+  record ArchiveCampaign(String campaignId, String revision, ArchiveRef archive, Pruning pruning)
+      implements Command {}
 
   /** The result is a {@code ResultStatus}. */
   record RecordResult(String workerId, long taskId, Outcome outcome) implements Command {}

@@ -38,7 +38,11 @@ final class ReadRoutes {
   }
 
   void addRoutes(Metrics metrics) {
-    addReportRoute("/v1/campaigns", (reports, unused) -> reports.listCampaigns());
+    addReadRoute(
+        "/v1/campaigns",
+        READERS,
+        reads,
+        unused -> services.state().readLocal(view -> view.getReports().listCampaigns()));
     addReportRoute(
         "/v1/campaigns/{id}/report",
         (reports, context) -> {
@@ -63,7 +67,7 @@ final class ReadRoutes {
     ScheduleStore schedules = services.schedules();
     addScheduleRoute(
         "/v1/findings/{id}/history",
-        context -> Router.writeFile(context, schedules.fetchHistory(context.pathParam("id"))));
+        context -> Router.writeStream(context, schedules.openHistory(context.pathParam("id"))));
     addScheduleRoute(
         "/v1/findings/{id}/best", context -> schedules.readBestSchedule(context.pathParam("id")));
     addScheduleRoute(
@@ -146,7 +150,11 @@ final class ReadRoutes {
         path,
         READERS,
         reads,
-        context -> services.state().readLocal(view -> query.apply(view.getReports(), context)));
+        context ->
+            services
+                .archives()
+                .readCampaign(
+                    context.pathParam("id"), view -> query.apply(view.getReports(), context)));
   }
 
   private <T> void addScheduleRoute(String path, Router.Action<T> action) {

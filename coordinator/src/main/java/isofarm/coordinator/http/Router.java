@@ -18,6 +18,7 @@ import isofarm.coordinator.leader.Services;
 import isofarm.coordinator.setup.Role;
 import isofarm.replication.ReplicationException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -138,9 +139,15 @@ final class Router {
 
   /** Streams a file on the calling thread, so that an admission limit covers the transfer. */
   static Written writeFile(Context context, Path file) throws IOException {
-    context.contentType("application/octet-stream");
     context.res().setContentLengthLong(Files.size(file));
-    Files.copy(file, context.res().getOutputStream());
+    return writeStream(context, Files.newInputStream(file));
+  }
+
+  /** Sends and closes {@code content}, like {@link #writeFile}. */
+  static Written writeStream(Context context, InputStream content) throws IOException {
+    try (content) {
+      content.transferTo(context.contentType("application/octet-stream").res().getOutputStream());
+    }
     return Written.ALREADY;
   }
 

@@ -160,6 +160,6 @@ final class WorkerRoutes {
   private Object downloadBundle(Context context) throws Exception {
     String hash = services.state().readLocal(view -> view.requireBundle(context.pathParam("hash")));
     return bundleDownloads.runAdmitted(
-        0, () -> Router.writeFile(context, services.schedules().fetchBlob(hash)));
+        0, () -> Router.writeFile(context, services.state().fetchBlob(hash)));
   }
 }

@@ -8,6 +8,7 @@ import isofarm.config.Campaign;
 import isofarm.config.TargetSpec;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.setup.ClusterConfig;
+import isofarm.coordinator.state.StateView;
 import isofarm.history.run.RunParameters;
 import isofarm.replication.Peer;
 import isofarm.search.SearchGuide;
@@ -27,9 +28,11 @@ public final class Administration {
   private static final Instant MAX_DEADLINE = Instant.parse("9999-01-01T00:00:00Z");
 
   private final ReplicatedState state;
+  private final ArchiveStore archives;
   private final ClusterConfig config;
 
-  Administration(ReplicatedState state, ClusterConfig config) {
+  Administration(ReplicatedState state, ArchiveStore archives, ClusterConfig config) {
+    this.archives = archives;
     this.state = state;
     this.config = config;
   }
@@ -67,7 +70,9 @@ public final class Administration {
     return state.submitCommand(new Command.EditGroup(groupId, edit), Identifier.class).join();
   }
 
-  public Identifier deleteFinding(String findingId) {
+  public Identifier deleteFinding(String findingId) throws IOException {
+    // The state machine cannot tell whether an archive holds the finding.
+    StateView.StoredFinding unused = archives.getFinding(findingId);
     state.submitCommand(new Command.DeleteFinding(findingId), Boolean.class).join();
     return new Identifier(findingId);
   }

@@ -61,7 +61,11 @@ public final class FindingIntake {
       Command.AddFinding command =
           decodeBudget.readFinding(
               upload.finding(), finding -> verifyUpload(campaign, upload, finding, reduction));
-      List<String> blobs = new ArrayList<>(List.of(schedules.stageBytes(upload.finding())));
+      Optional<String> storedId = schedules.findArchivedId(campaign.id(), command.history());
+      if (storedId.isPresent()) {
+        return new Identifier(storedId.get());
+      }
+      List<String> blobs = new ArrayList<>(List.of(state.stageBytes(upload.finding())));
       if (reduction != null) {
         blobs.add(reduction.schedule().hash());
       }

@@ -18,9 +18,12 @@ import isofarm.coordinator.state.StateView;
 import isofarm.replication.BlobHash;
 import isofarm.replication.Replica;
 import isofarm.replication.ReplicaStatus;
+import isofarm.replication.ReplicationException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -105,6 +108,23 @@ public final class ReplicatedState {
 
   StateMachine getMachine() {
     return machine;
+  }
+
+  /** Returns the local file of a blob, after repairing it from a peer if necessary. */
+  public Path fetchBlob(String hash) throws IOException {
+    try {
+      return replica.fetchBlob(new BlobHash(hash));
+    } catch (ReplicationException.BlobNotFound e) {
+      if (e.isLost()) {
+        // A retryable error would block the slot that needs the blob, and mark its worker offline.
+        throw new ApiException(ErrorCode.NOT_FOUND, e.getMessage() + " intact; restore a backup");
+      }
+      throw e;
+    }
+  }
+
+  String stageBytes(byte[] content) throws IOException {
+    return replica.stageBlob(new ByteArrayInputStream(content)).hex();
   }
 
   /** Reads this replica's state, which can be stale. */

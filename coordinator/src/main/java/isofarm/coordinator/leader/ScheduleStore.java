@@ -13,15 +13,11 @@ import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.Minimality;
 import isofarm.history.format.StepCodec;
-import isofarm.replication.BlobHash;
-import isofarm.replication.ReplicationException;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Optional;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -32,6 +28,7 @@ public final class ScheduleStore {
   private static final int FORMAT = 1;
 
   private final ReplicatedState state;
+  private final ArchiveStore archives;
   private final DecodeBudget decodeBudget;
 
   /** The content of a blob, as gzipped JSON. */
@@ -48,46 +45,47 @@ public final class ScheduleStore {
     }
   }
 
-  ScheduleStore(ReplicatedState state, DecodeBudget decodeBudget) {
+  ScheduleStore(ReplicatedState state, ArchiveStore archives, DecodeBudget decodeBudget) {
+    this.archives = archives;
     this.state = state;
     this.decodeBudget = decodeBudget;
   }
 
-  /** Returns the local file of a blob, after repairing it from a peer if necessary. */
-  public Path fetchBlob(String hash) throws IOException {
-    try {
-      return state.getReplica().fetchBlob(new BlobHash(hash));
-    } catch (ReplicationException.BlobNotFound e) {
-      if (e.isLost()) {
-        // A retryable error would block the slot that needs the blob, and mark its worker offline.
-        throw new ApiException(ErrorCode.NOT_FOUND, e.getMessage() + " intact; restore a backup");
-      }
-      throw e;
-    }
+  /** Opens a finding in {@code FindingFormat} form. */
+  public InputStream openHistory(String findingId) throws IOException {
+    return archives.openFindingBlob(
+        findingId, archives.getFinding(findingId).upload().history().hash());
   }
 
-  /** Returns the file of a finding in {@code FindingFormat} form. */
-  public Path fetchHistory(String findingId) throws IOException {
-    return fetchBlob(getFinding(findingId).upload().history().hash());
+  /**
+   * Returns the id under which {@code history} is in an archived campaign, which no rule can see.
+   */
+  Optional<String> findArchivedId(String campaignId, ScheduleRef history) throws IOException {
+    return archives.findArchivedId(campaignId, history.hash());
   }
 
   public Counterexample readBestSchedule(String findingId) throws IOException {
-    ScheduleRef checkpoint = getFinding(findingId).checkpoint();
-    return checkpoint == null ? readHistory(findingId) : readSchedule(checkpoint).counterexample();
+    ScheduleRef checkpoint = archives.getFinding(findingId).checkpoint();
+    return checkpoint == null
+        ? readHistory(findingId)
+        : readSchedule(findingId, checkpoint).counterexample();
   }
 
   public Counterexample readReducedSchedule(String findingId) throws IOException {
-    ScheduleRef reduced = getFinding(findingId).reduced();
-    return reduced == null ? readBestSchedule(findingId) : readSchedule(reduced).counterexample();
+    ScheduleRef reduced = archives.getFinding(findingId).reduced();
+    return reduced == null
+        ? readBestSchedule(findingId)
+        : readSchedule(findingId, reduced).counterexample();
   }
 
   public Counterexample readHistory(String findingId) throws IOException {
-    return decodeBudget.readFinding(
-        Files.readAllBytes(fetchHistory(findingId)), Finding::counterexample);
+    try (InputStream history = openHistory(findingId)) {
+      return decodeBudget.readFinding(history.readAllBytes(), Finding::counterexample);
+    }
   }
 
   public Case readCase(String caseId) throws IOException {
-    StateView.StoredFinding finding = getFinding(caseId);
+    StateView.StoredFinding finding = archives.getFinding(caseId);
     return assembleCase(
         caseId,
         finding,
@@ -95,13 +93,13 @@ public final class ScheduleStore {
   }
 
   public Case readConfirmedCase(String caseId) throws IOException {
-    StateView.StoredFinding finding = getFinding(caseId);
+    StateView.StoredFinding finding = archives.getFinding(caseId);
     return assembleCase(caseId, finding, finding.smallestConfirmed());
   }
 
   /** Returns the schedule of a retest. That of a pending finding has no replay counts. */
   public Case readRetestCase(String findingId, boolean retained) throws IOException {
-    StateView.StoredFinding finding = getFinding(findingId);
+    StateView.StoredFinding finding = archives.getFinding(findingId);
     if (retained || CaseSummary.isMaskedId(findingId) || finding.publishedCase() != null) {
       return readCase(retained ? findingId + CaseSummary.MASKED_SUFFIX : findingId);
     }
@@ -121,14 +119,11 @@ public final class ScheduleStore {
   public byte[] readTargetFailure(String campaignId, int index) throws IOException {
     Optional<String> hash = state.readLocal(view -> view.findMigratedFailure(campaignId, index));
     if (hash.isPresent()) {
-      return Files.readAllBytes(fetchBlob(hash.get()));
+      return Files.readAllBytes(state.fetchBlob(hash.get()));
     }
-    String findingId = state.readLocal(view -> view.getTargetFailureId(campaignId, index));
+    String findingId =
+        archives.readCampaign(campaignId, view -> view.getTargetFailureId(campaignId, index));
     return StepCodec.encodeSteps(readHistory(findingId).steps());
-  }
-
-  String stageBytes(byte[] content) throws IOException {
-    return state.getReplica().stageBlob(new ByteArrayInputStream(content)).hex();
   }
 
   ScheduleRef stageSchedule(
@@ -140,11 +135,7 @@ public final class ScheduleStore {
           output, new StoredSchedule(FORMAT, counterexample, minimality, targetLog));
     }
     return new ScheduleRef(
-        stageBytes(bytes.toByteArray()), ScheduleSize.measureSchedule(counterexample));
-  }
-
-  private StateView.StoredFinding getFinding(String findingId) {
-    return state.readLocal(view -> view.getFinding(findingId));
+        state.stageBytes(bytes.toByteArray()), ScheduleSize.measureSchedule(counterexample));
   }
 
   private Case assembleCase(
@@ -153,7 +144,7 @@ public final class ScheduleStore {
     if (reference == null) {
       throw new ApiException(ErrorCode.NOT_FOUND, "finding " + caseId + " has no such case yet");
     }
-    StoredSchedule schedule = readSchedule(reference.schedule());
+    StoredSchedule schedule = readSchedule(caseId, reference.schedule());
     return new Case(
         caseId,
         finding.groupId(),
@@ -166,9 +157,9 @@ public final class ScheduleStore {
         schedule.targetLog());
   }
 
-  private StoredSchedule readSchedule(ScheduleRef reference) throws IOException {
+  private StoredSchedule readSchedule(String findingId, ScheduleRef reference) throws IOException {
     try (InputStream input =
-        new GZIPInputStream(Files.newInputStream(fetchBlob(reference.hash())))) {
+        new GZIPInputStream(archives.openFindingBlob(findingId, reference.hash()))) {
       return Json.MAPPER.readValue(input, StoredSchedule.class);
     }
   }

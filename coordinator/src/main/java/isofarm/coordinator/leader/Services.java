@@ -6,6 +6,7 @@ import isofarm.coordinator.setup.ClusterConfig;
 /** The services of one replica. */
 public record Services(
     ReplicatedState state,
+    ArchiveStore archives,
     ScheduleStore schedules,
     FindingIntake findings,
     OfferAdmission offers,
@@ -26,7 +27,8 @@ public record Services(
   public static Services createServices(
       ReplicatedState state, ClusterConfig config, CoordinatorClient peerClient) {
     DecodeBudget decodeBudget = new DecodeBudget(Runtime.getRuntime().maxMemory() / 2);
-    ScheduleStore schedules = new ScheduleStore(state, decodeBudget);
+    ArchiveStore archives = new ArchiveStore(state);
+    ScheduleStore schedules = new ScheduleStore(state, archives, decodeBudget);
     SearchSteering steering = new SearchSteering(state);
     OfferAdmission offers = new OfferAdmission(state, steering);
     FindingIntake findings = new FindingIntake(state, schedules, offers, decodeBudget);
@@ -35,6 +37,7 @@ public record Services(
     Heartbeats heartbeats = new Heartbeats(state);
     return new Services(
         state,
+        archives,
         schedules,
         findings,
         offers,
@@ -43,7 +46,7 @@ public record Services(
         heartbeats,
         new ClockConsensus(state.getClock()),
         new TaskDispatcher(state, results, steering, heartbeats),
-        new Administration(state, config),
+        new Administration(state, archives, config),
         new ReplicaMonitor(state, peerClient),
         peerClient);
   }

@@ -182,6 +182,9 @@ final class Backlog {
   }
 
   private List<Job> listReplayJobs() {
+    if (campaign.archive != null) {
+      return List.of();
+    }
     List<Job> jobs = new ArrayList<>();
     // A replay on earlier builds is leased only before the confirmation, as in logs of format 2.
     Set<String> backdatedIds = new HashSet<>();

@@ -16,6 +16,7 @@ import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.base.Json;
 import isofarm.config.Campaign;
+import isofarm.coordinator.command.ArchiveRef;
 import isofarm.coordinator.queue.CoreUsage;
 import isofarm.coordinator.queue.JobClass;
 import isofarm.replication.BlobHash;
@@ -77,7 +78,7 @@ final class CampaignRecord {
   final CampaignCounters counters = new CampaignCounters();
 
   /** In order of acknowledgement. */
-  final List<String> findingIds = new ArrayList<>();
+  final ArrayList<String> findingIds = new ArrayList<>();
 
   /** In order of publication. */
   final List<String> caseIds = new ArrayList<>();
@@ -89,6 +90,12 @@ final class CampaignRecord {
   int plannedFindingCount;
 
   final List<MigratedFailure> migratedFailures = new ArrayList<>();
+
+  /** If not null, this record keeps only what later campaigns need; see {@link PruningPolicy}. */
+  @Nullable ArchiveRef archive;
+
+  /** Whether a finding was added, changed or deleted after {@link #archive} was written. */
+  boolean archiveOutdated;
 
   /** The cache of {@link FarmState#getMembers}. */
   @JsonIgnore @Nullable GroupMembers members;

@@ -64,6 +64,7 @@ final class CampaignRules {
   static void changePhase(FarmState state, Command.ChangePhase change) {
     CampaignRecord campaign = state.getCampaign(change.campaignId());
     if (campaign.state != change.from()
+        || campaign.archive != null
         || (change.findingCount() != null && change.findingCount() != campaign.findingIds.size())) {
       return;
     }
@@ -101,7 +102,7 @@ final class CampaignRules {
               + campaign.getId()
               + ", which has a different target, bundle, isolation or model");
     }
-    if (submission.resume()) {
+    if (submission.resume() && campaign.archive == null) {
       resumeCampaign(state, campaign, given.drainTimeout(), submit.reopens());
     }
     return campaign.getId();

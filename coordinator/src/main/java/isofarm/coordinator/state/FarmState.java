@@ -20,7 +20,7 @@ import java.util.TreeSet;
 @Stored
 @JsonIgnoreProperties("known_groups") // Stored by format 2.
 final class FarmState {
-  final ClusterClock clock = new ClusterClock();
+  ClusterClock clock = new ClusterClock();
 
   long nextTaskId = 1;
   int liveSlotCount;
@@ -35,6 +35,10 @@ final class FarmState {
   final NavigableMap<String, WorkerRecord> workers = new TreeMap<>();
   final NavigableMap<Long, Lease> leases = new TreeMap<>();
   final NavigableMap<String, FindingRecord> findings = new TreeMap<>();
+
+  /** The findings that an administrator has deleted, and that an archive may still mention. */
+  final NavigableSet<String> deletedFindingIds = new TreeSet<>();
+
   final NavigableMap<String, GroupRecord> groups = new TreeMap<>();
 
   /** By campaign name and cause key, the id of the cause's group. */

@@ -67,6 +67,12 @@ final class FindingRecord {
   /** Like {@link #assignedGroupId}, for {@link #retained}. */
   @Nullable String assignedMaskedGroupId;
 
+  /** Whether the campaign's archive holds this record as it is, so that it may leave memory. */
+  boolean archived;
+
+  /** See {@link isofarm.coordinator.command.Pruning.KeptFinding#retired}. */
+  boolean retired;
+
   @JsonCreator
   FindingRecord(@JsonProperty("id") String id, @JsonProperty("upload") Command.AddFinding upload) {
     this.id = id;

@@ -23,10 +23,9 @@ final class FindingRules {
     finding.acknowledgedAfterSeconds = campaign.getElapsedSeconds(state.getNow());
     finding.acknowledgedAt = state.clock.getWallTime();
     state.findings.put(id, finding);
-    campaign.findingIds.add(id);
-    String key = upload.fingerprint().key();
-    campaign.sightings.addFinding(key, Objects.requireNonNullElse(upload.sampleKey(), key));
-    campaign.counters.uploadedBytes += upload.byteCount();
+    state.deletedFindingIds.remove(id);
+    ArchiveRules.markUnarchived(state, finding);
+    countFinding(campaign, finding);
     if (campaign.counters.build.isEmpty()) {
       campaign.counters.build = upload.origin().build();
     }
@@ -37,11 +36,19 @@ final class FindingRules {
     return id;
   }
 
+  static void countFinding(CampaignRecord campaign, FindingRecord finding) {
+    campaign.findingIds.add(finding.id);
+    String key = finding.upload.fingerprint().key();
+    campaign.sightings.addFinding(key, Objects.requireNonNullElse(finding.upload.sampleKey(), key));
+    campaign.counters.uploadedBytes += finding.upload.byteCount();
+  }
+
   /** After publication the case is final, and a late checkpoint changes nothing. */
   static ScheduleSize saveCheckpoint(FarmState state, Command.SaveCheckpoint checkpoint) {
     FindingRecord finding = state.getFinding(checkpoint.findingId());
     if (finding.publishedCase == null) {
       CampaignRecord campaign = state.getCampaign(finding);
+      ArchiveRules.markUnarchived(state, finding);
       int previousCount = finding.checkpointCount;
       finding.offerCheckpoint(checkpoint.schedule(), checkpoint.taskId());
       Lease lease = state.leases.get(checkpoint.taskId());

@@ -35,7 +35,8 @@ final class GroupMembers {
             .filter(member -> backlog.getState(member.finding()) != FindingState.DUPLICATE)
             .toList();
     members.stream()
-        .filter(member -> member.findCause().isPresent())
+        .filter(
+            member -> member.findCause().isPresent() || member.finding().assignedGroupId != null)
         .forEach(member -> groupIds.put(member, GroupRules.getGroupId(state, member)));
     addUnclassifiedFindings(
         members.stream().filter(member -> member.findCause().isEmpty()).toList());

@@ -136,6 +136,7 @@ final class GroupRules {
     }
     String targetId = createGroup(state, source.campaignName);
     for (GroupMember member : cases) {
+      ArchiveRules.markUnarchived(state, member.finding());
       if (member.masked()) {
         member.finding().assignedMaskedGroupId = targetId;
       } else {

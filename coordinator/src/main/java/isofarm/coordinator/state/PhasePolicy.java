@@ -125,6 +125,7 @@ final class PhasePolicy {
 
     boolean canReopen =
         campaign.state == CampaignState.FINISHED
+            && campaign.archive == null
             && now < campaign.drainEndMillis
             && isDeadlineKnown
             && (deadline == null || requireNonNull(campaign.endedAt).isBefore(deadline))

@@ -99,6 +99,9 @@ public final class ReportView {
   }
 
   private CampaignSummary summarizeCampaign(CampaignRecord campaign) {
+    if (campaign.archive != null) {
+      return campaign.archive.summary();
+    }
     Campaign settings = campaign.getCampaign();
     return new CampaignSummary(
         campaign.getId(),

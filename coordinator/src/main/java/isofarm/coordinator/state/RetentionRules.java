@@ -1,5 +1,7 @@
 package isofarm.coordinator.state;
 
+import isofarm.coordinator.command.CaseRef;
+import isofarm.coordinator.command.ScheduleRef;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -12,20 +14,26 @@ final class RetentionRules {
   static Set<String> listReferencedBlobs(FarmState state) {
     Set<String> hashes = new HashSet<>(state.bundles.keySet());
     hashes.addAll(state.restoreBlobs);
-    for (FindingRecord finding : state.findings.values()) {
-      Stream.of(finding.upload.history(), finding.reduced, finding.checkpoint)
-          .filter(Objects::nonNull)
-          .forEach(schedule -> hashes.add(schedule.hash()));
-      Stream.of(finding.publishedCase, finding.smallestConfirmed, finding.retained)
-          .filter(Objects::nonNull)
-          .forEach(reference -> hashes.add(reference.schedule().hash()));
-    }
+    state.findings.values().stream().flatMap(RetentionRules::streamBlobs).forEach(hashes::add);
     for (CampaignRecord campaign : state.campaigns) {
+      if (campaign.archive != null) {
+        hashes.addAll(campaign.archive.listBlobs());
+      }
       campaign.migratedFailures.stream()
           .map(CampaignRecord.MigratedFailure::scheduleHash)
           .filter(Objects::nonNull)
           .forEach(hashes::add);
     }
     return hashes;
+  }
+
+  static Stream<String> streamBlobs(FindingRecord finding) {
+    return Stream.concat(
+            Stream.of(finding.upload.history(), finding.reduced, finding.checkpoint)
+                .filter(Objects::nonNull),
+            Stream.of(finding.publishedCase, finding.smallestConfirmed, finding.retained)
+                .filter(Objects::nonNull)
+                .map(CaseRef::schedule))
+        .map(ScheduleRef::hash);
   }
 }

@@ -62,7 +62,7 @@ final class RetestPolicy {
       for (GroupMember member : group.listMembers(campaignIndex)) {
         rows.add(matrix.getRow(member, campaignIndex));
       }
-      rows.removeIf(row -> !row.isCase() && row.hasSuccessor(state));
+      rows.removeIf(row -> row.finding().retired || (!row.isCase() && row.hasSuccessor(state)));
       rows.sort(REPRESENTATIVE_ORDER);
       for (Verdict verdict : PASSING_VERDICTS) {
         List<ScheduleRow> passedRows =

@@ -1,6 +1,7 @@
 package isofarm.coordinator.state;
 
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -39,6 +40,14 @@ final class SightingLedger {
     return counts.containsKey(key)
         ? Math.max(counts.get(key), storedCounts.getOrDefault(key, 1))
         : 0;
+  }
+
+  /** Forgets everything but the sightings of {@code keys}. */
+  void retainCounts(Set<String> keys) {
+    counts.keySet().retainAll(keys);
+    storedCounts.keySet().retainAll(keys);
+    sampleCounts.clear();
+    reduceMillis.clear();
   }
 
   long countAll() {

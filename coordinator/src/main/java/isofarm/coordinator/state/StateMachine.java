@@ -1,6 +1,7 @@
 package isofarm.coordinator.state;
 
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
 import isofarm.api.ApiError;
 import isofarm.api.ApiException;
 import isofarm.api.ErrorCode;
@@ -18,6 +19,7 @@ import java.io.IOError;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -135,6 +137,8 @@ public final class StateMachine implements Application {
       return new Identifier(CampaignRules.submitCampaign(state, submit));
     } else if (command instanceof Command.Cancel cancel) {
       return new Identifier(CampaignRules.cancelCampaign(state, cancel.campaignId()));
+    } else if (command instanceof Command.ArchiveCampaign archive) {
+      return ArchiveRules.archiveCampaign(state, archive);
     } else if (command instanceof Command.EditGroup edit) {
       return new Identifier(GroupRules.editGroup(state, edit.groupId(), edit.edit()));
     }
@@ -154,7 +158,7 @@ public final class StateMachine implements Application {
     } else if (command instanceof Command.RemoveBundles remove) {
       CampaignRules.removeBundles(state, remove.hashes());
     } else if (command instanceof Command.DeleteFinding delete) {
-      FindingRules.deleteFinding(state, delete.findingId());
+      ArchiveRules.deleteFinding(state, delete.findingId());
     } else if (command instanceof Command.AddBundle bundle) {
       state.bundles.put(bundle.hash(), state.clock.getWallTime());
     } else if (command instanceof Command.RouteCause route) {
@@ -233,7 +237,15 @@ public final class StateMachine implements Application {
     return Json.MAPPER.treeToValue(source.convertState(), FarmState.class);
   }
 
-  private static FarmState parseSnapshot(byte[] content) throws IOException {
+  static byte[] encodeSnapshot(FarmState state) {
+    try {
+      return Json.MAPPER.writeValueAsBytes(new Snapshot(LogEntry.FORMAT, state));
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static FarmState parseSnapshot(byte[] content) throws IOException {
     int format = readFormat(content);
     if (format == LegacyStateMachine.FORMAT) {
       return convertState(LegacyStateMachine.readSnapshot(content));

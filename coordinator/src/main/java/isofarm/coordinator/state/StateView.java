@@ -52,6 +52,10 @@ public final class StateView {
     return new SchedulingPolicy(state, timeouts);
   }
 
+  public ArchivePolicy getArchives() {
+    return new ArchivePolicy(state);
+  }
+
   public long getClusterMillis() {
     return state.getNow();
   }
@@ -76,6 +80,7 @@ public final class StateView {
   public boolean hasUnfinishedWork(String idempotencyKey) {
     return state.campaigns.stream()
         .filter(campaign -> campaign.header.submission().idempotencyKey().equals(idempotencyKey))
+        .filter(campaign -> campaign.archive == null)
         .anyMatch(
             campaign ->
                 PhasePolicy.hasRequiredWork(state, campaign)
@@ -108,6 +113,12 @@ public final class StateView {
 
   public boolean hasFinding(String campaignId, String fingerprintKey) {
     return state.getCampaign(campaignId).sightings.storedCounts.containsKey(fingerprintKey);
+  }
+
+  /** Returns the id of the campaign's finding with this history, if there is one. */
+  public Optional<String> findFindingId(String campaignId, String historyHash) {
+    return Optional.of(FindingRecord.computeId(campaignId, historyHash))
+        .filter(state.findings::containsKey);
   }
 
   public int countSamples(String campaignId, String sampleKey) {

@@ -33,6 +33,7 @@ import isofarm.replication.BlobHash;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -49,8 +50,9 @@ final class FarmDriver {
       new Outcome.Seed("build-1", Samples.STATISTICS, Map.of(), false, 0);
   static final TaskResult NOT_REPRODUCED = new TaskResult.NotReproduced(new ReplayCounts(3, 0));
 
-  final InMemoryCoordinator coordinator = new InMemoryCoordinator(null);
-  final StateMachine machine = coordinator.getMachine();
+  final InMemoryCoordinator coordinator;
+  final StateMachine machine;
+  private final boolean storesBlobs;
   int slotCount = 8;
 
   /** The host of every worker; null gives each its own. */
@@ -60,6 +62,17 @@ final class FarmDriver {
   private final Map<String, Map<Long, Integer>> heldSlots = new TreeMap<>();
 
   private long counter;
+
+  FarmDriver() {
+    this(null);
+  }
+
+  /** With a {@code blobDirectory}, each hash has a blob, whose content is a number. */
+  FarmDriver(Path blobDirectory) {
+    coordinator = new InMemoryCoordinator(blobDirectory);
+    machine = coordinator.getMachine();
+    storesBlobs = blobDirectory != null;
+  }
 
   <T> T apply(Command command, Class<T> type) {
     try {
@@ -236,7 +249,8 @@ final class FarmDriver {
   }
 
   String createHash() {
-    return BlobHash.computeHash(String.valueOf(counter++).getBytes(StandardCharsets.UTF_8)).hex();
+    byte[] content = String.valueOf(counter++).getBytes(StandardCharsets.UTF_8);
+    return (storesBlobs ? coordinator.stageBlob(content) : BlobHash.computeHash(content)).hex();
   }
 
   CampaignReport getReport(String campaignId) {

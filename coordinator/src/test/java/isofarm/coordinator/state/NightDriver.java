@@ -28,9 +28,17 @@ final class NightDriver {
   static final ReplayCounts HIT = new ReplayCounts(1, 1);
   static final ReplayCounts NO_HIT = new ReplayCounts(20, 0);
 
-  final FarmDriver farm = new FarmDriver();
+  final FarmDriver farm;
   String campaignId;
   String webhook;
+
+  NightDriver() {
+    this(new FarmDriver());
+  }
+
+  NightDriver(FarmDriver farm) {
+    this.farm = farm;
+  }
 
   /** Ends the current campaign and starts the next. {@code bundleHash} may be null. */
   void startNight(String bundleHash) {

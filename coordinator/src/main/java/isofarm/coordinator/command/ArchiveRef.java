@@ -1,0 +1,23 @@
+package isofarm.coordinator.command;
+
+import isofarm.api.report.CampaignSummary;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The blobs that hold an ended campaign.
+ *
+ * @param stateHash a gzipped snapshot with the campaign and everything that its report depends on
+ * @param packHashes ZIP files with the blobs of the campaign's findings, each named by its hash
+ * @param summary the campaign's entry in the list of campaigns
+ */
+public record ArchiveRef(String stateHash, List<String> packHashes, CampaignSummary summary) {
+  /** Returns which of {@code packCount} packs holds the blob {@code hash}. */
+  public static int computePackIndex(String hash, int packCount) {
+    return Integer.parseInt(hash.substring(0, 6), 16) % packCount;
+  }
+
+  public List<String> listBlobs() {
+    return Stream.concat(Stream.of(stateHash), packHashes.stream()).toList();
+  }
+}

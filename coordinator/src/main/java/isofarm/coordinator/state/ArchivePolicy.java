@@ -1,0 +1,107 @@
+package isofarm.coordinator.state;
+
+import isofarm.api.report.CaseSummary;
+import isofarm.coordinator.command.ArchiveRef;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when a campaign is archived, and copies what its archive needs from the live state. */
+public final class ArchivePolicy {
+  /** The newest ended campaigns of each name stay whole. Three nights cover a weekend. */
+  static final int RECENT_CAMPAIGN_COUNT = 3;
+
+  /** A name that is used once, such as that of a pull request, is archived after this time. */
+  private static final Duration MAX_AGE = Duration.ofDays(7);
+
+  private final FarmState state;
+
+  /**
+   * A copy from the live state, which {@link ArchivedState} reads.
+   *
+   * @param archive the campaign's present archive, if it has one
+   * @param snapshot what that archive lacks, or else the whole content of the first archive
+   */
+  public record Extract(
+      String campaignId, String revision, @Nullable ArchiveRef archive, byte[] snapshot) {}
+
+  ArchivePolicy(FarmState state) {
+    this.state = state;
+  }
+
+  /** Returns the oldest campaign whose archive is due or outdated. */
+  public Optional<Extract> extractDueCampaign() {
+    Map<String, Integer> laterCounts = new HashMap<>();
+    Instant oldestEnd = state.clock.getWallTime().minus(MAX_AGE);
+    CampaignRecord due = null;
+    for (int index = state.campaigns.size() - 1; index >= 0; index--) {
+      CampaignRecord campaign = state.campaigns.get(index);
+      if (campaign.endedAt != null) {
+        boolean isOld =
+            laterCounts.merge(campaign.getCampaign().name(), 1, Integer::sum)
+                    > RECENT_CAMPAIGN_COUNT
+                || campaign.endedAt.isBefore(oldestEnd);
+        if (campaign.archive == null ? isOld : campaign.archiveOutdated) {
+          due = campaign;
+        }
+      }
+    }
+    return Optional.ofNullable(due).map(this::extractCampaign);
+  }
+
+  /** Returns nothing unless the campaign is archived. */
+  public Optional<Extract> extractArchivedCampaign(String campaignId) {
+    return Optional.of(state.getCampaign(campaignId))
+        .filter(campaign -> campaign.archive != null)
+        .map(this::extractCampaign);
+  }
+
+  /** Returns the archive in which to look for a finding or a case that is not in memory. */
+  public Optional<ArchiveRef> findArchive(String caseId) {
+    return state.findings.containsKey(CaseSummary.parseFindingId(caseId))
+        ? Optional.empty()
+        : ArchiveRules.findArchivedOwner(state, caseId).map(campaign -> campaign.archive);
+  }
+
+  private Extract extractCampaign(CampaignRecord campaign) {
+    FarmState part = new FarmState();
+    part.clock = state.clock;
+    part.groups.putAll(state.groups);
+    part.groupIdsByKey.putAll(state.groupIdsByKey);
+    if (campaign.archive == null) {
+      part.bundles.putAll(state.bundles);
+      addReportInputs(part, campaign);
+    } else {
+      part.deletedFindingIds.addAll(state.deletedFindingIds);
+      state.listFindings(campaign.findingIds).stream()
+          .filter(finding -> !finding.archived)
+          .forEach(finding -> part.findings.put(finding.id, finding));
+    }
+    return new Extract(
+        campaign.getId(),
+        ArchiveRules.computeRevision(state, campaign),
+        campaign.archive,
+        StateMachine.encodeSnapshot(part));
+  }
+
+  /** A report depends on the earlier campaigns of its name, and on the retests of the next few. */
+  private void addReportInputs(FarmState part, CampaignRecord campaign) {
+    String name = campaign.getCampaign().name();
+    List<CampaignRecord> series = state.listCampaigns(name);
+    CampaignRecord last =
+        series.get(Math.min(series.size() - 1, series.indexOf(campaign) + RECENT_CAMPAIGN_COUNT));
+    for (CampaignRecord each : state.campaigns.subList(0, last.header.index() + 1)) {
+      if (each.getCampaign().name().equals(name)) {
+        part.campaigns.add(each);
+        each.findingIds.forEach(id -> part.findings.put(id, state.getFinding(id)));
+      } else {
+        // A campaign's id is its index, so the others leave a placeholder.
+        part.campaigns.add(new CampaignRecord(each.header));
+      }
+    }
+  }
+}

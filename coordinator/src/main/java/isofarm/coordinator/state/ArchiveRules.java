@@ -1,0 +1,138 @@
+package isofarm.coordinator.state;
+
+import isofarm.api.report.CaseSummary;
+import isofarm.api.work.Task;
+import isofarm.coordinator.command.Command;
+import isofarm.coordinator.command.Pruning;
+import isofarm.replication.BlobHash;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+
+/** Moves ended campaigns out of memory. No finding leaves it unless an archive holds it (P1). */
+final class ArchiveRules {
+  private ArchiveRules() {}
+
+  static boolean archiveCampaign(FarmState state, Command.ArchiveCampaign command) {
+    CampaignRecord campaign = state.getCampaign(command.campaignId());
+    if (!campaign.state.hasEnded()
+        || !computeRevision(state, campaign).equals(command.revision())) {
+      return false;
+    }
+    campaign.archive = command.archive();
+    campaign.archiveOutdated = false;
+    state.listFindings(campaign.findingIds).forEach(finding -> finding.archived = true);
+    applyPruning(state, command.pruning());
+    return true;
+  }
+
+  /** Returns a hash of everything that can change the archive of an ended campaign. */
+  static String computeRevision(FarmState state, CampaignRecord campaign) {
+    StringBuilder text =
+        new StringBuilder(campaign.endMillis + " " + state.deletedFindingIds.size());
+    for (FindingRecord finding : state.listFindings(campaign.findingIds)) {
+      text.append(
+          Arrays.asList(
+              finding.id,
+              finding.getBestSchedule().hash(),
+              finding.smallestConfirmed == null
+                  ? null
+                  : finding.smallestConfirmed.schedule().hash(),
+              finding.assignedGroupId,
+              finding.assignedMaskedGroupId));
+    }
+    return BlobHash.computeHash(text.toString().getBytes(StandardCharsets.UTF_8)).hex();
+  }
+
+  /** Keeps a new or changed finding in memory until its campaign is archived again. */
+  static void markUnarchived(FarmState state, FindingRecord finding) {
+    CampaignRecord campaign = state.getCampaign(finding);
+    finding.archived = false;
+    campaign.archiveOutdated = campaign.archive != null;
+  }
+
+  /** Deletes a finding that is in memory, or that the leader has found in an archive. */
+  static void deleteFinding(FarmState state, String id) {
+    Optional<CampaignRecord> archived = findArchivedOwner(state, id);
+    if (archived.isEmpty()
+        || state.findings.containsKey(id)
+        || state.deletedFindingIds.contains(id)) {
+      FindingRules.deleteFinding(state, id);
+    }
+    if (state.campaigns.stream().anyMatch(campaign -> campaign.archive != null)) {
+      state.deletedFindingIds.add(id);
+    }
+    archived.ifPresent(campaign -> campaign.archiveOutdated = true);
+  }
+
+  /** Returns the campaign that {@code findingId} names, if that is archived. */
+  static Optional<CampaignRecord> findArchivedOwner(FarmState state, String findingId) {
+    return Optional.of(CampaignRecord.parseIndex(findingId.split("-", 2)[0]))
+        .filter(index -> index >= 0 && index < state.campaigns.size())
+        .map(state.campaigns::get)
+        .filter(campaign -> campaign.archive != null);
+  }
+
+  static void applyPruning(FarmState state, Pruning pruning) {
+    pruning
+        .retestIds()
+        .forEach((id, jobIds) -> state.getCampaign(id).retests.keySet().retainAll(jobIds));
+    // A campaign can have started since the leader's decision.
+    Set<String> keptIds = new HashSet<>(pruning.findings().keySet());
+    for (CampaignRecord campaign : state.campaigns) {
+      campaign.retests.values().forEach(retest -> keptIds.add(retest.task().findingId()));
+      campaign.backlog = null;
+    }
+    pruning
+        .findings()
+        .forEach(
+            (id, kept) -> {
+              FindingRecord finding = state.findings.get(id);
+              if (finding != null && finding.archived) {
+                finding.retired = kept.retired();
+                finding.assignedGroupId =
+                    kept.groupId() == null ? finding.assignedGroupId : kept.groupId();
+              }
+            });
+    pruning
+        .retestIds()
+        .keySet()
+        .forEach(id -> pruneCampaign(state, state.getCampaign(id), keptIds));
+  }
+
+  private static void pruneCampaign(FarmState state, CampaignRecord campaign, Set<String> keptIds) {
+    Set<String> fingerprintKeys = new HashSet<>();
+    Set<String> jobIds = new HashSet<>();
+    for (FindingRecord finding : state.listFindings(campaign.findingIds)) {
+      if (finding.archived && !keptIds.contains(finding.id)) {
+        state.findings.remove(finding.id);
+      } else {
+        fingerprintKeys.add(finding.upload.fingerprint().key());
+        Collections.addAll(
+            jobIds, Task.Reduce.formatJobId(finding.id), Task.Publish.formatJobId(finding.id));
+      }
+    }
+    campaign.findingIds.retainAll(state.findings.keySet());
+    campaign.findingIds.trimToSize();
+    campaign.caseIds.retainAll(state.findings.keySet());
+    campaign.jobs.keySet().retainAll(jobIds);
+    campaign.sightings.retainCounts(fingerprintKeys);
+    campaign
+        .grouping
+        .baselineResults
+        .keySet()
+        .removeIf(caseId -> !campaign.caseIds.contains(CaseSummary.parseFindingId(caseId)));
+    if (campaign.findingIds.isEmpty()) {
+      campaign.grouping.routes.clear();
+    }
+    campaign.grouping.announcedGroupIds.clear();
+    campaign.counters.samples.clear();
+    campaign.seeds.pending.clear();
+    campaign.seeds.failureCauses.clear();
+    campaign.seeds.offlineNumbers.clear();
+    campaign.usage.clear();
+  }
+}

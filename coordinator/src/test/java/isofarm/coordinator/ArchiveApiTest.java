@@ -1,0 +1,135 @@
+package isofarm.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import isofarm.api.CoordinatorClient;
+import isofarm.api.campaign.GroupEdit;
+import isofarm.api.finding.FindingUpload;
+import isofarm.api.report.CampaignReport;
+import isofarm.api.report.FindingSummary;
+import isofarm.api.report.GroupSummary;
+import isofarm.base.Json;
+import isofarm.coordinator.leader.BackupArchive;
+import isofarm.replication.BlobHash;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.zip.ZipFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reads, edits and deletes findings that have left memory. */
+class ArchiveApiTest {
+  private static final int NIGHT_COUNT = 8;
+
+  @TempDir Path root;
+
+  @Test
+  void archivedCampaignIsServedWholeAfterARestartAndFromABackup() throws Exception {
+    Path backup = root.resolve("backup.zip");
+    List<Object> expected;
+    try (TestCluster cluster = new TestCluster(root.resolve("original"), 1, false)) {
+      runNights(cluster);
+      expected = readCampaign(cluster.admin);
+
+      cluster.archiveDueCampaigns();
+      cluster.stopReplica("r1");
+      cluster.startReplica("r1");
+
+      assertThat(readCampaign(cluster.admin)).isEqualTo(expected);
+      cluster.admin.downloadBackup(backup);
+      try (ZipFile content = new ZipFile(backup.toFile())) {
+        JsonNode findings =
+            Json.MAPPER
+                .readTree(content.getInputStream(content.getEntry("state.json")))
+                .at("/state/findings");
+        assertThat(findings.fieldNames())
+            .toIterable()
+            .isNotEmpty()
+            .noneMatch(id -> id.startsWith("c2-"));
+      }
+    }
+    try (TestCluster cluster = new TestCluster(root.resolve("restored"), 1, false)) {
+      cluster.admin.restoreBackup(backup);
+      assertThat(readCampaign(cluster.admin)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void archivedCampaignAcceptsEditsDeletionsAndLateFindings() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 1, false)) {
+      runNights(cluster);
+      cluster.archiveDueCampaigns();
+      CoordinatorClient admin = cluster.admin;
+      String caseId = admin.listFindings("c2").get(0).id();
+
+      assertThat(
+              admin.uploadFinding(
+                  "c2", Samples.createUpload("shape", 1, Samples.createLostUpdate(20))))
+          .isEqualTo(caseId);
+      admin.editGroup(admin.getCase(caseId).group(), new GroupEdit.Mute(true));
+      assertThat(admin.getReport("c2").groups()).singleElement().matches(GroupSummary::muted);
+
+      FindingUpload late = Samples.createUpload("late", 2, Samples.createLostUpdate(3));
+      String lateId = admin.uploadFinding("c2", late);
+      admin.deleteFinding(caseId);
+      for (int archiveCount = 1; archiveCount <= 2; archiveCount++) {
+        assertThat(admin.listFindings("c2")).extracting(FindingSummary::id).containsExactly(lateId);
+        assertThat(admin.downloadFinding(lateId)).isEqualTo(late.finding());
+        assertThatThrownBy(() -> admin.getCase(caseId)).hasMessageContaining("unknown finding");
+        cluster.archiveDueCampaigns();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"format-1", "format-2"})
+  void campaignsOfAnEarlierReleaseAreArchivedByAge(String format) throws IOException {
+    InMemoryCoordinator coordinator = new InMemoryCoordinator(root);
+    try (InputStream backup =
+        Files.newInputStream(Path.of("../testdata", format, "snapshot/backup.zip"))) {
+      BackupArchive.restoreBackup(coordinator.getServices().state(), backup);
+    }
+    CampaignReport expected = coordinator.getReport("c1");
+    coordinator.shiftWallClock(Duration.ofDays(60));
+    coordinator.advanceTime(Duration.ofSeconds(1));
+
+    assertThat(coordinator.getServices().archives().archiveDueCampaign()).isTrue();
+    coordinator.archiveDueCampaigns();
+
+    assertThat(coordinator.getReport("c1")).isEqualTo(expected);
+    assertThat(coordinator.getServices().schedules().readTargetFailure("c1", 0)).isNotEmpty();
+    for (FindingSummary finding : coordinator.listFindings("c1")) {
+      assertThat(coordinator.getBestSchedule(finding.id()).countOperations())
+          .isEqualTo(finding.bestSize().operationCount());
+    }
+  }
+
+  /** Each night publishes one case of one bug. */
+  private static void runNights(TestCluster cluster) throws InterruptedException {
+    for (int night = 0; night < NIGHT_COUNT; night++) {
+      String id = cluster.submitCampaign(Samples.createCampaign(Duration.ofHours(1)));
+      cluster.publishCase(id);
+      cluster.admin.cancelCampaign(id);
+    }
+  }
+
+  private static List<Object> readCampaign(CoordinatorClient client) throws InterruptedException {
+    String caseId = client.listFindings("c2").get(0).id();
+    return List.of(
+        client.listCampaigns(),
+        client.getReport("c2"),
+        client.getSeeds("c2"),
+        client.listFindings("c2"),
+        client.getCase(caseId),
+        client.getBestSchedule(caseId),
+        BlobHash.computeHash(client.downloadFinding(caseId)));
+  }
+}
