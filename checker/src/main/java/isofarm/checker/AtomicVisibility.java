@@ -56,6 +56,9 @@ final class AtomicVisibility {
 
   private final BitSet deletedKeys = new BitSet();
 
+  /** For each transaction, one bit for each written key modulo 64, which saves most searches. */
+  private final long[] writtenKeyMasks;
+
   /** The writers that the current reader has observed. */
   private final IntArrayList observedWriters = new IntArrayList();
 
@@ -81,6 +84,7 @@ final class AtomicVisibility {
     graph = inference.getGraph();
     keyAccesses = inference.getKeyAccesses();
     sources = createTable(history.getAccessCount());
+    writtenKeyMasks = new long[history.getTransactionCount()];
     observingReads = createTable(history.getTransactionCount());
     observedWrites = createTable(history.getTransactionCount());
     containingReads = createTable(history.getTransactionCount());
@@ -129,6 +133,7 @@ final class AtomicVisibility {
       int transaction = history.getTransaction(access);
       int key = history.getKey(access);
       int value = history.getValue(access);
+      writtenKeyMasks[transaction] |= history.getVerb(access).isWrite() ? 1L << key : 0;
       if (history.getVerb(access) == Verb.DELETE
           && history.getOutcome(transaction) != Outcome.ABORTED) {
         deletedKeys.set(key);
@@ -233,10 +238,11 @@ final class AtomicVisibility {
   }
 
   private void checkWriter(int writer, int read) {
-    int write =
-        containingReads[writer] == read
-            ? NONE
-            : findLastWrite(writer, history.getKey(read), history.getAccessEnd(writer));
+    int key = history.getKey(read);
+    if (containingReads[writer] == read || (writtenKeyMasks[writer] & (1L << key)) == 0) {
+      return;
+    }
+    int write = findLastWrite(writer, key, history.getAccessEnd(writer));
     if (write == NONE || isBlindDelete(write)) {
       return;
     }
