@@ -146,7 +146,7 @@ final class PlainReplay {
     history.add(step.deepCopy());
     String action = step.path("action").asText();
     switch (action) {
-      case "sleep" ->
+      case "sleep", "quiesce" ->
           LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(step.path("millis").asLong()));
       case "disconnect" -> {
         Connection connection = connections.remove(step.path("session").asInt());

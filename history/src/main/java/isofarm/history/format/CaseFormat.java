@@ -6,7 +6,9 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.util.DefaultIndenter;
 import com.fasterxml.jackson.core.util.DefaultPrettyPrinter;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
@@ -218,7 +220,12 @@ public final class CaseFormat {
       throw new InvalidInputException("not a case file: the field '" + name + "' is missing");
     }
     try {
-      return Json.MAPPER.treeToValue(root.path(name), type);
+      // A null or missing number is not 0, except in a target, which gains fields with each format.
+      ObjectReader reader =
+          name.equals("target")
+              ? Json.MAPPER.reader()
+              : Json.MAPPER.reader(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES);
+      return reader.treeToValue(root.path(name), type);
     } catch (JsonProcessingException e) {
       String cause =
           e.getCause() instanceof InvalidInputException invalid

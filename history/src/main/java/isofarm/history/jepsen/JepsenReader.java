@@ -37,6 +37,11 @@ public final class JepsenReader {
   /** The first line whose {@code :index} does not ascend, or 0. */
   private int unorderedLineNumber;
 
+  /** The line of the last completion without an invocation, or 0. */
+  private int unpairedLineNumber;
+
+  private boolean hasInvocation;
+
   private static final class Session {
     final int number;
 
@@ -109,6 +114,12 @@ public final class JepsenReader {
       history.addOmission(ignored);
     } else if (ignoredCount > 0) {
       history.addWarning(ignored);
+    }
+    if (hasInvocation && unpairedLineNumber > 0) {
+      history.addWarning(
+          "line "
+              + unpairedLineNumber
+              + ": no invocation has this :process, so the transaction's start is unknown");
     }
     if (unorderedLineNumber > 0) {
       history.renumberTransactions();
@@ -212,6 +223,7 @@ public final class JepsenReader {
       throw createError(operation.lineNumber, "a read of an :ok operation has no result");
     }
     session.invocation = outcome == null ? operation : null;
+    hasInvocation |= outcome == null;
     if (outcome == null && invocation != null) {
       session.abandonedLineNumber = invocation.lineNumber;
       addTransaction(invocation, invocation, Outcome.UNKNOWN);
@@ -221,6 +233,7 @@ public final class JepsenReader {
           "concurrent operations need distinct :process values; see the invocation on line "
               + session.abandonedLineNumber);
     } else if (outcome != null) {
+      unpairedLineNumber = invocation == null ? operation.lineNumber : unpairedLineNumber;
       addTransaction(invocation, operation, outcome);
     }
   }

@@ -18,6 +18,7 @@ public final class LineReader {
   private int position;
   private int limit;
   private int lineNumber;
+  private boolean followsCarriageReturn;
 
   public LineReader(InputStream input) {
     this.input = input;
@@ -28,15 +29,17 @@ public final class LineReader {
     ByteArrayOutputStream line = new ByteArrayOutputStream();
     lineNumber++;
     while (position < limit || fillBuffer()) {
+      position += followsCarriageReturn && buffer[position] == '\n' ? 1 : 0;
+      followsCarriageReturn = false;
       int start = position;
-      while (position < limit && buffer[position] != '\n') {
+      while (position < limit && buffer[position] != '\n' && buffer[position] != '\r') {
         position++;
       }
       line.write(buffer, start, position - start);
       if (line.size() > MAXIMUM_LINE_BYTES) {
         throw createError("the line is longer than " + MAXIMUM_LINE_BYTES + " bytes");
       } else if (position < limit) {
-        position++;
+        followsCarriageReturn = buffer[position++] == '\r';
         return line.toString(UTF_8).strip();
       }
     }

@@ -159,8 +159,21 @@ class JepsenReaderTest {
         """;
 
     assertThat(describeTransactions(readText(text))).isEqualTo(EXPECTED);
+    assertThat(describeTransactions(readText(text.replace('\n', '\r')))).isEqualTo(EXPECTED);
     assertThatThrownBy(() -> readText(text.replace("5]]]", "5]]")))
         .hasMessage("line 5: the value of the previous operation is not closed");
+  }
+
+  @Test
+  void warnsOfACompletionWhoseInvocationHasAnotherProcess() throws IOException {
+    String completion = "{:type :ok :process 1 :value [[:w 1 1]]}";
+
+    assertThat(readText(completion).listWarnings()).isEmpty();
+    assertThat(
+            readText("{:type :invoke :process 0 :value [[:w 1 1]]}\n" + completion).listWarnings())
+        .singleElement()
+        .asString()
+        .startsWith("line 2: no invocation");
   }
 
   @Test
