@@ -1,5 +1,6 @@
 package isofarm.execution;
 
+import isofarm.base.EnumNames;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Reply;
@@ -55,7 +56,7 @@ final class ErrorReplyLog {
   private void recordError(Session session, Reply.Failure error, int stepCount) {
     Verb verb = session.state.getStatementVerb();
     // A text omits the verb, because one defect often fails several kinds of statement. A closed
-    // connection has nothing else to tell two defects apart.
+    // connection has nothing else to tell two defects apart; groups ignore only upper-case verbs.
     boolean isClosed = error.equals(Reply.CLOSED);
     String text = isClosed ? "CLOSED at " + verb : ErrorTexts.maskValues(error.text());
     if (countsByText.size() < RunStatistics.MAX_ERROR_TEXT_COUNT
@@ -65,7 +66,7 @@ final class ErrorReplyLog {
     TargetFailure failure =
         new TargetFailure.ErrorReply(
             isClosed
-                ? "the target closed the connection at a valid " + verb
+                ? "the target closed the connection at a valid " + EnumNames.formatName(verb)
                 : "the target answered a valid statement with -" + text);
     boolean isUnknown = isTransactionOutcome(verb, error);
     Set<TargetFailure> recorded =

@@ -73,7 +73,7 @@ class ErrorClassificationTest {
   @ParameterizedTest
   @CsvSource({
     "multi-key-unknown, UNKNOWN no record ?, the target answered a valid statement with -UNKNOWN no record ?",
-    "close-at-delete, CLOSED at DELETE, the target closed the connection at a valid DELETE",
+    "close-at-delete, CLOSED at DELETE, the target closed the connection at a valid delete",
     "third-unknown, UNKNOWN no record ?,",
     "outage, UNKNOWN no record ?,"
   })
