@@ -33,6 +33,9 @@ public final class Executor {
   /** How many stalls without a reply in between are resolved before they count as a hang. */
   private static final int MAX_CONSECUTIVE_STALLS = 2;
 
+  /** A batch that times out is followed by a probe, which times out too. */
+  private static final int MAX_TIMEOUTS_PER_HANG = 2;
+
   private final Instance instance;
   private final Driver driver;
   private final StatementSource source;
@@ -103,7 +106,8 @@ public final class Executor {
         throw new IllegalStateException(
             "the driver waited for a target with a suspended thread", exception);
       } else if (suspensions.explainsTimeout(
-          driver.getStatementTimeout(), sessions.computeTimeout())) {
+          driver.getStatementTimeout(),
+          sessions.computeTimeout().multipliedBy(MAX_TIMEOUTS_PER_HANG))) {
         throw new InconclusiveException("statement_timeout expired while isofarm was suspended");
       }
     }
