@@ -21,7 +21,6 @@ import isofarm.shrinker.slice.SliceSearch;
 import isofarm.shrinker.trial.BaselineCheck;
 import isofarm.shrinker.trial.BudgetExceededException;
 import isofarm.shrinker.trial.FailureMatcher;
-import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.shrinker.trial.ReplayCache;
 import isofarm.shrinker.trial.ReplayCost;
 import isofarm.shrinker.trial.ReplayEvaluator;
@@ -271,7 +270,7 @@ public final class Shrinker {
     Optional<Recording> reduced =
         knownMode.isEmpty()
             ? Optional.empty()
-            : search.resumeFrom(new FailingSlice(finding, knownMode.get(), Criterion.OWN_PROOF));
+            : search.resumeFrom(new FailingSlice(finding, knownMode.get()));
     if (reduced.isEmpty()) {
       reduced = search.searchSlices(modes);
     }
@@ -284,8 +283,7 @@ public final class Shrinker {
 
   private Optional<Recording> reduceSlice(SearchContext context, FailingSlice slice)
       throws InterruptedException {
-    Reduction reduction =
-        Reduction.forFailure(context, slice.recording(), slice.mode(), slice.criterion());
+    Reduction reduction = Reduction.forFailure(context, slice.recording(), slice.mode());
     // A costly slice is not replayed in advance, since the result's calibration exposes a chance
     // hit.
     boolean isTrusted = slice.recording().isCostly() && slice.mode() == ReplayMode.FRESH;
@@ -308,7 +306,7 @@ public final class Shrinker {
       }
     } catch (BudgetExceededException e) {
       // A finding that replays must not end as not reproduced. Its publication reduces it further.
-      if (slice.criterion() != Criterion.SIGNATURE) {
+      if (!context.isLastResort()) {
         throw e;
       }
     }

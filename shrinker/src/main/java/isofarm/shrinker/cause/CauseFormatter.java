@@ -1,12 +1,12 @@
 package isofarm.shrinker.cause;
 
 import static java.util.stream.Collectors.joining;
-import static java.util.stream.Collectors.partitioningBy;
 
 import isofarm.base.EnumNames;
 import isofarm.history.finding.Cause;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
+import isofarm.history.proof.Observation;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.feature.TriggerCondition;
@@ -44,8 +44,12 @@ public final class CauseFormatter {
 
   private CauseFormatter() {}
 
-  /** {@code conditionNames} become {@link Cause#conditions}. */
-  static Cause formatCause(Explanation result, String variant, List<String> conditionNames) {
+  /**
+   * {@code proved} is the finding's failure; {@code conditionNames} become {@link
+   * Cause#conditions}.
+   */
+  static Cause formatCause(
+      Explanation result, Failure proved, String variant, List<String> conditionNames) {
     Phenomenon phenomenon = result.symptom().phenomenon();
     Failure failure = result.symptom().recording().failure();
     Occurrence minimal = result.symptom().locateCore();
@@ -54,11 +58,11 @@ public final class CauseFormatter {
         result.conditions().stream()
             .filter(each -> phenomenon != null || each.feature().rank != Rank.CONTEXT)
             .toList();
-    Map<Boolean, List<TriggerCondition>> conditionsByIsVariant =
-        conditions.stream()
-            .collect(partitioningBy(condition -> isVariant(condition, phenomenon, minimal)));
     List<TriggerCondition> keyConditions =
-        selectKeyConditions(conditionsByIsVariant.getOrDefault(false, List.of()));
+        selectKeyConditions(
+            conditions.stream()
+                .filter(each -> !isEarlierHistory(each, phenomenon, minimal))
+                .toList());
     if (result.symptom().recording().isRepeated()) {
       // The effect of a race depends on the statements that follow it.
       return new Cause(
@@ -78,17 +82,15 @@ public final class CauseFormatter {
               + (failure instanceof TargetFailure.ErrorReply
                   ? ""
                   : joinNames(selectFirstConditions(keyConditions))),
-          failure.anomaly() + joinNames(keyConditions),
+          variant,
           formatTitle(failure.anomaly().replace('-', ' '), conditions),
           sentence + ". " + describeConditions(conditions),
           conditionNames);
     }
     return new Cause(
         formatKeyHead(phenomenon, conditions) + joinNames(keyConditions),
-        variant + joinNames(conditionsByIsVariant.getOrDefault(true, List.of())),
-        formatTitle(
-            phenomenon == Phenomenon.CYCLE ? nameCycle(minimal.core()) : phenomenon.title,
-            conditions),
+        variant,
+        formatTitle(namePhenomenon(phenomenon, minimal, proved), conditions),
         phenomenon.sentence + ". " + describeConditions(conditions),
         conditionNames);
   }
@@ -169,19 +171,20 @@ public final class CauseFormatter {
         List.of(symptom.formatName()));
   }
 
-  /**
-   * A long cycle's own transactions can supply the context that a short one needs. And many earlier
-   * rows can serve only to put a cycle's keys on different pages, whose locks would cause an abort.
-   */
-  private static boolean isVariant(
+  /** Many earlier rows can serve only to put a cycle's keys on pages with different locks. */
+  private static boolean isEarlierHistory(
       TriggerCondition condition, @Nullable Phenomenon phenomenon, Occurrence minimal) {
-    boolean isHistory =
-        condition.feature() == WorkloadFeature.MANY_OPERATIONS
-            && minimal.core().stream()
-                .allMatch(access -> 2 * access.transaction().id() > minimal.trace().countSteps());
-    return condition.feature() == WorkloadFeature.PARTICULAR_KEYS
-        || (phenomenon == Phenomenon.CYCLE
-            && (condition.feature().rank == Rank.CONTEXT || isHistory));
+    return phenomenon == Phenomenon.CYCLE
+        && condition.feature() == WorkloadFeature.MANY_OPERATIONS
+        && minimal.core().stream()
+            .allMatch(access -> 2 * access.transaction().id() > minimal.trace().countSteps());
+  }
+
+  private static String namePhenomenon(Phenomenon phenomenon, Occurrence minimal, Failure proved) {
+    if (phenomenon == Phenomenon.STALE_READ && proved.anomaly().equals("lost-commit")) {
+      return "lost commit"; // The proof shows that the write never appears.
+    }
+    return phenomenon == Phenomenon.CYCLE ? nameCycle(minimal.core()) : phenomenon.title;
   }
 
   /** The fewer conditions separate bugs, the more precisely the key names the phenomenon. */
@@ -205,24 +208,28 @@ public final class CauseFormatter {
   }
 
   /**
-   * Returns what the analysis of {@code first} may replace. That may have a bug of its own, so it
-   * gets a case of its own.
+   * Returns all that can distinguish two bugs with one key, since each variant gets a case: the
+   * exact symptom, every condition, and the rarest verb of the proof, which an experiment may have
+   * replaced by reaching a bug of plain statements.
    */
-  static String formatVariant(Recording reduced, Symptom first) {
+  static String formatVariant(Recording reduced, Explanation own) {
+    Phenomenon phenomenon = own.symptom().phenomenon();
     Failure failure = reduced.failure();
-    List<Access> core = first.locateCore().core();
-    Family family = first.phenomenon() == null ? null : first.phenomenon().family;
-    if (failure instanceof TargetFailure
-        || (family == Family.MISSED_CONFLICT && failure.proof().cycle().isEmpty())) {
-      return failure.anomaly();
-    } else if (family == Family.CYCLE && core.size() > 4) {
-      return nameCycle(core).replace(' ', '-');
+    String symptom = phenomenon == null ? failure.anomaly() : EnumNames.formatName(phenomenon);
+    if (phenomenon == Phenomenon.CYCLE) {
+      symptom = nameCycle(own.symptom().locateCore().core()).replace(' ', '-');
     }
-    return Stream.of(Verb.GETFORUPDATE, Verb.SCAN, Verb.DELETE)
-        .filter(verb -> core.stream().anyMatch(access -> access.verb() == verb))
-        .findFirst()
-        .map(EnumNames::formatName)
-        .orElse("plain");
+    List<Verb> citedVerbs = failure.proof().listEvidence().stream().map(Observation::verb).toList();
+    return symptom
+        + Stream.of(Verb.GETFORUPDATE, Verb.SCAN, Verb.DELETE)
+            .filter(citedVerbs::contains)
+            .findFirst()
+            .map(verb -> "/" + EnumNames.formatName(verb))
+            .orElse("")
+        + joinNames(
+            own.conditions().stream()
+                .filter(each -> phenomenon != null || each.feature().rank != Rank.CONTEXT)
+                .toList());
   }
 
   /**

@@ -8,12 +8,14 @@ import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.shrinker.feature.TriggerCondition;
 import isofarm.shrinker.feature.WorkloadFeature;
+import isofarm.shrinker.feature.WorkloadFeature.Rank;
 import isofarm.shrinker.phenomenon.Phenomenon;
 import isofarm.shrinker.reduction.SearchContext;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.trial.Oracle;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -29,13 +31,14 @@ record Classification(SearchContext context, SymptomFinder finder, Recording red
   Cause findCause() throws InterruptedException {
     Symptom failure = new Symptom(null, reduced);
     if (failsUnderPlainLoad(failure)) {
-      return formatCause(failure, new Explanation(failure, List.of()));
+      return formatCause(new Explanation(failure, List.of()));
     }
     Symptom first = finder.findSymptom(recordWithoutRandomAborts(failure));
     if (reduced.isRepeated()) {
       // Each experiment takes hundreds of repetitions, and the reduction has run those that matter.
       return CauseFormatter.formatCause(
           new Explanation(failure, listReducedConditions(failure)),
+          reduced.failure(),
           "",
           finder.listConditionNames(first));
     }
@@ -83,18 +86,33 @@ record Classification(SearchContext context, SymptomFinder finder, Recording red
         TargetFailure.FATAL_NAMES.contains(reduced.failure().anomaly())
             ? result.get()
             : findEarliestEffect(result.get());
-    return formatCause(earliest.symptom(), generalizeExplanation(earliest));
+    return formatCause(result.get(), generalizeExplanation(earliest));
   }
 
   private Cause explainPhenomenon(Symptom first) throws InterruptedException {
     if (first.phenomenon() == Phenomenon.CYCLE && finder.probes().ignoresAntiDependencies()) {
+      // Every experiment would reach the plain cycle, so only untested features can show other
+      // bugs.
+      List<TriggerCondition> untested =
+          TriggerCondition.listConditions(first.locateCore(), context.begin()).stream()
+              .filter(
+                  each ->
+                      each.feature().rank == Rank.STATE
+                          && each.feature() != WorkloadFeature.REUSED_SESSION)
+              .toList();
       return CauseFormatter.formatUnprotectedReads(
-          CauseFormatter.formatVariant(reduced, first), first);
+          CauseFormatter.formatVariant(
+              reduced,
+              new Explanation(
+                  first,
+                  untested.stream().min(Comparator.comparing(TriggerCondition::feature)).stream()
+                      .toList())),
+          first);
     }
     Optional<Explanation> result = analyzeSymptom(first);
     return result.isEmpty()
         ? formatRareCause(first)
-        : formatCause(first, generalizeExplanation(findEarliestEffect(result.get())));
+        : formatCause(result.get(), generalizeExplanation(findEarliestEffect(result.get())));
   }
 
   /** Returns the explanation of the first incorrect read from which {@code result} follows. */
@@ -143,13 +161,22 @@ record Classification(SearchContext context, SymptomFinder finder, Recording red
   private Cause formatRareCause(Symptom symptom) {
     List<TriggerCondition> conditions = new ArrayList<>(listReducedConditions(symptom));
     conditions.add(new TriggerCondition(WorkloadFeature.CHANCE));
-    return formatCause(symptom, new Explanation(symptom, conditions));
+    return formatCause(new Explanation(symptom, conditions));
   }
 
-  private Cause formatCause(Symptom first, Explanation result) {
+  private Cause formatCause(Explanation result) {
+    return formatCause(result, result);
+  }
+
+  /**
+   * The key comes from the most {@code basic} explanation. The step to it can reach another bug, so
+   * the finding's {@code own} explanation gives the variant, and is what later slices resemble.
+   */
+  private Cause formatCause(Explanation own, Explanation basic) {
     return CauseFormatter.formatCause(
-        result,
-        CauseFormatter.formatVariant(reduced, first),
-        finder.listConditionNames(result.symptom()));
+        basic,
+        reduced.failure(),
+        CauseFormatter.formatVariant(reduced, own),
+        finder.listConditionNames(own.symptom()));
   }
 }

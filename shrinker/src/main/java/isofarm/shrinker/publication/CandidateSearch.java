@@ -13,7 +13,6 @@ import isofarm.shrinker.reduction.Stabilizer;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Reordering;
 import isofarm.shrinker.schedule.Schedule;
-import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.shrinker.trial.Trial;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -45,7 +44,7 @@ final class CandidateSearch {
   }
 
   private Reduction createReduction(Recording start, ReplayMode replayMode) {
-    return Reduction.forFailure(context, start, replayMode, Criterion.OWN_PROOF);
+    return Reduction.forFailure(context, start, replayMode);
   }
 
   /** Prepares to continue from {@code removal}, which was judged on the tested build alone. */

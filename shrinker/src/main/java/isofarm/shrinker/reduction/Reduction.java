@@ -91,15 +91,14 @@ public final class Reduction {
     current = start;
   }
 
-  /** Creates a reduction that keeps the failure of {@code start} according to {@code criterion}. */
-  public static Reduction forFailure(
-      SearchContext context, Recording start, ReplayMode mode, Criterion criterion) {
+  /** Creates a reduction that keeps the proof of {@code start}. */
+  public static Reduction forFailure(SearchContext context, Recording start, ReplayMode mode) {
     Reduction reduction =
         new Reduction(
             context,
             start,
             mode,
-            reference -> new FailureMatcher(context.model(), reference, criterion),
+            reference -> new FailureMatcher(context.model(), reference, Criterion.OWN_PROOF),
             (candidate, best) ->
                 ScheduleOrder.isSmaller(
                     candidate.schedule().getSteps(), best.schedule().getSteps()));

@@ -132,7 +132,7 @@ public record SearchContext(
 
   /** Returns how many of the {@link Stabilizer}'s sleep durations are tried. */
   public int countSleepDurations() {
-    return effort < 3 ? 2 : 3;
+    return effort < 4 ? 2 : 3;
   }
 
   /** Returns the recording of a fresh replay of {@code recording} that reproduces its proof. */

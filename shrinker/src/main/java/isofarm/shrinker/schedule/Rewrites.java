@@ -1,6 +1,7 @@
 package isofarm.shrinker.schedule;
 
 import isofarm.history.proof.Observation;
+import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
@@ -13,8 +14,6 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /** Edits that replace statements with simpler ones. */
 public final class Rewrites {
@@ -57,16 +56,16 @@ public final class Rewrites {
     return editor.buildSchedule();
   }
 
+  public static Schedule removeSleeps(Schedule schedule) {
+    return schedule.removeSteps(step -> step.action() instanceof Action.Sleep);
+  }
+
   /** Turns pause points off on the {@code isSelected} sessions. */
   public static Schedule removeYields(Schedule schedule, IntPredicate isSelected) {
-    Predicate<Step> isRemoved =
+    return schedule.removeSteps(
         step ->
             isSelected.test(step.session())
-                && (step.hasVerb(Verb.YIELDS) || step.hasVerb(Verb.RESUME));
-    return schedule.selectSteps(
-        IntStream.range(0, schedule.countSteps())
-            .filter(index -> !isRemoved.test(schedule.getStep(index)))
-            .toArray());
+                && (step.hasVerb(Verb.YIELDS) || step.hasVerb(Verb.RESUME)));
   }
 
   /**

@@ -291,6 +291,13 @@ public final class Schedule {
         nextId);
   }
 
+  Schedule removeSteps(Predicate<Step> isRemoved) {
+    return selectSteps(
+        IntStream.range(0, steps.size())
+            .filter(index -> !isRemoved.test(steps.get(index)))
+            .toArray());
+  }
+
   /** Applies {@code mapping} to each step, in release order. */
   public Schedule mapSteps(UnaryOperator<Step> mapping) {
     return new Schedule(steps.stream().map(mapping).toList(), ids, nextId);

@@ -104,7 +104,7 @@ public final class HistorySlices {
 
   /**
    * Returns slices that keep one quantity each, cheapest first: the versions of the cited keys,
-   * open transactions, time, rows, and distinct keys, which fill tables and caches.
+   * open transactions, rows, distinct keys, which fill tables and caches, and time.
    */
   List<Supplier<Schedule>> listVolumeSlices(int fillerLimit, int sleepMillis) {
     Supplier<VolumeSlices> volume =
@@ -114,10 +114,11 @@ public final class HistorySlices {
     return List.of(
         () -> sliceSparsely(each -> streamCommittedKeys(each).anyMatch(citedKeys::contains)),
         () -> volume.get().sliceWithOpenTransactions(),
-        () -> volume.get().sliceWithSleep(sleepMillis),
         () -> volume.get().sliceWithWindowRows(),
         () -> sliceWithFiller(0, fillerLimit, Integer::toString),
-        () -> volume.get().sliceWithAllRows());
+        () -> volume.get().sliceWithAllRows(),
+        () -> history.selectWithSetUp(collectSparseSteps(writesInWindow(), windowStart)),
+        () -> volume.get().sliceWithSleep(sleepMillis));
   }
 
   /** Returns the slices whose size does not grow with the unrelated traffic, narrowest first. */
@@ -307,14 +308,21 @@ public final class HistorySlices {
   }
 
   private Schedule sliceSparsely(Predicate<Transaction> isKept) {
-    return history.selectWithSetUp(collectSparseSteps(isKept));
+    return history.selectWithSetUp(collectSparseSteps(isKept, Integer.MAX_VALUE));
   }
 
-  /** Keeps only the last of the equal background steps or faults between two kept steps. */
-  private BitSet collectSparseSteps(Predicate<Transaction> isKept) {
+  /**
+   * Keeps only the last of the equal background steps or faults between two kept steps, and no
+   * sleep before {@code firstSleepIndex}.
+   */
+  private BitSet collectSparseSteps(Predicate<Transaction> isKept, int firstSleepIndex) {
     BitSet indexes = collectSteps(isKept);
     Map<Map.Entry<Integer, Action>, Unit> lastByGap = new HashMap<>();
     streamOtherUnits(indexes.nextSetBit(0))
+        .filter(
+            unit ->
+                unit.getFirstIndex() >= firstSleepIndex
+                    || !(history.getStep(unit.getFirstIndex()).action() instanceof Action.Sleep))
         .forEach(
             unit -> {
               int index = unit.stepIndexes().getInt(0);
@@ -330,7 +338,7 @@ public final class HistorySlices {
    * filler transaction, up to {@code limit} between two kept steps.
    */
   private Schedule sliceWithFiller(int startIndex, int limit, IntFunction<String> formatKeySuffix) {
-    BitSet indexes = collectSparseSteps(writesInWindow());
+    BitSet indexes = collectSparseSteps(writesInWindow(), Integer.MAX_VALUE);
     int[] keptIndexes = history.addSetUpIndexes(indexes);
     int[] fillerCounts = new int[keptIndexes.length + 1];
     for (Transaction transaction : transactions.listTransactions()) {

@@ -11,6 +11,7 @@ import isofarm.shrinker.reduction.SearchContext;
 import isofarm.shrinker.reduction.Stabilizer;
 import isofarm.shrinker.schedule.Insertions;
 import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Rewrites;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.trial.BudgetExceededException;
@@ -24,6 +25,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -56,6 +59,9 @@ public final class SliceSearch {
 
   private static final int LONG_SLEEP_MILLIS = 600;
 
+  /** If so many slices of one stage fail once but cannot be reduced, wider ones do no better. */
+  private static final int CONTINUATION_LIMIT = 3;
+
   /** Continues from a failing slice. If it returns nothing, the search tries the next slice. */
   public interface Continuation {
     Optional<Recording> continueFrom(FailingSlice slice) throws InterruptedException;
@@ -85,16 +91,17 @@ public final class SliceSearch {
     if (finding.isRepeated()) {
       return searchRaceBlock();
     }
-    Optional<Recording> result =
-        finding.schedule().hasFault() ? searchFaultSlices() : runStages(listPlainStages(modes));
-    // A finding counts as reproduced by its signature on any transactions, so that is the last
-    // resort.
-    return result.isPresent() || !context.isLastResort()
+    Optional<Recording> result = searchOwnProof(modes);
+    return result.isPresent() || context.effort() == 0
         ? result
         : runStages(
             List.of(
                 new Stage(
-                    ReplayMode.FRESH, Criterion.SIGNATURE, false, List.of(finding::schedule))));
+                    ReplayMode.FRESH, Criterion.SAME_KIND, true, List.of(finding::schedule))));
+  }
+
+  private Optional<Recording> searchOwnProof(List<ReplayMode> modes) throws InterruptedException {
+    return finding.schedule().hasFault() ? searchFaultSlices() : searchPlainSlices(modes);
   }
 
   /** Continues from {@code slice}, which is known to fail, within the budget of a sparse slice. */
@@ -112,11 +119,11 @@ public final class SliceSearch {
   private Optional<Recording> searchRaceBlock() throws InterruptedException {
     Optional<Recording> plain = RacePasses.findDeterministicForm(context, finding);
     if (plain.isPresent()) {
-      return resumeFrom(new FailingSlice(plain.get(), ReplayMode.ACCELERATED, Criterion.OWN_PROOF));
+      return resumeFrom(new FailingSlice(plain.get(), ReplayMode.ACCELERATED));
     }
     Optional<Recording> block = RepeatCounts.sizeForReduction(context, finding);
     return block.isPresent() && context.passesOnBaseline(block.get())
-        ? resumeFrom(new FailingSlice(block.get(), ReplayMode.FRESH, Criterion.OWN_PROOF))
+        ? resumeFrom(new FailingSlice(block.get(), ReplayMode.FRESH))
         : Optional.empty();
   }
 
@@ -142,12 +149,37 @@ public final class SliceSearch {
     return runStages(List.of(new Stage(ReplayMode.FRESH, false, fresh)));
   }
 
-  private List<Stage> listPlainStages(List<ReplayMode> modes) {
+  private Optional<Recording> searchPlainSlices(List<ReplayMode> modes)
+      throws InterruptedException {
     HistorySlices slices = new HistorySlices(finding);
-    return Stream.concat(
-            modes.stream().map(mode -> new Stage(mode, false, listSparseSlices(slices, mode))),
-            modes.stream().map(mode -> new Stage(mode, true, listDenseSlices(slices, mode))))
-        .toList();
+    ReplayMode firstMode = modes.get(0);
+    List<Stage> sparse =
+        modes.stream()
+            .map(mode -> new Stage(mode, false, listSparseSlices(slices, mode)))
+            .collect(Collectors.toCollection(ArrayList::new));
+    List<Stage> dense =
+        modes.stream().map(mode -> new Stage(mode, true, listDenseSlices(slices, mode))).toList();
+    // A proof that took several coincidences seldom recurs, but its keys show the same bug.
+    Stage sameKey = new Stage(firstMode, Criterion.SAME_KEY, false, slices.listSparseSlices());
+    if (context.effort() == 0) {
+      return runStages(List.of(sparse.get(0), dense.get(0), sameKey));
+    }
+    sparse.add(1, sameKey);
+    sparse.add(
+        new Stage(
+            firstMode,
+            false,
+            slices.editShortSlice(
+                Stabilizer.listSleepEdits(
+                    Math.min(context.effort(), context.countSleepDurations())))));
+    Optional<Recording> result = runStages(sparse);
+    // Long dense slices are worth their replays only if the whole history fails.
+    return result.isPresent() || !isHistoryFailing() ? result : runStages(dense);
+  }
+
+  private boolean isHistoryFailing() throws InterruptedException {
+    Trial trial = createTrial(finding.schedule(), new Stage(ReplayMode.FRESH, true, List.of()));
+    return context.evaluator().runTrial(trial, ReplayMode.FRESH).isPresent();
   }
 
   /** Inserted background steps can trigger another bug, so they follow slices of similar cost. */
@@ -165,13 +197,12 @@ public final class SliceSearch {
   }
 
   private List<Supplier<Schedule>> listDenseSlices(HistorySlices slices, ReplayMode mode) {
-    boolean allowsSleeps = context.effort() > (mode == ReplayMode.FRESH ? 1 : 0);
-    return Stream.of(
-            slices.editShortSlice(
-                Stabilizer.listSleepEdits(allowsSleeps ? context.countSleepDurations() : 0)),
-            addBatchedSlices(slices.listDenseSlices(), mode))
-        .flatMap(List::stream)
-        .toList();
+    UnaryOperator<Schedule> edit = context.effort() == 0 ? Rewrites::removeSleeps : slice -> slice;
+    return addBatchedSlices(
+        slices.listDenseSlices().stream()
+            .<Supplier<Schedule>>map(slice -> () -> edit.apply(slice.get()))
+            .toList(),
+        mode);
   }
 
   /** Fuzzing sends batches. Without a step for them, only accelerated replays that complete do. */
@@ -208,7 +239,7 @@ public final class SliceSearch {
     context.startBudget(scaleByEffort(stage.isDense ? FIRST_DENSE_BUDGET : FIRST_SPARSE_BUDGET));
     LongSet triedHashes = new LongOpenHashSet();
     long stepLimit =
-        stage.criterion == Criterion.SIGNATURE ? Long.MAX_VALUE : scaleByEffort(FIRST_STEP_LIMIT);
+        stage.criterion == Criterion.SAME_KIND ? Long.MAX_VALUE : scaleByEffort(FIRST_STEP_LIMIT);
     Iterator<Trial> trials =
         stage.slices.stream()
             .map(Supplier::get)
@@ -217,7 +248,9 @@ public final class SliceSearch {
             .map(slice -> createTrial(slice, stage))
             .iterator();
     Optional<Recording> result = Optional.empty();
-    while (result.isEmpty() && trials.hasNext()) {
+    for (int count = 0;
+        count < CONTINUATION_LIMIT && result.isEmpty() && trials.hasNext();
+        count++) {
       Optional<Recording> hit =
           context.searchTrials(trials, stage.mode).flatMap(Trial::findAcceptedHit);
       if (hit.isPresent()) {
@@ -227,7 +260,11 @@ public final class SliceSearch {
           startReductionBudget(hit.get());
         }
         result =
-            continuation.continueFrom(new FailingSlice(hit.get(), stage.mode, stage.criterion));
+            stage.criterion == Criterion.SAME_KIND
+                // The replay is a history of its own, whose failure may have a narrow slice.
+                ? new SliceSearch(context, hit.get(), continuation)
+                    .searchOwnProof(List.of(ReplayMode.ACCELERATED, ReplayMode.FRESH))
+                : continuation.continueFrom(new FailingSlice(hit.get(), stage.mode));
       }
     }
     return result;
@@ -240,22 +277,19 @@ public final class SliceSearch {
             REPLAYS_PER_REDUCTION * slice.schedule().countSteps()));
   }
 
-  /** A slice that costs a start, a sleep or many statements gets a quarter of the attempts. */
+  /** A slice that costs a start, a sleep or many statements gets one attempt at each effort. */
   private Trial createTrial(Schedule slice, Stage stage) {
     boolean isCheap =
         slice.isShort()
             && stage.mode == ReplayMode.ACCELERATED
             && !finding.schedule().hasFault()
             && slice.getSteps().stream().noneMatch(step -> step.action() instanceof Action.Sleep);
-    double attemptCount =
-        context.getEffortFactor() * (isCheap || stage.criterion == Criterion.SIGNATURE ? 2 : 0.5);
+    double attemptCount = isCheap ? 2.0 * context.getEffortFactor() : 1;
     return new Trial(
         slice,
         new FailureMatcher(context.model(), finding, stage.criterion),
         SequentialTest.forAbsence(
             1 - Math.pow(MISS_PROBABILITY, 1 / attemptCount), MISS_PROBABILITY),
-        slice.isShort() && !slice.hasFault()
-            ? SearchContext.UNCOUNTED_RUN_LIMIT
-            : context.effort());
+        isCheap ? SearchContext.UNCOUNTED_RUN_LIMIT : Math.min(1, context.effort()));
   }
 }

@@ -31,6 +31,8 @@ public record FailureMatcher(ConsistencyModel model, Recording reference, Criter
      * search by this criterion cannot slip to another failure elsewhere in the schedule.
      */
     OWN_PROOF,
+    /** Any anomaly that cites one of the reference's keys, or else the signature. */
+    SAME_KEY,
     /**
      * Any anomaly for an anomaly, and the same text for an error reply. The text of a crash or a
      * hang depends on the statement that meets it, so it may differ.
@@ -97,7 +99,7 @@ public record FailureMatcher(ConsistencyModel model, Recording reference, Criter
   private boolean isMatch(Schedule recorded, Failure failure) {
     return switch (criterion) {
       case SIGNATURE -> hasReferenceSignature(failure);
-      case OWN_PROOF ->
+      case OWN_PROOF, SAME_KEY ->
           failure instanceof Anomaly
               ? hasOwnProof(recorded, failure) || concernsSameKey(failure)
               : hasReferenceSignature(failure);
@@ -118,7 +120,7 @@ public record FailureMatcher(ConsistencyModel model, Recording reference, Criter
    * identifies it.
    */
   private boolean concernsSameKey(Failure failure) {
-    return reference.schedule().hasFault()
+    return (criterion == Criterion.SAME_KEY || reference.schedule().hasFault())
         && failure.proof().listEvidence().stream()
             .map(Observation::key)
             .anyMatch(reference.listCitedKeys()::contains);
