@@ -1,6 +1,6 @@
 """A durable target that copies each commit to every node before it acknowledges it.
 
-Arguments: port, data directory, peer port, peer addresses, then options that name a defect.
+Arguments: port, data directory, peer port, peer addresses, then options that name a defect, or sync.
 It has no optional feature but SCAN, and it serves in a child of the started process.
 """
 import json
@@ -50,6 +50,8 @@ class PeerHandler(socketserver.StreamRequestHandler):
     def handle(self) -> None:
         for record in self.rfile:
             os.write(log.fileno(), record)
+            if "sync" in options:
+                os.fsync(log.fileno())
             data.update(json.loads(record))
             self.wfile.write(b"+")
 

@@ -11,7 +11,17 @@ public enum FaultType {
   /** SIGSTOP and SIGCONT. */
   PAUSE,
   /** Stalls, heals and resets of directed links. */
-  PARTITION;
+  PARTITION,
+  /** Holds writes or syncs in a node's data directory. */
+  SLOW_DISK,
+  /** A kill that also drops the file data that the node has not synced. */
+  POWER_LOSS,
+  /** Steps of a node's wall clock. */
+  CLOCK;
+
+  public boolean isDiskFault() {
+    return this == SLOW_DISK || this == POWER_LOSS;
+  }
 
   @JsonCreator
   public static FaultType parseName(String name) {

@@ -13,13 +13,14 @@ final class PlaceholderRules {
   private static final Pattern MISSPELLED_DATA_DIRECTORY =
       Pattern.compile("(?<!\\$)\\{(data-?dir|data[-_]?directory|DATA_?DIR)}");
 
-  /** Only a proxy placeholder takes a node number. */
-  private static final Pattern INVALID_PORT =
-      Pattern.compile("(?<!\\$)\\{port:(?![\\w.-]+})[\\w.:-]*}");
+  /** A placeholder for another node's port, or an attempt at one. */
+  private static final Pattern PEER =
+      Pattern.compile(
+          "(?<!\\$)\\{(?:(?:proxy|proxies):[^{}]*|(?:addresses:|port:(?![\\w.-]+}))[\\w.:-]*)}");
 
-  private static final Pattern PROXY = Pattern.compile("(?<!\\$)\\{prox(?:y|ies):[^{}]*}");
-  private static final Pattern VALID_PROXY =
-      Pattern.compile("\\{(?:proxy|proxies(?=:[^:]*$)):([\\w.-]+)(?::([1-9]\\d{0,8}))?}");
+  private static final Pattern VALID_PEER =
+      Pattern.compile(
+          "\\{(?:port|proxy|(?:addresses|proxies)(?=:[^:]*$)):([\\w.-]+)(?::([1-9]\\d{0,8}))?}");
 
   private PlaceholderRules() {}
 
@@ -43,30 +44,23 @@ final class PlaceholderRules {
       throw section.describeKeyError(
           key, "unknown placeholder " + misspelled.group() + "; expected {data_dir}");
     }
-    Matcher invalidPort = INVALID_PORT.matcher(text);
-    if (invalidPort.find()) {
-      throw section.describeKeyError(
-          key,
-          "unknown placeholder %s; expected {port:NAME}, or {proxy:NAME:NODE} for the address of another node"
-              .formatted(invalidPort.group()));
-    }
-    for (Matcher proxy = PROXY.matcher(text); proxy.find(); ) {
-      Matcher parts = VALID_PROXY.matcher(proxy.group());
+    for (Matcher peer = PEER.matcher(text); peer.find(); ) {
+      Matcher parts = VALID_PEER.matcher(peer.group());
       if (!parts.matches()) {
         throw section.describeKeyError(
             key,
-            "unknown placeholder %s; expected {proxy:NAME}, {proxy:NAME:NODE} with NODE from 1, or {proxies:NAME}"
-                .formatted(proxy.group()));
+            "unknown placeholder %s; expected {port:NAME}, {port:NAME:NODE}, {addresses:NAME}, {proxy:NAME}, {proxy:NAME:NODE} or {proxies:NAME}, with NODE from 1"
+                .formatted(peer.group()));
       } else if (parts.group(2) != null && Integer.parseInt(parts.group(2)) > target.nodes()) {
         throw section.describeKeyError(
             key,
             "%s names node %s, but target.nodes is %d"
-                .formatted(proxy.group(), parts.group(2), target.nodes()));
+                .formatted(peer.group(), parts.group(2), target.nodes()));
       } else if (!joinWords(target).contains("{port:" + parts.group(1) + "}")) {
         throw section.describeKeyError(
             key,
-            "%s forwards to {port:%s}, which neither command nor env contains"
-                .formatted(proxy.group(), parts.group(1)));
+            "%s refers to {port:%s}, which neither command nor env contains"
+                .formatted(peer.group(), parts.group(1)));
       }
     }
   }
@@ -77,11 +71,8 @@ final class PlaceholderRules {
       throw root.describeKeyError(
           "faults", "applies only to generated workloads, not to client_command");
     }
-    if (target.faults().contains(FaultType.PARTITION)
-        && (target.nodes() == 1 || !PROXY.matcher(joinWords(target)).find())) {
-      throw root.describeKeyError(
-          "faults",
-          "partition requires target.nodes above 1, and a command whose nodes connect through {proxies:NAME} or {proxy:NAME}");
+    if (target.faults().contains(FaultType.PARTITION) && target.nodes() == 1) {
+      throw root.describeKeyError("faults", "partition requires target.nodes above 1");
     }
   }
 

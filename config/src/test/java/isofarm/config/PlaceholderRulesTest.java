@@ -41,11 +41,13 @@ class PlaceholderRulesTest {
       delimiter = '|',
       value = {
         "3 | {proxy:peer:4} | kill | c.yaml:3: target.command: {proxy:peer:4} names node 4",
-        "3 | {port:peer:1} | kill | unknown placeholder {port:peer:1}; expected {port:NAME}",
+        "3 | {port:peer:x} | kill | unknown placeholder {port:peer:x}; expected {port:NAME}",
+        "3 | {port:peer:4} | kill | {port:peer:4} names node 4",
+        "3 | {addresses:peer:1} | kill | unknown placeholder",
         "3 | {proxy:peer:0} | kill | unknown placeholder",
         "3 | {proxies:peer:1} | kill | unknown placeholder",
-        "3 | {proxies:raft} | kill | forwards to {port:raft}",
-        "3 | {node} | partition | c.yaml:5: faults: partition requires",
+        "3 | {proxies:raft} | kill | refers to {port:raft}",
+        "1 | {node} | partition | c.yaml:5: faults: partition requires",
         "1 | {proxies:peer} | partition | partition requires",
         "17 | {node} | kill | expected at most 16",
         "1 | {node} | crash | expected one of: kill, pause, partition"

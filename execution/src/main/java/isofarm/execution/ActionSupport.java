@@ -26,8 +26,12 @@ public final class ActionSupport {
   }
 
   private static @Nullable FaultType findFaultType(Action action) {
-    if (action instanceof Action.Kill) {
-      return FaultType.KILL;
+    if (action instanceof Action.Kill kill) {
+      return kill.losesPower() ? FaultType.POWER_LOSS : FaultType.KILL;
+    } else if (action instanceof Action.DiskHold) {
+      return FaultType.SLOW_DISK;
+    } else if (action instanceof Action.ShiftClock) {
+      return FaultType.CLOCK;
     } else if (action instanceof Action.Pause) {
       return FaultType.PAUSE;
     }

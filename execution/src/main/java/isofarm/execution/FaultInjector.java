@@ -9,6 +9,7 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import isofarm.target.NodeState;
 import isofarm.target.TargetFailureException;
+import isofarm.target.disk.Disk;
 import isofarm.target.network.Network;
 import isofarm.target.process.Deployment;
 import isofarm.target.routing.LeaderProbe;
@@ -82,6 +83,14 @@ final class FaultInjector implements FaultState {
     } else if (action instanceof Action.AwaitRecovery await) {
       awaitRecovery(await.node(), Duration.ofMillis(await.timeoutMillis()));
       requireRefusedOperations(await.node());
+    } else if (action instanceof Action.DiskHold hold) {
+      holdDisk(hold);
+    } else if (action instanceof Action.ReleaseDisk release) {
+      releaseDisk(release.node());
+    } else if (action instanceof Action.ShiftClock shift) {
+      setClockOffset(shift.node(), shift.offsetMillis());
+    } else if (action instanceof Action.RestoreClock restore) {
+      setClockOffset(restore.node(), 0);
     } else if (action instanceof Action.NodeAction nodeAction) {
       executeNodeAction(nodeAction);
     } else if (action instanceof Action.LinkAction linkAction) {
@@ -113,6 +122,33 @@ final class FaultInjector implements FaultState {
       sessions
           .listActive()
           .forEach(session -> session.isKilled = !driver.isConnected(session.number));
+    }
+    if (action instanceof Action.Kill kill && kill.losesPower()) {
+      deployment.dropUnsyncedData(kill.node());
+    }
+  }
+
+  private void holdDisk(Action.DiskHold hold) {
+    recordDisruption();
+    deployment
+        .getDisk(hold.node())
+        .beginHold(
+            hold instanceof Action.HoldWrite ? Disk.WRITE_CALLS : Disk.SYNC_CALLS,
+            hold.afterCallCount(),
+            hold.callCount() == Action.DiskHold.ALL_CALLS ? Integer.MAX_VALUE : hold.callCount());
+  }
+
+  private void releaseDisk(int node) {
+    if (deployment.getDisk(node).hasHold()) {
+      recordDisruption();
+      deployment.getDisk(node).endHold();
+    }
+  }
+
+  private void setClockOffset(int node, int offsetMillis) {
+    if (offsetMillis != 0 || deployment.getClock(node).hasOffset()) {
+      recordDisruption();
+      deployment.getClock(node).setOffset(offsetMillis);
     }
   }
 

@@ -67,7 +67,10 @@ public final class TestTargets {
     return createSpec(command, statementTimeout);
   }
 
-  /** Returns mirror_server.py with every fault that {@code nodeCount} nodes allow. */
+  /**
+   * Returns mirror_server.py with the faults of processes and links that {@code nodeCount} nodes
+   * allow.
+   */
   public static TargetSpec createMirrorSpec(int nodeCount, Duration statementTimeout, String option)
       throws Exception {
     Path script = Path.of(TestTargets.class.getResource("/mirror_server.py").toURI());
@@ -78,14 +81,14 @@ public final class TestTargets {
                 "{port}",
                 "{data_dir}",
                 "{port:peer}",
-                "{proxies:peer}",
+                option.equals("real-ports") ? "{addresses:peer}" : "{proxies:peer}",
                 option),
             statementTimeout)
         .withNodesAndFaults(
             nodeCount,
             nodeCount == 1
                 ? List.of(FaultType.KILL, FaultType.PAUSE)
-                : List.of(FaultType.values()));
+                : List.of(FaultType.KILL, FaultType.PAUSE, FaultType.PARTITION));
   }
 
   /** Returns the stand-in with space-separated {@code arguments}. */
@@ -127,6 +130,11 @@ public final class TestTargets {
       case "sleep" -> new Action.Sleep(Integer.parseInt(first));
       case "connect" -> new Action.Connect(Integer.parseInt(first));
       case "kill" -> new Action.Kill(Integer.parseInt(first));
+      case "powerloss" -> new Action.Kill(Integer.parseInt(first), true);
+      case "holdwrite" ->
+          new Action.HoldWrite(Integer.parseInt(first), Integer.parseInt(second), 1);
+      case "holdsync" -> new Action.HoldSync(Integer.parseInt(first), Integer.parseInt(second), 1);
+      case "release" -> new Action.ReleaseDisk(Integer.parseInt(first));
       case "start" -> new Action.Start(Integer.parseInt(first));
       case "pause" -> new Action.Pause(Integer.parseInt(first));
       case "resume" -> new Action.Resume(Integer.parseInt(first));

@@ -36,7 +36,7 @@ class FaultSourceTest {
   /** Asserts that each release is valid in the state of its session, node or link. */
   private static final class ProtocolMonitor implements FaultState {
     final List<Release> releases = new ArrayList<>();
-    final Set<List<Integer>> activeFaults = new HashSet<>();
+    final Set<String> activeFaults = new HashSet<>();
     int killAtPausePointCount;
     int peakFaultyNodeCount;
     int peakConnectionCount;
@@ -114,9 +114,9 @@ class FaultSourceTest {
       } else if (action instanceof Action.Disconnect) {
         closeSession(session);
       } else if (action.startsFault()) {
-        assertThat(activeFaults.add(action.listNodes())).isTrue();
+        assertThat(activeFaults.add(action.formatSubject())).isTrue();
       } else if (action instanceof Action.NodeAction || action instanceof Action.LinkAction) {
-        assertThat(activeFaults.remove(action.listNodes())).isTrue();
+        assertThat(activeFaults.remove(action.formatSubject())).isTrue();
       }
       if (action instanceof Action.NodeAction fault) {
         stoppedNodes.add(fault.node());
@@ -212,16 +212,19 @@ class FaultSourceTest {
     "1, KILL, kill",
     "1, PAUSE, pause",
     "2, KILL, kill",
+    "3, POWER_LOSS, power-loss",
+    "1, SLOW_DISK, hold-write hold-sync",
+    "3, CLOCK, shift-clock",
     "3, PARTITION, stall",
     "5, PAUSE, pause"
   })
-  void injectsOnlyTheListedFaultAndEndsIt(int nodeCount, FaultType type, String expectedName) {
+  void injectsOnlyTheListedFaultAndEndsIt(int nodeCount, FaultType type, String expectedNames) {
     ProtocolMonitor run = new ProtocolMonitor(nodeCount, List.of(type), nodeCount);
 
     assertThat(run.listActions())
         .filteredOn(Action::startsFault)
         .extracting(Action::getName)
-        .containsOnly(expectedName);
+        .containsOnly(expectedNames.split(" "));
     assertThat(run.activeFaults).isEmpty();
   }
 

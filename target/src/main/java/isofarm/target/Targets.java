@@ -39,7 +39,18 @@ public final class Targets {
    * @param keepsData whether the directory and the log of an instance remain after it stops
    */
   public static Target openTarget(TargetSpec spec, Path workDirectory, boolean keepsData) {
-    ProcessLauncher launcher = new ProcessLauncher(spec, workDirectory, keepsData);
+    return openTarget(spec, new ProcessLauncher(spec, workDirectory, keepsData));
+  }
+
+  /** Opens a temporary target with {@link ProcessLauncher#enableRedirection}. */
+  public static Target openRedirectedTarget(TargetSpec spec) {
+    ProcessLauncher launcher =
+        new ProcessLauncher(spec, Path.of(System.getProperty("java.io.tmpdir")), false);
+    launcher.enableRedirection();
+    return openTarget(spec, launcher);
+  }
+
+  private static Target openTarget(TargetSpec spec, ProcessLauncher launcher) {
     InstanceFactory factory =
         spec.protocol().isSql()
             ? new SqlInstanceFactory(launcher.getSpec(), launcher)

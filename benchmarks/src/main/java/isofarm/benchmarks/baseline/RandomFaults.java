@@ -34,6 +34,9 @@ final class RandomFaults {
       return;
     }
     List<FaultType> types = new ArrayList<>(deployment.getSpec().faults());
+    if (types.retainAll(List.of(FaultType.KILL, FaultType.PAUSE, FaultType.PARTITION))) {
+      throw new IllegalArgumentException("the baseline has only kill, pause and partition");
+    }
     Collections.shuffle(types, random);
     // A quarter of the faults overlap one of another type.
     for (FaultType type :

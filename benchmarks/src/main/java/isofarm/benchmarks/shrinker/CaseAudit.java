@@ -121,7 +121,9 @@ public final class CaseAudit {
       List<JsonNode> remaining = new ArrayList<>(steps);
       if (command.equals("BEGIN")) {
         removeTransaction(remaining, index);
-      } else if (Set.of("kill", "pause", "stall").contains(action)) {
+      } else if (Set.of(
+              "kill", "pause", "stall", "power-loss", "hold-write", "hold-sync", "shift-clock")
+          .contains(action)) {
         removeFault(remaining, index);
       } else if (SINGLE_STEP_COMMANDS.contains(command)
           || Set.of("sleep", "disconnect", "clear").contains(action)) {

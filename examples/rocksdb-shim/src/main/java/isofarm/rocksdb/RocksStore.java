@@ -64,7 +64,8 @@ public final class RocksStore implements Store {
             // APPEND is a native merge. A read and a write would turn a legal lost update into a
             // corrupt list.
             .setMergeOperator(new StringAppendOperator(""));
-    WriteOptions writeOptions = new WriteOptions().setDisableWAL(storage.equals("no-log"));
+    WriteOptions writeOptions =
+        new WriteOptions().setDisableWAL(storage.equals("no-log")).setSync(storage.equals("sync"));
     if (storage.equals("memory")) {
       // On a disk, the syncs of flushes and compactions take most of a run's time.
       options.setEnv(new RocksMemEnv(Env.getDefault()));
@@ -92,10 +93,10 @@ public final class RocksStore implements Store {
     String storage = arguments.length == 4 ? arguments[3] : "disk";
     if (arguments.length < 3
         || arguments.length > 4
-        || !Set.of("disk", "no-log", "memory").contains(storage)
+        || !Set.of("disk", "sync", "no-log", "memory").contains(storage)
         || !Set.of("pessimistic", "optimistic").contains(arguments[0])) {
       System.err.println(
-          "usage: serve pessimistic|optimistic PORT DATA_DIRECTORY [disk|no-log|memory]");
+          "usage: serve pessimistic|optimistic PORT DATA_DIRECTORY [disk|sync|no-log|memory]");
       System.exit(2);
     }
     Shim.serveStore(

@@ -8,6 +8,7 @@ import isofarm.base.EnumNames;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.config.Campaign;
+import isofarm.config.FaultType;
 import isofarm.history.step.Reply;
 import isofarm.shim.Feature;
 import isofarm.target.Instance;
@@ -15,6 +16,8 @@ import isofarm.target.RawCommandSupport;
 import isofarm.target.Target;
 import isofarm.target.TargetFailureException;
 import isofarm.target.TargetInfo;
+import isofarm.target.Targets;
+import isofarm.target.syscall.InterceptionException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -24,11 +27,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Examines one target. Checks share an instance until one fails, because starts can be slow. */
 public final class Doctor {
   private static final int MAX_CHECK_ATTEMPTS = 5;
   private static final String RESTART_KEY = "doctor:restart";
+  private static final Logger LOGGER = LoggerFactory.getLogger(Doctor.class);
 
   private final Campaign campaign;
   private final Consumer<Diagnosis.Check> listener;
@@ -75,6 +81,7 @@ public final class Doctor {
       }
       checkRules(info.features().stream().sorted().map(FeatureRules::getRule).toList());
       checkRules(new FaultRules(campaign.target()).listRules());
+      checkBypasses();
       checkLaunchRules();
       Diagnosis.Measurements measurements = runsTransactions ? measureTarget() : null;
       if (checks.isEmpty()) {
@@ -89,6 +96,26 @@ public final class Doctor {
           measurements);
     } finally {
       stopInstance();
+    }
+  }
+
+  /** Needs an instance of its own, because a command that names proxies is not intercepted. */
+  private void checkBypasses() throws InterruptedException {
+    String rule =
+        "no channel between nodes bypasses the link proxies, also while a node catches up";
+    if (!campaign.target().faults().contains(FaultType.PARTITION) || !isSelected(rule)) {
+      return;
+    }
+    stopInstance();
+    try (Target target = Targets.openRedirectedTarget(campaign.target());
+        Instance instance = target.startInstance()) {
+      new FaultRules(campaign.target())
+          .checkBypasses(new ScriptClient(instance, campaign.isolation()));
+      recordCheck(rule, null);
+    } catch (InterceptionException e) {
+      LOGGER.warn("did not check that {}: {}", rule, e.getMessage());
+    } catch (RuleViolation | TargetFailureException e) {
+      recordCheck(rule, e.getMessage());
     }
   }
 

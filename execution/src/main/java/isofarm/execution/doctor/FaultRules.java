@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
+import isofarm.execution.ActionSupport;
 import isofarm.execution.replay.ReplayObserver;
 import isofarm.execution.replay.ScheduleReplay;
 import isofarm.history.proof.TargetFailure;
@@ -14,6 +15,7 @@ import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.target.TargetFailureException;
+import isofarm.target.Targets;
 import isofarm.target.network.Network;
 import isofarm.target.routing.RoutingDriver;
 import java.util.ArrayList;
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** The rules for {@code target.nodes} and {@code faults}. */
 record FaultRules(TargetSpec spec) {
   private static final long READ_INTERVAL_MILLIS = 50;
+  private static final int CLOCK_OFFSET_MILLIS = 1000;
 
   List<Rule> listRules() {
     List<Rule> rules = new ArrayList<>();
@@ -42,6 +45,25 @@ record FaultRules(TargetSpec spec) {
                     this::checkRestart);
             case PAUSE ->
                 new Rule("the target recovers after SIGSTOP and SIGCONT", this::checkPause);
+            case POWER_LOSS ->
+                new Rule(
+                    "an acknowledged commit survives a power loss of every node",
+                    client ->
+                        checkSurvival(
+                            client, node -> new Action.Kill(node, /* losesPower= */ true)));
+            case SLOW_DISK ->
+                new Rule(
+                    "the target recovers after its writes were held",
+                    client ->
+                        checkSurvival(
+                            client,
+                            node -> new Action.HoldWrite(node, 0, Action.DiskHold.ALL_CALLS)));
+            case CLOCK ->
+                new Rule(
+                    "the target recovers after a step of its clock",
+                    client ->
+                        checkSurvival(
+                            client, node -> new Action.ShiftClock(node, CLOCK_OFFSET_MILLIS)));
             case PARTITION ->
                 new Rule(
                     "all traffic between nodes passes through the link proxies",
@@ -110,6 +132,36 @@ record FaultRules(TargetSpec spec) {
       }
     }
     executeAndRecover(client, listLinkActions(Action.Reset::new));
+  }
+
+  /**
+   * Makes a node catch up, since state transfers often have a channel of their own, and looks at
+   * every connection since the start. The instance must come from {@link
+   * Targets#openRedirectedTarget}.
+   */
+  void checkBypasses(ScriptClient client) throws RuleViolation, InterruptedException {
+    checkReplication(client);
+    List<List<Action>> outages = new ArrayList<>();
+    outages.add(listLinkActions((from, to) -> new Action.Stall(from, to, 0)).toList());
+    Stream.of(new Action.Kill(1), new Action.Kill(1, /* losesPower= */ true))
+        .filter(kill -> ActionSupport.findProblem(spec, kill).isEmpty())
+        .findFirst()
+        .ifPresent(kill -> outages.add(List.of(kill)));
+    for (List<Action> starts : outages) {
+      // Two nodes have no majority without node 1.
+      int timeoutMillis = spec.nodes() > 2 ? (int) spec.statementTimeout().toMillis() : 0;
+      executeActions(
+          client,
+          Stream.concat(starts.stream(), Stream.of(new Action.AwaitRecovery(2, timeoutMillis))));
+      executeAndRecover(
+          client, starts.stream().map(start -> ((Action.FaultStart) start).createEnd()));
+    }
+    List<String> bypasses =
+        ((RoutingDriver) client.getInstance().getDriver()).getDeployment().listBypasses();
+    if (!bypasses.isEmpty()) {
+      throw new RuleViolation(
+          "a partition would not hold " + String.join(", nor ", bypasses), false);
+    }
   }
 
   /**

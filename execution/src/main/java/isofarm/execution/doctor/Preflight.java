@@ -3,6 +3,7 @@ package isofarm.execution.doctor;
 import isofarm.base.EnumNames;
 import isofarm.base.InvalidInputException;
 import isofarm.config.Campaign;
+import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
@@ -10,6 +11,7 @@ import isofarm.shim.Feature;
 import isofarm.target.Instance;
 import isofarm.target.InstancePool;
 import isofarm.target.TargetFailureException;
+import isofarm.target.routing.RoutingDriver;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -91,6 +93,7 @@ public final class Preflight {
       throws InterruptedException {
     try {
       checkIsolationLevel(client);
+      checkDiskFaults(client, campaign.target());
       if (campaign.search().clientCommand().isEmpty()) {
         boolean usesScans =
             client.getInstance().getInfo().features().contains(Feature.SCAN)
@@ -106,6 +109,27 @@ public final class Preflight {
     } catch (TargetFailureException e) {
       LOGGER.debug("the target failed during the set-up check", e);
       return campaign;
+    }
+  }
+
+  /** A fault that has no effect would let a campaign pass without testing anything. */
+  private static void checkDiskFaults(ScriptClient client, TargetSpec target)
+      throws InterruptedException {
+    if (target.faults().stream().noneMatch(FaultType::isDiskFault)
+        || !(client.getInstance().getDriver() instanceof RoutingDriver driver)) {
+      return;
+    }
+    long writeCount = driver.getDeployment().countDiskWrites();
+    if (commitStatement(client, ScriptClient.createPut(client.createKey("disk"), "1")) == null) {
+      return;
+    }
+    long deadlineNanos = System.nanoTime() + target.statementTimeout().toNanos();
+    while (driver.getDeployment().countDiskWrites() == writeCount) {
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        throw new InvalidInputException(
+            "faults: slow-disk and power-loss need a target that calls write(2) on files in {data_dir}, but a commit caused no such call within statement_timeout; isofarm cannot follow writes through mmap(2) or asynchronous I/O");
+      }
+      Thread.sleep(1);
     }
   }
 

@@ -25,7 +25,7 @@ final class RoleMapping {
   private final BitSet measuredIndexes = new BitSet();
 
   /** The end of a fault must reach the nodes that its start did. */
-  private final Map<List<Integer>, IntUnaryOperator> mappingsByFaultNodes = new HashMap<>();
+  private final Map<String, IntUnaryOperator> mappingsBySubject = new HashMap<>();
 
   private final BitSet deferredConnectIndexes = new BitSet();
   private Action.@Nullable AwaitLeader initialLeader;
@@ -101,11 +101,11 @@ final class RoleMapping {
     if (action instanceof Action.AwaitLeader leader && measuredIndexes.get(index)) {
       measureLeader(leader);
     } else if (action.startsFault()) {
-      mappingsByFaultNodes.putIfAbsent(action.listNodes(), mapping);
-      return action.mapNodes(mappingsByFaultNodes.getOrDefault(action.listNodes(), mapping));
+      mappingsBySubject.putIfAbsent(action.formatSubject(), mapping);
+      return action.mapNodes(mappingsBySubject.getOrDefault(action.formatSubject(), mapping));
     } else if (isFaultAction(action)) {
       return action.mapNodes(
-          Objects.requireNonNullElse(mappingsByFaultNodes.remove(action.listNodes()), mapping));
+          Objects.requireNonNullElse(mappingsBySubject.remove(action.formatSubject()), mapping));
     }
     return action.mapNodes(mapping);
   }

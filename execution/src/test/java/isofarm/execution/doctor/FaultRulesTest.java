@@ -32,6 +32,23 @@ class FaultRulesTest {
     checkRules(TestTargets.createMirrorSpec(2, Duration.ofSeconds(20), ""));
   }
 
+  private static void checkBypasses(String option) throws Exception {
+    TargetSpec spec = TestTargets.createMirrorSpec(2, TestTargets.LONG_TIMEOUT, option);
+    try (Target target = Targets.openRedirectedTarget(spec);
+        Instance instance = target.startInstance()) {
+      new FaultRules(spec).checkBypasses(new ScriptClient(instance, IsolationLevel.READ_COMMITTED));
+    }
+  }
+
+  @Test
+  void directConnectionIsBypassOnlyWithProxyPlaceholders() throws Exception {
+    checkBypasses("");
+    checkBypasses("real-ports");
+    assertThatThrownBy(() -> checkBypasses("bypass"))
+        .isInstanceOf(RuleViolation.class)
+        .hasMessageContaining("direct connections to {port:peer}");
+  }
+
   @Test
   void commitThatRestartLosesIsViolation() {
     assertThatThrownBy(

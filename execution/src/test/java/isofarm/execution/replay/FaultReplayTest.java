@@ -23,6 +23,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FaultReplayTest {
@@ -66,6 +67,29 @@ class FaultReplayTest {
             + "; 2 COMMIT -> -CLOSED; 1 BEGIN; 1 GET x -> 1; 1 GET y -> nil");
   }
 
+  @ParameterizedTest
+  @CsvSource({"sync, 1", "no-sync, nil"})
+  void powerLossKeepsOnlySyncedCommits(String option, String expectedValue) throws Exception {
+    assertSameReplies(
+        createSpec(1, option).withNodesAndFaults(1, List.of(FaultType.KILL, FaultType.POWER_LOSS)),
+        WRITE
+            + RESTART
+            + "; 2 BEGIN; 2 GET x -> 1; 0 powerloss 1; 0 start 1; 3 BEGIN; 3 GET x -> "
+            + expectedValue);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"holdwrite", "holdsync"})
+  void laterCommitOvertakesHeldCall(String hold) throws Exception {
+    assertSameReplies(
+        createSpec(1, "sync").withNodesAndFaults(1, List.of(FaultType.SLOW_DISK)),
+        """
+        0 %s 1 0; 1 BEGIN; 1 PUT x 1; 1 COMMIT ~6
+        2 BEGIN; 2 PUT x 2; 2 COMMIT; 2 BEGIN; 2 GET x -> 2; 0 release 1; 2 GET x -> 1
+        """
+            .formatted(hold));
+  }
+
   @Test
   void reconnectedSessionKeepsItsNode() throws Exception {
     assertSameReplies(
@@ -94,7 +118,7 @@ class FaultReplayTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "{proxy:peer}"})
+  @ValueSource(strings = {"", "{proxy:peer}", "real-ports"})
   void stallHoldsOnlyItsOwnLinkUntilHeal(String option) throws Exception {
     assertSameReplies(
         createSpec(3, option),

@@ -23,6 +23,11 @@ final class FormatVersion {
             action ->
                 action instanceof Action.AwaitLeader
                     || action instanceof Action.Rotate
+                    || action instanceof Action.DiskHold
+                    || action instanceof Action.ReleaseDisk
+                    || action instanceof Action.ShiftClock
+                    || action instanceof Action.RestoreClock
+                    || (action instanceof Action.Kill kill && kill.losesPower())
                     || action instanceof Action.Quiesce)) {
       return 3;
     }

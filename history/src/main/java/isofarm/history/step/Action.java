@@ -31,7 +31,7 @@ public sealed interface Action
     return this instanceof Request || this instanceof Connect || this instanceof Disconnect;
   }
 
-  /** Returns whether this is a kill, a pause or a stall. */
+  /** Returns whether this is a {@link FaultStart}. */
   default boolean startsFault() {
     return this instanceof FaultStart;
   }
@@ -44,6 +44,21 @@ public sealed interface Action
       return List.of(action.node());
     }
     return this instanceof LinkAction link ? List.of(link.from(), link.to()) : List.of();
+  }
+
+  /**
+   * Names the process, disk, clock or link that this fault, or this end of a fault, acts on. Faults
+   * with different subjects are independent. Returns "" for any other action.
+   */
+  default String formatSubject() {
+    if (this instanceof DiskHold || this instanceof ReleaseDisk) {
+      return "disk " + listNodes();
+    } else if (this instanceof ShiftClock || this instanceof RestoreClock) {
+      return "clock " + listNodes();
+    } else if (this instanceof NodeAction) {
+      return "process " + listNodes();
+    }
+    return this instanceof LinkAction ? "link " + listNodes() : "";
   }
 
   /** Returns this action with {@code mapping} applied to each node that it names. */
@@ -136,7 +151,7 @@ public sealed interface Action
     Action createEnd();
   }
 
-  /** A fault of one node's process, or its end. */
+  /** A fault of one node's process, disk or clock, or its end. */
   sealed interface NodeAction extends Action {
     int node();
 
@@ -144,8 +159,17 @@ public sealed interface Action
     NodeAction mapNodes(IntUnaryOperator mapping);
   }
 
-  /** Sends SIGKILL. */
-  record Kill(int node) implements NodeAction, FaultStart {
+  /** Sends SIGKILL. With {@code losesPower}, then reverts each file to its last sync. */
+  record Kill(int node, @JsonIgnore boolean losesPower) implements NodeAction, FaultStart {
+    public Kill(int node) {
+      this(node, false);
+    }
+
+    @Override
+    public String getName() {
+      return losesPower ? "power-loss" : "kill";
+    }
+
     @Override
     public Action createEnd() {
       return new Start(node);
@@ -153,7 +177,7 @@ public sealed interface Action
 
     @Override
     public Kill mapNodes(IntUnaryOperator mapping) {
-      return new Kill(mapping.applyAsInt(node));
+      return new Kill(mapping.applyAsInt(node), losesPower);
     }
   }
 
@@ -183,6 +207,69 @@ public sealed interface Action
     @Override
     public Resume mapNodes(IntUnaryOperator mapping) {
       return new Resume(mapping.applyAsInt(node));
+    }
+  }
+
+  /**
+   * Lets {@code afterCallCount} further calls on the node's data directory pass, and suspends the
+   * next {@code callCount} before they take effect.
+   */
+  sealed interface DiskHold extends NodeAction, FaultStart {
+    /** The {@code callCount} that sets no limit. */
+    int ALL_CALLS = 0;
+
+    int afterCallCount();
+
+    int callCount();
+
+    @Override
+    default Action createEnd() {
+      return new ReleaseDisk(node());
+    }
+  }
+
+  /** Holds calls that change the content or the size of a file. */
+  record HoldWrite(int node, int afterCallCount, int callCount) implements DiskHold {
+    @Override
+    public HoldWrite mapNodes(IntUnaryOperator mapping) {
+      return new HoldWrite(mapping.applyAsInt(node), afterCallCount, callCount);
+    }
+  }
+
+  /** Holds calls of fsync and fdatasync. */
+  record HoldSync(int node, int afterCallCount, int callCount) implements DiskHold {
+    @Override
+    public HoldSync mapNodes(IntUnaryOperator mapping) {
+      return new HoldSync(mapping.applyAsInt(node), afterCallCount, callCount);
+    }
+  }
+
+  /** Ends a {@link DiskHold} and lets its calls continue. A kill ends it too, and discards them. */
+  record ReleaseDisk(int node) implements NodeAction {
+    @Override
+    public ReleaseDisk mapNodes(IntUnaryOperator mapping) {
+      return new ReleaseDisk(mapping.applyAsInt(node));
+    }
+  }
+
+  /** Steps the wall clock to the real time plus {@code offsetMillis}, which may be negative. */
+  record ShiftClock(int node, int offsetMillis) implements NodeAction, FaultStart {
+    @Override
+    public Action createEnd() {
+      return new RestoreClock(node);
+    }
+
+    @Override
+    public ShiftClock mapNodes(IntUnaryOperator mapping) {
+      return new ShiftClock(mapping.applyAsInt(node), offsetMillis);
+    }
+  }
+
+  /** Steps the wall clock back to the real time. */
+  record RestoreClock(int node) implements NodeAction {
+    @Override
+    public RestoreClock mapNodes(IntUnaryOperator mapping) {
+      return new RestoreClock(mapping.applyAsInt(node));
     }
   }
 

@@ -70,9 +70,19 @@ final class ActionJson {
               : new Action.AwaitRecovery(takeField("node"), takeField("timeout_millis"));
       case "rotate" -> new Action.Rotate(takeField("count"), takeField("node_count"));
       case "kill" -> new Action.Kill(takeField("node"));
+      case "power-loss" -> new Action.Kill(takeField("node"), /* losesPower= */ true);
       case "start" -> new Action.Start(takeField("node"));
       case "pause" -> new Action.Pause(takeField("node"));
       case "resume" -> new Action.Resume(takeField("node"));
+      case "hold-write" ->
+          new Action.HoldWrite(
+              takeField("node"), takeField("after_call_count"), takeField("call_count"));
+      case "hold-sync" ->
+          new Action.HoldSync(
+              takeField("node"), takeField("after_call_count"), takeField("call_count"));
+      case "release-disk" -> new Action.ReleaseDisk(takeField("node"));
+      case "shift-clock" -> new Action.ShiftClock(takeField("node"), takeField("offset_millis"));
+      case "restore-clock" -> new Action.RestoreClock(takeField("node"));
       case "stall" ->
           new Action.Stall(
               takeField("from"),

@@ -15,20 +15,19 @@ public final class FaultLog {
   private final NavigableMap<Integer, Integer> leadersByIndex = new TreeMap<>();
   private int highestNode = 1;
   private final NavigableMap<Integer, Integer> endIndexesByFault = new TreeMap<>();
-  private final Map<List<Integer>, Integer> activeFaultsByNodes = new HashMap<>();
+  private final Map<String, Integer> activeFaultsBySubject = new HashMap<>();
 
   void recordAction(int index, Step step) {
     Action action = step.action();
     if (action.startsFault()) {
       endIndexesByFault.put(index, Integer.MAX_VALUE);
       // The kill of a paused node also ends the pause.
-      Integer replacedIndex = activeFaultsByNodes.put(action.listNodes(), index);
+      Integer replacedIndex = activeFaultsBySubject.put(action.formatSubject(), index);
       if (replacedIndex != null) {
         endIndexesByFault.put(replacedIndex, index);
       }
-    } else if (!(action instanceof Action.AwaitRecovery)
-        && activeFaultsByNodes.containsKey(action.listNodes())) {
-      endIndexesByFault.put(activeFaultsByNodes.remove(action.listNodes()), index);
+    } else if (activeFaultsBySubject.containsKey(action.formatSubject())) {
+      endIndexesByFault.put(activeFaultsBySubject.remove(action.formatSubject()), index);
     }
     if (action instanceof Action.Connect connect) {
       nodesBySession.put(step.session(), connect.node());
@@ -84,7 +83,6 @@ public final class FaultLog {
     return highestNode > 1;
   }
 
-  /** Returns the number of kills, pauses and stalls. */
   public int getFaultCount() {
     return endIndexesByFault.size();
   }

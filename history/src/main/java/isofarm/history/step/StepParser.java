@@ -28,6 +28,9 @@ public final class StepParser {
           "from",
           "to",
           "after_message_count",
+          "after_call_count",
+          "call_count",
+          "offset_millis",
           "count",
           "cores",
           "suspended_percent",
@@ -95,6 +98,7 @@ public final class StepParser {
         case "delay" -> delay = parseCount(name);
         case "raced" -> isRaced = parseFlag(name);
         case "leader" -> actionFields.put(name, parseFlag(name) ? 1 : 0);
+        case "offset_millis" -> actionFields.put(name, parseInteger(name));
         case "sql" -> sql = parseOptionalString(name);
         case "action" -> actionName = parseOptionalString(name);
         default -> {
@@ -216,12 +220,22 @@ public final class StepParser {
   }
 
   private int parseCount(String name) throws IOException {
-    if (parser.currentToken() != JsonToken.VALUE_NUMBER_INT
-        || parser.getNumberType() != JsonParser.NumberType.INT
-        || parser.getIntValue() < 0) {
+    if (!isAtInteger() || parser.getIntValue() < 0) {
       throw describeMismatch("a non-negative integer as " + name);
     }
     return parser.getIntValue();
+  }
+
+  private int parseInteger(String name) throws IOException {
+    if (!isAtInteger()) {
+      throw describeMismatch("an integer as " + name);
+    }
+    return parser.getIntValue();
+  }
+
+  private boolean isAtInteger() throws IOException {
+    return parser.currentToken() == JsonToken.VALUE_NUMBER_INT
+        && parser.getNumberType() == JsonParser.NumberType.INT;
   }
 
   private boolean parseFlag(String name) throws IOException {

@@ -64,6 +64,27 @@ class ActionFormatTest {
         .contains(STEPS.lines().toList());
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"action":"power-loss","node":1}
+          {"action":"hold-write","node":1,"after_call_count":2,"call_count":0}
+          {"action":"hold-sync","node":2,"after_call_count":0,"call_count":1}
+          {"action":"release-disk","node":1}
+          {"action":"shift-clock","node":1,"offset_millis":-500}
+          {"action":"restore-clock","node":1}
+          """)
+  void diskAndClockActionsStateFormat3(String line, @TempDir Path directory) throws IOException {
+    List<Step> steps = parseSteps(line);
+    Path history = directory.resolve("history.jsonl");
+    ScheduleFormat.writeHistory(history, steps);
+
+    assertThat(StepCodec.decodeSteps(StepCodec.encodeSteps(steps))).isEqualTo(steps);
+    assertThat(history).content().startsWith("{\"format\":3").contains(line);
+  }
+
   @Test
   void caseWithRolesAndRotationListsOnlyStepsOfFormat2() throws IOException {
     ObjectNode root =

@@ -26,6 +26,11 @@ final class Comments {
       text.append(
           "The statement that races must be held midway, as by a breakpoint in the server, while the next ones run.\n");
     }
+    if (exportedCase.origin().target().protocol().isSql()
+        && exportedCase.counterexample().steps().stream()
+            .anyMatch(step -> step.action().startsFault())) {
+      text.append("SQL cannot perform the faults of this case; use isofarm replay.\n");
+    }
     return text.toString()
         .lines()
         .map(line -> (marker + " " + line).stripTrailing() + "\n")

@@ -24,6 +24,16 @@ final class IsolationSpec {
             .filter(statement -> statement.sql() != null)
             .toList();
     StringBuilder text = new StringBuilder(Comments.describeCase(exportedCase, "#"));
+    exportedCase.counterexample().steps().stream()
+        .filter(step -> step.action().startsFault())
+        .findFirst()
+        .ifPresent(
+            step ->
+                text.append("\nsetup ")
+                    .append(
+                        formatBlock(
+                            "DO $$ BEGIN RAISE 'isolationtester cannot run the step %s; use isofarm replay'; END $$"
+                                .formatted(step.action().getName()))));
     text.append("\nsetup ").append(formatBlock(SCHEMA.createTable()));
     text.append("teardown ").append(formatBlock("DROP TABLE " + SqlSchema.TABLE));
     statements.stream()

@@ -24,7 +24,7 @@ public final class Formats {
 
   /** Returns the count followed by {@code noun}, which must have a regular plural. */
   public static String formatCount(long count, String noun) {
-    return formatCount(count) + " " + noun + (count == 1 ? "" : "s");
+    return formatCount(count) + " " + noun + (count == 1 ? "" : noun.endsWith("ss") ? "es" : "s");
   }
 
   public static String formatShare(double share) {

@@ -42,6 +42,19 @@ public final class StepText {
       return "node " + leader.node() + " is the leader";
     } else if (action instanceof Action.Rotate rotate) {
       return "up to " + rotate.count() + " attempts on other nodes and keys";
+    } else if (action instanceof Action.DiskHold hold) {
+      return "%s node %s (%s%s)"
+          .formatted(
+              name,
+              hold.node(),
+              switch (hold.callCount()) {
+                case Action.DiskHold.ALL_CALLS -> "all calls";
+                case 1 -> "1 call";
+                default -> hold.callCount() + " calls";
+              },
+              hold.afterCallCount() == 0 ? "" : " after the next " + hold.afterCallCount());
+    } else if (action instanceof Action.ShiftClock shift) {
+      return name + " node " + shift.node() + " by " + shift.offsetMillis() + " ms";
     } else if (action instanceof Action.NodeAction fault) {
       return name + " node " + fault.node();
     } else if (action instanceof Action.LinkAction link) {

@@ -15,7 +15,11 @@ import threading
 from pathlib import Path
 from typing import Callable
 
-PLACEHOLDER = re.compile(r"\{(node|data_dir|port|proxy|proxies)(?::([\w.-]+))?(?::(\d+))?}")
+PLACEHOLDER = re.compile(
+    r"\{(node|data_dir|port|addresses|proxy|proxies)(?::([\w.-]+))?(?::(\d+))?}"
+)
+PROCESS_ACTIONS = ("start", "kill", "pause", "resume")
+LINK_ACTIONS = ("stall", "heal", "reset")
 
 
 class Link:
@@ -81,6 +85,7 @@ class Deployment:
         self.links = {(source, to): Link() for source in self.nodes for to in self.nodes}
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.paused_nodes: set[int] = set()
+        self.names_real_ports = False
         self.commands = {node: self.expand_command(command, node) for node in self.nodes}
 
     def release_ports(self) -> None:
@@ -96,8 +101,11 @@ class Deployment:
                 return ",".join(self.get_proxy_address(source, each, name) for each in self.nodes)
             if kind == "proxy":
                 return self.get_proxy_address(source, int(to or node), name)
+            self.names_real_ports |= kind == "addresses" or bool(to)
+            if kind == "addresses":
+                return ",".join(f"127.0.0.1:{self.get_port(each, name)}" for each in self.nodes)
             if kind == "port":
-                return str(self.get_port(node, name))
+                return str(self.get_port(int(to or node), name))
             return str(node) if kind == "node" else self.directories[node - 1]
 
         return [PLACEHOLDER.sub(expand_placeholder, word) for word in command]
@@ -152,6 +160,9 @@ class Deployment:
         return None
 
     def apply_action(self, name: str, node: int, to: int = 0, message_count: int = 0) -> None:
+        has_proxies = bool(self.proxy_ports) and not self.names_real_ports
+        if name not in PROCESS_ACTIONS and not (name in LINK_ACTIONS and has_proxies):
+            raise ValueError(f"this script cannot run the step {name}; use `isofarm replay`")
         if name == "start" and node not in self.processes:
             self.processes[node] = subprocess.Popen(
                 self.commands[node], stdout=sys.stderr, start_new_session=True

@@ -1,14 +1,18 @@
 package isofarm.search.fault;
 
 import isofarm.config.FaultType;
+import isofarm.config.TargetSpec;
 import isofarm.search.swarm.SeededRandom;
 import java.util.List;
 
 /** One kind of fault. The {@link Outage} decides when the faults start and end. */
 interface FaultKind {
-  static FaultKind forType(FaultType type) {
+  static FaultKind forType(FaultType type, TargetSpec target) {
     return switch (type) {
-      case KILL -> new KillFault();
+      case KILL -> new KillFault(/* losesPower= */ false);
+      case POWER_LOSS -> new KillFault(/* losesPower= */ true);
+      case SLOW_DISK -> new SlowDiskFault();
+      case CLOCK -> new ClockFault(target);
       case PAUSE -> new PauseFault();
       case PARTITION -> new PartitionFault();
     };

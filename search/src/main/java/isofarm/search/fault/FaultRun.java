@@ -48,7 +48,7 @@ final class FaultRun {
     this.load = load;
     this.random = random;
     timer = new OutageTimer(load, state, target.statementTimeout(), timeouts);
-    kinds = target.faults().stream().map(FaultKind::forType).toList();
+    kinds = target.faults().stream().map(type -> FaultKind.forType(type, target)).toList();
     maxFaultyNodeCount = target.getMaxFaultyNodeCount();
     restartsSplitNodes = target.faultTolerance().restartsSplitNodes();
     timeoutMillis = (int) Math.min(Integer.MAX_VALUE, target.statementTimeout().toMillis());

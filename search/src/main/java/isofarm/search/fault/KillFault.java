@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Kills one node, or a majority, which must then serve from its own files. */
-final class KillFault implements FaultKind {
+record KillFault(boolean losesPower) implements FaultKind {
   private static final int MAJORITY_PERCENT = 35;
 
   @Override
@@ -22,7 +22,7 @@ final class KillFault implements FaultKind {
             ? random.drawInteger((peerCount + 1) / 2, peerCount)
             : 0;
     return Stream.concat(Stream.of(site.node()), site.sparePeers().stream().limit(killedPeerCount))
-        .map(node -> new Fault(node, Fault.Effect.DOWN, new Action.Kill(node)))
+        .map(node -> new Fault(node, Fault.Effect.DOWN, new Action.Kill(node, losesPower)))
         .toList();
   }
 }

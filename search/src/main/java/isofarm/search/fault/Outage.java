@@ -218,6 +218,10 @@ final class Outage {
       }
     }
     addFaultStarts(faults);
+    if (faults.get(0).starts().stream().anyMatch(Action.DiskHold.class::isInstance)) {
+      // The hold then pauses a flush or a checkpoint, inside which the remaining commits run.
+      addTasks(firstNode);
+    }
     script.addInstruction(
         () -> {
           if (!load.listNodesBelow(Fault.Effect.DOWN).isEmpty()) {
@@ -323,6 +327,12 @@ final class Outage {
     if (hasHadLongestInterval || (startedCount < settings.faultCount() && random.drawChance(60))) {
       return Length.BRIEF;
     }
+    // A single node has no failover, so few of its bugs need a timer to expire while it runs.
+    if (load.nodes.size() == 1
+        && !load.listNodesBelow(Fault.Effect.SUSPENDED).isEmpty()
+        && random.drawChance(85)) {
+      return Length.BRIEF;
+    }
     hasHadLongestInterval = true;
     return settings.length();
   }
@@ -344,7 +354,7 @@ final class Outage {
             .filter(
                 node -> faultyNodes.contains(node) || faultyNodes.size() < run.maxFaultyNodeCount)
             .toList();
-    Set<List<Integer>> activeSubjects = listSubjects(load.activeFaults);
+    Set<String> activeSubjects = listSubjects(load.activeFaults);
     for (int attempt = 0; attempt < run.kinds.size() && !candidates.isEmpty(); attempt++) {
       int leader = run.getLeaderOr(0);
       int node =
@@ -362,10 +372,10 @@ final class Outage {
     addFaultEnd();
   }
 
-  private static Set<List<Integer>> listSubjects(List<Fault> faults) {
+  private static Set<String> listSubjects(List<Fault> faults) {
     return faults.stream()
         .flatMap(fault -> fault.ends().stream())
-        .map(Action::listNodes)
+        .map(Action::formatSubject)
         .collect(Collectors.toSet());
   }
 

@@ -114,15 +114,7 @@ final class SerialRun {
     List<Action> faults =
         steps.stream().map(Step::action).filter(Action::startsFault).distinct().toList();
     List<Action> actions = new ArrayList<>(faults);
-    for (Action fault : faults) {
-      int node = fault.listNodes().get(0);
-      if (fault instanceof Action.Stall stall) {
-        actions.add(new Action.Heal(node, stall.to()));
-      } else {
-        actions.add(
-            fault instanceof Action.Kill ? new Action.Start(node) : new Action.Resume(node));
-      }
-    }
+    faults.forEach(fault -> actions.add(((Action.FaultStart) fault).createEnd()));
     int nodeCount =
         faults.isEmpty() ? 0 : Transactions.splitSteps(steps).getFaults().getHighestNode();
     for (int node = 1; node <= nodeCount; node++) {

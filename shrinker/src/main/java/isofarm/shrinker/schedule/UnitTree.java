@@ -166,19 +166,11 @@ public final class UnitTree {
   private static boolean continuesUnit(Step step) {
     Action action = step.action();
     return step.hasVerb(Verb.RESUME)
-        || action instanceof Action.Start
-        || action instanceof Action.Resume
-        || action instanceof Action.Heal
-        || action instanceof Action.Reset;
+        || (!action.formatSubject().isEmpty() && !action.startsFault());
   }
 
   private static String formatSubject(Step step) {
-    if (step.action() instanceof Action.NodeAction action) {
-      return "node " + action.node();
-
-    } else if (step.action() instanceof Action.LinkAction action) {
-      return "link " + action.from() + " " + action.to();
-    }
-    return "session " + step.session();
+    String subject = step.action().formatSubject();
+    return subject.isEmpty() ? "session " + step.session() : subject;
   }
 }

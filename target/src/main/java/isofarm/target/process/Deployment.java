@@ -2,9 +2,12 @@ package isofarm.target.process;
 
 import isofarm.base.EnumNames;
 import isofarm.base.InconclusiveException;
+import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
 import isofarm.target.DaemonThreadFactory;
 import isofarm.target.NodeState;
+import isofarm.target.disk.Disk;
+import isofarm.target.network.ConnectionRedirector;
 import isofarm.target.network.Network;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,6 +17,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
@@ -33,7 +38,8 @@ public final class Deployment implements AutoCloseable {
   private final TargetSpec spec;
   private final List<TargetProcess> processes;
   private final List<ServerStartup> startups = new ArrayList<>();
-  private @Nullable ProxyPlaceholders proxies;
+  private @Nullable PeerAddresses proxies;
+  private boolean namesOnlyProxies;
 
   Deployment(TargetSpec spec, List<TargetProcess> processes) {
     this.spec = spec;
@@ -43,21 +49,37 @@ public final class Deployment implements AutoCloseable {
   /**
    * Starts {@code command} once for each node, without waiting: a node may need the others to
    * become ready.
+   *
+   * @param alwaysRedirects whether connections to real ports are redirected even if the command
+   *     names only proxies
    */
-  void startCommands(List<String> command) throws IOException, InterruptedException {
+  void startCommands(List<String> command, boolean alwaysRedirects)
+      throws IOException, InterruptedException {
     List<String> names =
         Placeholders.listNames(Stream.concat(command.stream(), spec.env().values().stream()));
+    boolean namesProxies = names.stream().anyMatch(PeerAddresses::isProxyName);
+    namesOnlyProxies = namesProxies && names.stream().noneMatch(PeerAddresses::isRealPortName);
+    boolean redirects =
+        spec.faults().contains(FaultType.PARTITION) && (alwaysRedirects || !namesOnlyProxies);
+    if (namesProxies || redirects) {
+      proxies = new PeerAddresses(processes, names);
+    }
+    if (proxies != null && redirects) {
+      proxies.declarePorts();
+    }
     for (int node = 1; node <= getNodeCount(); node++) {
       Map<String, String> values = new HashMap<>(Map.of("node", Integer.toString(node)));
       for (String name : names) {
-        if (ProxyPlaceholders.isProxyName(name)) {
-          if (proxies == null) {
-            proxies = new ProxyPlaceholders(processes, names);
-          }
-          values.put(name, proxies.resolveName(name, node));
+        if (proxies != null && PeerAddresses.isProxyName(name)) {
+          values.put(name, proxies.resolveProxyName(name, node));
+        } else if (PeerAddresses.isRealPortName(name)) {
+          values.put(name, PeerAddresses.resolveRealPortName(name, processes));
         }
       }
-      getProcess(node).startCommand(command, values);
+      if (proxies != null && redirects) {
+        getProcess(node).getSupervisor().addHandler(proxies.getRedirector().createHandler(node));
+      }
+      getProcess(node).startCommand(command, values, spec.faults());
       startups.add(new ServerStartup(getProcess(node)));
     }
   }
@@ -100,7 +122,31 @@ public final class Deployment implements AutoCloseable {
             : Math.min(remainingNanos, EXIT_CHECK_INTERVAL.toNanos()));
   }
 
+  /**
+   * Called once all nodes are ready for the first time.
+   *
+   * @throws isofarm.base.InvalidInputException if a fault does not apply to this target
+   */
+  public void finishStart() {
+    checkInterception();
+    // A script that installs a data directory does not sync it.
+    markDisksDurable();
+    if (spec.faults().contains(FaultType.CLOCK)) {
+      Set<String> listeners = SocketTable.findAllListeners();
+      processes.stream()
+          .flatMap(process -> process.listProcesses().stream())
+          .filter(member -> SocketTable.isOpenIn(member.pid(), listeners))
+          .forEach(WallClock::checkEffect);
+    }
+  }
+
+  /** See {@link Disk#markDurable}. */
+  public void markDisksDurable() {
+    processes.forEach(process -> process.getDisk().markDurable());
+  }
+
   private void checkStart(ServerStartup awaited) {
+    checkInterception();
     for (int index = 0; index < processes.size(); index++) {
       if (!processes.get(index).isRunning()) {
         throw createStartFailure(startups.get(index));
@@ -127,6 +173,10 @@ public final class Deployment implements AutoCloseable {
                 (getNodeCount() == 1 ? "" : "\nnode " + node + ":")
                     + getProcess(node).describeCommandAndLog())
         .collect(Collectors.joining());
+  }
+
+  boolean namesOnlyProxies() {
+    return namesOnlyProxies;
   }
 
   boolean hasLostPort() {
@@ -192,7 +242,34 @@ public final class Deployment implements AutoCloseable {
     return Duration.ofNanos(System.nanoTime() - startups.get(node - 1).getStartNanos());
   }
 
-  /** Returns null if the command has no proxy placeholder. */
+  public Disk getDisk(int node) {
+    return getProcess(node).getDisk();
+  }
+
+  public long countDiskWrites() {
+    return processes.stream().mapToLong(process -> process.getDisk().getWriteCount()).sum();
+  }
+
+  public WallClock getClock(int node) {
+    return getProcess(node).getClock();
+  }
+
+  /**
+   * Describes the observed channels between nodes that a campaign's partitions do not hold.
+   * Requires the fault {@code partition}.
+   */
+  public List<String> listBypasses() {
+    ConnectionRedirector redirector = Objects.requireNonNull(proxies).getRedirector();
+    List<String> bypasses = new ArrayList<>(redirector.listBypasses());
+    if (namesOnlyProxies && !redirector.listRedirectedPorts().isEmpty()) {
+      bypasses.add(
+          "direct connections to %s (use {addresses:NAME} instead of the proxy placeholders)"
+              .formatted(String.join(" and ", redirector.listRedirectedPorts())));
+    }
+    return bypasses;
+  }
+
+  /** Returns null without both the fault {@code partition} and a proxy placeholder. */
   public @Nullable Network getNetwork() {
     return proxies == null ? null : proxies.getNetwork();
   }
@@ -208,6 +285,7 @@ public final class Deployment implements AutoCloseable {
         process.killProcesses();
         if (proxies != null) {
           proxies.getNetwork().acceptKill(node);
+          proxies.getRedirector().acceptKill(node);
         }
       } else if (state == NodeState.PAUSED) {
         process.pauseProcesses();
@@ -225,7 +303,18 @@ public final class Deployment implements AutoCloseable {
     }
   }
 
-  /** Resets each stalled link, resumes each paused node and starts each killed one. */
+  /** Completes the power loss of {@code node}, which was killed. */
+  public void dropUnsyncedData(int node) {
+    // A call that was not followed may have synced data that the undo log would drop.
+    checkInterception();
+    try {
+      getDisk(node).dropUnsyncedData();
+    } catch (IOException | UncheckedIOException e) {
+      throw new InconclusiveException("cannot revert the files of node " + node + ": " + e, e);
+    }
+  }
+
+  /** Ends every fault. A stalled link is reset, not healed. */
   public void endFaults() throws InterruptedException {
     Network network = getNetwork();
     for (int node = 1; node <= getNodeCount(); node++) {
@@ -234,22 +323,28 @@ public final class Deployment implements AutoCloseable {
           network.resetLink(node, peer);
         }
       }
+      getDisk(node).endHold();
+      getClock(node).setOffset(0);
       if (getNodeState(node) != NodeState.RUNNING) {
         changeNodeState(node, NodeState.RUNNING);
       }
     }
   }
 
-  /** Returns whether a node is killed or paused, or a link has a stall. */
   public boolean hasActiveFault() {
     Network network = getNetwork();
-    return processes.stream().anyMatch(process -> process.getState() != NodeState.RUNNING)
+    return processes.stream()
+            .anyMatch(
+                process ->
+                    process.getState() != NodeState.RUNNING
+                        || process.getDisk().hasHold()
+                        || process.getClock().hasOffset())
         || (network != null && network.hasAnyStall());
   }
 
   /** Throws {@link TargetFailureException} if a node has exited although it was not killed. */
   public void checkProcesses() throws InterruptedException {
-    checkProxies();
+    checkInterception();
     for (int node = 1; node <= getNodeCount(); node++) {
       TargetProcess process = getProcess(node);
       if (process.getState() != NodeState.KILLED && !process.isRunning()) {
@@ -284,8 +379,7 @@ public final class Deployment implements AutoCloseable {
     long messageCount = network == null ? 0 : network.flushMessages();
     return processes.stream()
             .filter(process -> process.getState() == NodeState.RUNNING)
-            .flatMap(process -> process.getKnownProcesses().stream())
-            .noneMatch(member -> member.hasThreadInState("RD"))
+            .allMatch(TargetProcess::isIdle)
         && (network == null || network.flushMessages() == messageCount);
   }
 
@@ -338,8 +432,9 @@ public final class Deployment implements AutoCloseable {
     return readLog(IntUnaryOperator.identity());
   }
 
-  /** See {@link Network#checkProxies}. */
-  public void checkProxies() {
+  /** Throws if a supervisor or the proxies have failed, so that the target is not blamed. */
+  public void checkInterception() {
+    processes.forEach(process -> process.getSupervisor().checkFailure());
     if (proxies != null) {
       proxies.getNetwork().checkProxies();
     }

@@ -30,6 +30,7 @@ public final class ProcessLauncher implements AutoCloseable {
   private final Thread shutdownHook = new Thread(this::stopProcesses, "target-cleanup");
   private final AtomicInteger processCount = new AtomicInteger();
   private volatile boolean isClosed;
+  private volatile boolean alwaysRedirects;
 
   /** Set once the command is known to have another program listen for it, as containers do. */
   private volatile boolean delegatesListening;
@@ -73,6 +74,11 @@ public final class ProcessLauncher implements AutoCloseable {
     return directory.resolve("bundle");
   }
 
+  /** Makes later deployments redirect connections to real ports, whatever their placeholders. */
+  public void enableRedirection() {
+    alwaysRedirects = true;
+  }
+
   /** Returns the directory against which the relative paths of commands resolve. */
   public Path getWorkingDirectory() {
     return workingDirectory;
@@ -94,7 +100,7 @@ public final class ProcessLauncher implements AutoCloseable {
       throws InterruptedException {
     TargetProcess process = createProcess(initializer);
     try {
-      process.startCommand(command, values);
+      process.startCommand(command, values, List.of());
       checkOpen();
       return process;
     } catch (IOException e) {
@@ -141,16 +147,17 @@ public final class ProcessLauncher implements AutoCloseable {
       }
       Deployment deployment = new Deployment(spec, processes);
       try {
-        deployment.startCommands(command);
+        deployment.startCommands(command, alwaysRedirects);
         checkOpen();
         if (deployment.awaitListeners() || delegatesListening) {
           return connector.connectToDeployment(deployment);
         }
         // Losing two different ports in a row is no coincidence: the listener acts for the command.
         if (++foreignListenerCount == 2) {
-          if (spec.faults().contains(FaultType.KILL) || spec.faults().contains(FaultType.PAUSE)) {
+          if (spec.faults().stream()
+              .anyMatch(fault -> fault != FaultType.PARTITION || !deployment.namesOnlyProxies())) {
             throw new InvalidInputException(
-                "faults: kill and pause need a server that descends from target.command, but another process listens on {port}");
+                "faults: every fault but partition with {proxies:NAME} needs a server that descends from target.command, but another process listens on {port}");
           }
           delegatesListening = true;
         }

@@ -64,11 +64,13 @@ record ProcessStatus(long pid, long parentPid, long sessionId, long startTicks) 
   /**
    * Returns whether a thread is in one of {@code states}, which are letters of proc_pid_stat(5).
    */
-  boolean hasThreadInState(String states) {
+  boolean hasThreadInState(String states, LongPredicate isIgnoredThread) {
     for (String thread :
         requireNonNullElse(new File("/proc/" + pid + "/task").list(), new String[0])) {
       String line = readProcessFile(pid, "task/" + thread + "/stat");
-      if (!line.isEmpty() && states.indexOf(line.charAt(line.lastIndexOf(')') + 2)) >= 0) {
+      if (!line.isEmpty()
+          && states.indexOf(line.charAt(line.lastIndexOf(')') + 2)) >= 0
+          && !isIgnoredThread.test(Long.parseLong(thread))) {
         return true;
       }
     }

@@ -105,7 +105,8 @@ final class ProcessTree {
     while (System.nanoTime() - deadlineNanos < 0) {
       sendSignal("STOP", members);
       // Only a listing that follows the last stop includes every child.
-      boolean areStopped = members.stream().noneMatch(member -> member.hasThreadInState("RS"));
+      boolean areStopped =
+          members.stream().noneMatch(member -> member.hasThreadInState("RS", thread -> false));
       List<ProcessStatus> signalled = members;
       members = listProcesses();
       if (areStopped && signalled.containsAll(members)) {

@@ -33,6 +33,17 @@ final class SocketTable {
                 .filter(row -> row.contains(portText)));
   }
 
+  /** Returns the link targets of the listeners on all ports. */
+  static Set<String> findAllListeners() {
+    return Stream.of("/proc/net/tcp", "/proc/net/tcp6")
+        .flatMap(
+            table ->
+                readTable(
+                    Path.of(table), rows -> rows.takeWhile(row -> row.contains(LISTENER_TEXT)))
+                    .stream())
+        .collect(Collectors.toSet());
+  }
+
   /**
    * Returns the link target of the socket that connects {@code localPort} to {@code remotePort}, if
    * any.

@@ -2,9 +2,12 @@ package isofarm.target.process;
 
 import static java.util.Objects.requireNonNull;
 
+import isofarm.config.FaultType;
 import isofarm.history.proof.TargetFailure;
 import isofarm.target.NodeState;
 import isofarm.target.TargetFailureException;
+import isofarm.target.disk.Disk;
+import isofarm.target.syscall.Supervisor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -60,6 +63,9 @@ public final class TargetProcess implements AutoCloseable {
   private final TemporaryDirectory temporaryDirectory;
   private final SharedMemory sharedMemory = new SharedMemory();
   private final AtomicBoolean isClosed = new AtomicBoolean();
+  private final Supervisor supervisor = new Supervisor();
+  private final WallClock clock;
+  private @Nullable Disk disk;
   private List<String> command = List.of();
   private int port;
   private boolean usesPort;
@@ -80,9 +86,10 @@ public final class TargetProcess implements AutoCloseable {
     this.directory = directory;
     this.marker = marker;
     temporaryDirectory = new TemporaryDirectory(directory.resolve("tmp"));
+    clock = new WallClock(directory.resolve("clock"));
   }
 
-  void startCommand(List<String> template, Map<String, String> values)
+  void startCommand(List<String> template, Map<String, String> values, List<FaultType> faults)
       throws IOException, InterruptedException {
     Files.createDirectory(directory);
     temporaryDirectory.createDirectory();
@@ -105,6 +112,13 @@ public final class TargetProcess implements AutoCloseable {
     if (!launcher.getSpec().env().containsKey("TMPDIR")) {
       temporaryDirectory.addToEnvironment(builder.environment());
     }
+    disk = new Disk(getDataDirectory().toRealPath(), faults.contains(FaultType.POWER_LOSS));
+    if (faults.stream().anyMatch(FaultType::isDiskFault)) {
+      supervisor.addHandler(disk);
+    }
+    if (faults.contains(FaultType.CLOCK)) {
+      clock.addToEnvironment(builder.environment());
+    }
     marker.markCommand(builder);
     usesPort = placeholders.isDefined("port");
     port = reserveAddress("port").getPort();
@@ -113,11 +127,7 @@ public final class TargetProcess implements AutoCloseable {
 
   private void spawnProcess() throws IOException {
     PidWindow pidWindow = PidWindow.openWindow();
-    process =
-        builder
-            .directory(launcher.getWorkingDirectory().toFile())
-            .redirectErrorStream(true)
-            .start();
+    process = supervisor.startProcess(builder.directory(launcher.getWorkingDirectory().toFile()));
     ProcessSession session =
         ProcessSession.trackSession(process, pidWindow, directory.resolve("pid"));
     tree = new ProcessTree(session, marker);
@@ -135,6 +145,26 @@ public final class TargetProcess implements AutoCloseable {
         Integer.parseInt(placeholders.substituteValues("{" + name + "}")));
   }
 
+  Supervisor getSupervisor() {
+    return supervisor;
+  }
+
+  Disk getDisk() {
+    return requireNonNull(disk);
+  }
+
+  WallClock getClock() {
+    return clock;
+  }
+
+  /** Returns whether no thread of the known processes can run. */
+  boolean isIdle() {
+    // A held call shows the state D once its thread has a pending signal.
+    return knownProcesses.stream()
+            .noneMatch(member -> member.hasThreadInState("RD", getDisk()::holdsThread))
+        && !supervisor.isHandlingCall();
+  }
+
   NodeState getState() {
     return state;
   }
@@ -146,6 +176,7 @@ public final class TargetProcess implements AutoCloseable {
       throw new IOException("SIGKILL had no effect within start_timeout");
     }
     state = NodeState.KILLED;
+    getDisk().endHold();
     sharedMemory.recordSegments(this::getKnownProcesses);
     knownProcesses = List.of();
     getProcess().waitFor();
@@ -298,9 +329,13 @@ public final class TargetProcess implements AutoCloseable {
     }
     if (tree != null) {
       recordSharedMemory();
-      // A paused process cannot act on SIGTERM.
+      // A process cannot act on SIGTERM while it is paused or its calls are held.
       tree.stopProcesses(
-          state == NodeState.PAUSED ? Duration.ZERO : launcher.getSpec().stopTimeout());
+          state == NodeState.PAUSED || getDisk().hasHold()
+              ? Duration.ZERO
+              : launcher.getSpec().stopTimeout());
+      // This closes the files of the undo log.
+      getDisk().markDurable();
     }
     try {
       placeholders.close();

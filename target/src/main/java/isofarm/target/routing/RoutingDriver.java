@@ -95,6 +95,7 @@ public final class RoutingDriver implements Driver {
         }
       }
       deployment.listProcessIds();
+      deployment.finishStart();
       return driver;
     } catch (InterruptedException | RuntimeException e) {
       clients.forEach(NodeClient::closeDriver);
@@ -222,7 +223,7 @@ public final class RoutingDriver implements Driver {
   public boolean pollReplies(long timeoutNanos, ReplyConsumer consumer)
       throws InterruptedException {
     receiveReplies(undeliveredReplies.isEmpty() ? timeoutNanos : 0);
-    deployment.checkProxies();
+    deployment.checkInterception();
     boolean hasReply = !undeliveredReplies.isEmpty();
     undeliveredReplies.forEach(consumer::acceptReply);
     undeliveredReplies.clear();
@@ -333,6 +334,8 @@ public final class RoutingDriver implements Driver {
         return false;
       }
     }
+    // RESET need not be durable, so a power loss could otherwise bring its keys back.
+    deployment.markDisksDurable();
     return true;
   }
 

@@ -1,5 +1,6 @@
 package isofarm.target.sql.server;
 
+import isofarm.base.InvalidInputException;
 import isofarm.target.process.JavaCommand;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,6 +13,12 @@ public final class H2Commands implements ServerCommands {
   @Override
   public Map<String, String> getDurableSettings() {
     return Map.of("WRITE_DELAY", "0");
+  }
+
+  @Override
+  public Map<String, String> getSyncSettings() {
+    throw new InvalidInputException(
+        "faults: power-loss does not apply to H2, which has no setting that syncs each commit");
   }
 
   @Override

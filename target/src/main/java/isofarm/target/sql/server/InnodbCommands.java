@@ -27,6 +27,11 @@ abstract class InnodbCommands implements ServerCommands {
   }
 
   @Override
+  public Map<String, String> getSyncSettings() {
+    return Map.of("innodb-flush-log-at-trx-commit", "1");
+  }
+
+  @Override
   public String formatAccountFile(String password) {
     String account = USER + "@'127.0.0.1'";
     return "CREATE USER IF NOT EXISTS %s IDENTIFIED BY '%s';\n".formatted(account, password)

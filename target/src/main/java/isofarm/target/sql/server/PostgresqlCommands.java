@@ -57,6 +57,11 @@ public final class PostgresqlCommands implements ServerCommands {
     return Map.of("full_page_writes", "on", "dynamic_shared_memory_type", "mmap");
   }
 
+  @Override
+  public Map<String, String> getSyncSettings() {
+    return Map.of("fsync", "on");
+  }
+
   /**
    * Removes the System V segment that the lock file names, and the lock file, whose process
    * identifier may be reused or remain as a zombie.

@@ -30,6 +30,9 @@ public interface ServerCommands {
    */
   Map<String, String> getDurableSettings();
 
+  /** Returns the further settings with which an acknowledged commit survives a power loss. */
+  Map<String, String> getSyncSettings();
+
   /** Releases what a killed server held outside its memory, as a reboot would. */
   default void cleanAfterKill(Path dataDirectory) throws IOException, InterruptedException {}
 

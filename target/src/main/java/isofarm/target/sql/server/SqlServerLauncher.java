@@ -44,8 +44,12 @@ public final class SqlServerLauncher {
     this.spec = spec;
     this.commands = commands;
     this.launcher = launcher;
-    if (spec.faults().contains(FaultType.KILL)) {
+    boolean losesPower = spec.faults().contains(FaultType.POWER_LOSS);
+    if (losesPower || spec.faults().contains(FaultType.KILL)) {
       settings.putAll(commands.getDurableSettings());
+    }
+    if (losesPower) {
+      settings.putAll(commands.getSyncSettings());
     }
     settings.putAll(spec.settings());
   }

@@ -1,0 +1,198 @@
+package isofarm.target.disk;
+
+import isofarm.base.InconclusiveException;
+import isofarm.base.InvalidInputException;
+import isofarm.target.syscall.CallHandler;
+import isofarm.target.syscall.Notification;
+import isofarm.target.syscall.SystemCall;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.EnumSet;
+import java.util.Locale;
+import java.util.Queue;
+import java.util.Set;
+
+/** Follows the writes and syncs of one node in its data directory. Thread-safe. */
+public final class Disk implements CallHandler {
+  public static final Set<SystemCall> WRITE_CALLS =
+      Set.of(
+          SystemCall.WRITE,
+          SystemCall.PWRITE64,
+          SystemCall.WRITEV,
+          SystemCall.PWRITEV,
+          SystemCall.PWRITEV2,
+          SystemCall.FTRUNCATE,
+          SystemCall.FALLOCATE,
+          SystemCall.SENDFILE,
+          SystemCall.SPLICE,
+          SystemCall.COPY_FILE_RANGE);
+  public static final Set<SystemCall> SYNC_CALLS = Set.of(SystemCall.FSYNC, SystemCall.FDATASYNC);
+
+  private static final int MS_SYNC = 4;
+
+  private final Path directory;
+  private final boolean canLosePower;
+  private final UndoLog undoLog = new UndoLog();
+  private final Queue<Notification> heldCalls = new ArrayDeque<>();
+
+  /** Empty without a hold. */
+  private Set<SystemCall> callsToHold = Set.of();
+
+  private int remainingPassCount;
+  private int remainingHoldCount;
+  private long writeCount;
+
+  /** {@code directory} has no symbolic link. Only with {@code canLosePower} is an undo log kept. */
+  public Disk(Path directory, boolean canLosePower) {
+    this.directory = directory;
+    this.canLosePower = canLosePower;
+  }
+
+  @Override
+  public Set<SystemCall> getCalls() {
+    Set<SystemCall> calls = EnumSet.copyOf(WRITE_CALLS);
+    calls.addAll(SYNC_CALLS);
+    if (canLosePower) {
+      calls.addAll(Set.of(SystemCall.SYNC, SystemCall.SYNCFS, SystemCall.MSYNC));
+      calls.addAll(Set.of(SystemCall.IO_SUBMIT, SystemCall.IO_URING_SETUP));
+    }
+    return calls;
+  }
+
+  @Override
+  public synchronized void handleCall(Notification call) throws IOException {
+    switch (call.getCall()) {
+      case SYNC, SYNCFS -> undoLog.recordSyncOfAllFiles();
+      case IO_SUBMIT, IO_URING_SETUP -> throw createRefusal(call);
+      case MSYNC -> {
+        // Without MS_SYNC the call does nothing; stack unwinders test addresses with it.
+        if ((call.getArgument(2) & MS_SYNC) != 0) {
+          throw createRefusal(call);
+        }
+      }
+      default -> {
+        if (isInDirectory(call)) {
+          if (holdCall(call)) {
+            return;
+          }
+          recordCall(call);
+        } else if (SYNC_CALLS.contains(call.getCall())) {
+          // The file may have another name in the directory.
+          recordCall(call);
+        }
+      }
+    }
+    call.continueCall();
+  }
+
+  private static InvalidInputException createRefusal(Notification call) {
+    return new InvalidInputException(
+        "faults: power-loss cannot follow the writes of a target that calls %s(2); configure it to use write(2) and fsync(2), or use the fault kill"
+            .formatted(call.getCall().name().toLowerCase(Locale.ROOT)));
+  }
+
+  private static int getDescriptor(Notification call) {
+    boolean hasSourceFirst =
+        call.getCall() == SystemCall.SPLICE || call.getCall() == SystemCall.COPY_FILE_RANGE;
+    return (int) call.getArgument(hasSourceFirst ? 2 : 0);
+  }
+
+  private static Path getDescriptorPath(Notification call) {
+    return call.getProcessFile("fd/" + getDescriptor(call));
+  }
+
+  private boolean isInDirectory(Notification call) throws IOException {
+    try {
+      return Files.readSymbolicLink(getDescriptorPath(call)).startsWith(directory);
+    } catch (NoSuchFileException e) {
+      // The descriptor is closed, so the call fails with EBADF.
+      return false;
+    }
+  }
+
+  private boolean holdCall(Notification call) {
+    if (!callsToHold.contains(call.getCall()) || remainingHoldCount == 0) {
+      return false;
+    } else if (remainingPassCount > 0) {
+      remainingPassCount--;
+      return false;
+    }
+    remainingHoldCount--;
+    return heldCalls.add(call);
+  }
+
+  private void recordCall(Notification call) throws IOException {
+    boolean isWrite = WRITE_CALLS.contains(call.getCall());
+    writeCount += isWrite ? 1 : 0;
+    try {
+      if (canLosePower && isWrite) {
+        undoLog.recordWrite(
+            getDescriptorPath(call), FileWrite.decodeCall(call, getDescriptor(call)));
+      } else if (canLosePower) {
+        undoLog.recordSync(getDescriptorPath(call));
+      }
+    } catch (IOException e) {
+      // A call changes nothing if its thread was killed or its descriptor was closed meanwhile.
+      if (call.isPending() && isInDirectory(call)) {
+        throw e;
+      }
+    }
+  }
+
+  /**
+   * Lets {@code passCount} further {@code calls} pass, and then holds {@code holdCount} of them,
+   * before they take effect.
+   */
+  public synchronized void beginHold(Set<SystemCall> calls, int passCount, int holdCount) {
+    callsToHold = calls;
+    remainingPassCount = passCount;
+    remainingHoldCount = holdCount;
+  }
+
+  /** Lets the held calls continue, in the order of their arrival. */
+  public synchronized void endHold() {
+    callsToHold = Set.of();
+    for (Notification call = heldCalls.poll(); call != null; call = heldCalls.poll()) {
+      try {
+        if (call.isPending()) {
+          recordCall(call);
+        }
+      } catch (IOException e) {
+        throw new InconclusiveException("cannot follow a write in " + directory + ": " + e, e);
+      } finally {
+        call.continueCall();
+      }
+    }
+  }
+
+  /** Returns whether a hold has begun, which may still be waiting for its first call. */
+  public synchronized boolean hasHold() {
+    return !callsToHold.isEmpty();
+  }
+
+  public synchronized boolean holdsThread(long threadId) {
+    return heldCalls.stream().anyMatch(call -> call.getThreadId() == threadId);
+  }
+
+  public synchronized long getWriteCount() {
+    return writeCount;
+  }
+
+  /** Makes all that was written so far survive a power loss, as the kernel's writeback would. */
+  public synchronized void markDurable() {
+    try {
+      undoLog.recordSyncOfAllFiles();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Reverts each file to its last sync. Requires that the node has no process. */
+  public synchronized void dropUnsyncedData() throws IOException {
+    undoLog.revertFiles(directory);
+  }
+}

@@ -1,0 +1,179 @@
+package isofarm.target.network;
+
+import isofarm.target.syscall.CallHandler;
+import isofarm.target.syscall.CallerSocket;
+import isofarm.target.syscall.Notification;
+import isofarm.target.syscall.SystemCall;
+import java.io.IOException;
+import java.net.Inet6Address;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+
+/**
+ * Passes the TCP connections between the nodes of one instance through proxies, although the nodes
+ * use each other's real ports. It learns who owns a port from listen(2), connects the caller's
+ * socket to a proxy in place of connect(2), and gives getpeername(2) the address that the caller
+ * asked for. Thread-safe.
+ */
+public final class ConnectionRedirector {
+  private static final int ECONNREFUSED = 111;
+
+  /** Supplies the proxies. */
+  @FunctionalInterface
+  public interface ProxyFactory {
+    /** Returns the IPv4 address through which {@code from} reaches a port of node {@code to}. */
+    InetSocketAddress openProxy(int from, int to, InetSocketAddress destination) throws IOException;
+  }
+
+  /** {@code name} is a placeholder, or describes a port that the node chose. */
+  private record Port(int node, String name, boolean isListening) {}
+
+  private final ProxyFactory proxyFactory;
+  private final Map<Integer, Port> portsByNumber = new ConcurrentHashMap<>();
+  private final Map<String, Integer> nodesByUnixPath = new ConcurrentHashMap<>();
+  private final Map<InetSocketAddress, InetSocketAddress> destinationsByProxy =
+      new ConcurrentHashMap<>();
+  private final Set<String> redirectedPorts = new ConcurrentSkipListSet<>();
+  private final Set<String> bypasses = new ConcurrentSkipListSet<>();
+
+  public ConnectionRedirector(ProxyFactory proxyFactory) {
+    this.proxyFactory = proxyFactory;
+  }
+
+  /**
+   * Declares a port that peers know before {@code node} listens on it. Otherwise a connection could
+   * be checked just before that moment, and be established just after it.
+   */
+  public void declarePort(int node, int number, String name) {
+    portsByNumber.put(number, new Port(node, name, false));
+  }
+
+  /** Refuses connections to the ports of {@code node} until it listens again. */
+  public void acceptKill(int node) {
+    portsByNumber.replaceAll(
+        (number, port) -> port.node() == node ? new Port(node, port.name(), false) : port);
+  }
+
+  /** Names the ports to which another node has connected by their real address. */
+  public List<String> listRedirectedPorts() {
+    return List.copyOf(redirectedPorts);
+  }
+
+  /** Describes the channels between nodes that no proxy can carry. */
+  public List<String> listBypasses() {
+    return List.copyOf(bypasses);
+  }
+
+  public CallHandler createHandler(int node) {
+    return new CallHandler() {
+      @Override
+      public Set<SystemCall> getCalls() {
+        return Set.of(
+            SystemCall.BIND, SystemCall.LISTEN, SystemCall.CONNECT, SystemCall.GETPEERNAME);
+      }
+
+      @Override
+      public void handleCall(Notification call) throws IOException {
+        try (CallerSocket socket = new CallerSocket(call)) {
+          switch (call.getCall()) {
+            case BIND -> handleBind(call, socket);
+            case LISTEN -> handleListen(node, socket);
+            case CONNECT -> handleConnect(node, call, socket);
+            default -> handleGetPeerName(call, socket);
+          }
+        }
+      }
+    };
+  }
+
+  private void handleBind(Notification call, CallerSocket socket) throws IOException {
+    InetSocketAddress address = RawAddress.parseInetAddress(readAddress(call));
+    Port port = address == null ? null : portsByNumber.get(address.getPort());
+    if (port != null && !socket.isStream()) {
+      bypasses.add("UDP on " + port.name());
+    }
+    socket.continueCall();
+  }
+
+  private void handleListen(int node, CallerSocket socket) throws IOException {
+    byte[] rawAddress = socket.getLocalAddress();
+    InetSocketAddress address = RawAddress.parseInetAddress(rawAddress);
+    String path = RawAddress.parseUnixPath(rawAddress);
+    if (address != null) {
+      portsByNumber.merge(
+          address.getPort(),
+          new Port(node, "a port without a placeholder", true),
+          (known, added) -> known.node() == node ? new Port(node, known.name(), true) : added);
+    } else if (path.startsWith("/") || path.startsWith("@")) {
+      nodesByUnixPath.put(path, node);
+    }
+    socket.continueCall();
+  }
+
+  private void handleConnect(int node, Notification call, CallerSocket socket) throws IOException {
+    byte[] rawAddress = readAddress(call);
+    InetSocketAddress address = RawAddress.parseInetAddress(rawAddress);
+    Port port = address == null ? null : portsByNumber.get(address.getPort());
+    String path = RawAddress.parseUnixPath(rawAddress);
+    if (nodesByUnixPath.getOrDefault(path, node) != node) {
+      bypasses.add("the Unix socket " + path);
+    }
+    if (address == null
+        || port == null
+        || port.node() == node
+        || !socket.isStream()
+        || !isLocal(address.getAddress())) {
+      socket.continueCall();
+    } else if (!port.isListening()) {
+      socket.completeCall(ECONNREFUSED);
+    } else if (address.getAddress() instanceof Inet6Address) {
+      bypasses.add("IPv6 to " + port.name());
+      socket.continueCall();
+    } else {
+      InetSocketAddress proxy = proxyFactory.openProxy(node, port.node(), address);
+      destinationsByProxy.put(proxy, address);
+      redirectedPorts.add(port.name());
+      socket.completeCall(socket.connectSocket(RawAddress.formatAddress(proxy, rawAddress)));
+    }
+  }
+
+  private void handleGetPeerName(Notification call, CallerSocket socket) throws IOException {
+    byte[] rawAddress = socket.getPeerAddress();
+    InetSocketAddress peer = RawAddress.parseInetAddress(rawAddress);
+    InetSocketAddress destination = peer == null ? null : destinationsByProxy.get(peer);
+    if (destination == null) {
+      socket.continueCall();
+      return;
+    }
+    byte[] result = RawAddress.formatAddress(destination, rawAddress);
+    ByteBuffer size =
+        ByteBuffer.wrap(call.readMemory(call.getArgument(2), Integer.BYTES))
+            .order(ByteOrder.nativeOrder());
+    call.writeMemory(
+        call.getArgument(1), Arrays.copyOf(result, Math.min(result.length, size.getInt(0))));
+    call.writeMemory(call.getArgument(2), size.putInt(0, result.length).array());
+    socket.completeCall(0);
+  }
+
+  private static byte[] readAddress(Notification call) throws IOException {
+    int size = (int) call.getArgument(2);
+    return size <= 0 || size > CallerSocket.MAX_ADDRESS_SIZE
+        ? new byte[0]
+        : call.readMemory(call.getArgument(1), size);
+  }
+
+  private static boolean isLocal(InetAddress address) throws IOException {
+    return address.isLoopbackAddress()
+        || address.isAnyLocalAddress()
+        || NetworkInterface.getByInetAddress(address) != null;
+  }
+}

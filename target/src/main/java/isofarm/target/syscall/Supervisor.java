@@ -1,0 +1,123 @@
+package isofarm.target.syscall;
+
+import com.sun.jna.Platform;
+import isofarm.base.InvalidInputException;
+import isofarm.target.DaemonThreadFactory;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Starts the command of one node, and passes its system calls to handlers. Thread-safe. */
+public final class Supervisor {
+  private record Subscription(SystemCall call, CallHandler handler) {}
+
+  private final Map<Integer, Subscription> subscriptionsByNumber = new HashMap<>();
+  private final AtomicReference<@Nullable Exception> firstFailure = new AtomicReference<>();
+  private volatile boolean isHandlingCall;
+
+  /** Must precede the first start. No two handlers may intercept the same call. */
+  public void addHandler(CallHandler handler) {
+    for (SystemCall call : handler.getCalls()) {
+      subscriptionsByNumber.put(call.number, new Subscription(call, handler));
+    }
+  }
+
+  /**
+   * Starts {@code builder}, which must have a directory, and joins its standard error to its
+   * standard output. Without handlers, no filter is installed.
+   *
+   * @throws InterceptionException if this machine does not permit the interception
+   */
+  public Process startProcess(ProcessBuilder builder) throws IOException {
+    if (subscriptionsByNumber.isEmpty()) {
+      return builder.redirectErrorStream(true).start();
+    } else if (!Platform.ARCH.equals("x86-64")) {
+      throw new InterceptionException("the architecture is " + Platform.ARCH);
+    }
+    return SpawnedProcess.spawnProcess(builder, this::spawnWithFilter);
+  }
+
+  private int spawnWithFilter(IntSupplier spawn) {
+    List<SystemCall> calls =
+        subscriptionsByNumber.values().stream().map(Subscription::call).toList();
+    Executor newThread = task -> new DaemonThreadFactory("supervisor").newThread(task).start();
+    CompletableFuture<Listener> listener = new CompletableFuture<>();
+    CompletableFuture<Integer> result =
+        CompletableFuture.supplyAsync(
+            () -> {
+              try {
+                listener.complete(Listener.installFilter(calls));
+              } catch (IOException e) {
+                throw new CompletionException(e);
+              }
+              return spawn.getAsInt();
+            },
+            newThread);
+    try {
+      CompletableFuture.anyOf(listener, result).join();
+    } catch (CompletionException e) {
+      throw new InterceptionException(String.valueOf(e.getCause()));
+    }
+    // Started from here, because a thread that the filtered thread starts inherits the filter.
+    newThread.execute(() -> serveListener(listener.join()));
+    return result.join();
+  }
+
+  private void serveListener(Listener listener) {
+    try (listener) {
+      for (long[] words = listener.receiveNotification();
+          words != null;
+          words = listener.receiveNotification()) {
+        isHandlingCall = true;
+        try {
+          dispatchCall(listener, words);
+        } catch (IOException | RuntimeException e) {
+          // The files of a killed caller vanish from /proc, and its call never runs.
+          if (listener.isPending(words[0])) {
+            firstFailure.compareAndSet(null, e);
+            Notification.continueCall(listener, words);
+          }
+        }
+        isHandlingCall = false;
+      }
+    } catch (Error e) {
+      // The intercepted calls now fail with ENOSYS, which is no fault of the target.
+      firstFailure.compareAndSet(null, new IOException(e));
+      throw e;
+    }
+  }
+
+  private void dispatchCall(Listener listener, long[] words) throws IOException {
+    Subscription subscription = subscriptionsByNumber.get((int) words[2]);
+    if (subscription == null || (int) (words[2] >>> Integer.SIZE) != Listener.AUDIT_ARCH_X86_64) {
+      throw new IOException("the target runs a 32-bit program");
+    }
+    subscription.handler().handleCall(new Notification(listener, subscription.call(), words));
+  }
+
+  /** Returns whether a thread of the node sleeps only because a handler is running. */
+  public boolean isHandlingCall() {
+    return isHandlingCall;
+  }
+
+  /**
+   * Throws if a call has run without its handler, after which no fault is reliable.
+   *
+   * @throws InvalidInputException if a handler has refused the target
+   */
+  public void checkFailure() {
+    Exception failure = firstFailure.get();
+    if (failure instanceof InvalidInputException) {
+      throw new InvalidInputException(String.valueOf(failure.getMessage()));
+    } else if (failure != null) {
+      throw new InterceptionException(failure.toString());
+    }
+  }
+}

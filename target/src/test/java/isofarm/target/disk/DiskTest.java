@@ -1,0 +1,126 @@
+package isofarm.target.disk;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import isofarm.base.InvalidInputException;
+import isofarm.target.syscall.SupervisedScript;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(120)
+class DiskTest {
+  @TempDir private Path parent;
+  private Path directory;
+  private Disk disk;
+
+  @BeforeEach
+  void createDisk() throws IOException {
+    directory = Files.createDirectory(parent.resolve("data")).toRealPath();
+    Files.writeString(directory.resolve("file"), "old");
+    disk = new Disk(directory, /* canLosePower= */ true);
+  }
+
+  private SupervisedScript startScript(String statements) throws IOException {
+    return new SupervisedScript(
+        disk, directory, "from os import *; import mmap; f = open('file', O_RDWR); " + statements);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          old     # write(f, b'longer')
+          new     # write(f, b'new'); fsync(f); pwrite(f, b'later', 1)
+          oab     # pwritev(f, [b'a', b'b'], 1); fdatasync(f); writev(f, [b'c', b'd'])
+          old     # write(open('file', O_WRONLY | O_APPEND), b'x')
+          old     # ftruncate(f, 9000); pwrite(f, b'x' * 5000, 1)
+          old     # write(f, b'new'); fsync(open('other', O_CREAT | O_RDWR)); fsync(open('.', 0))
+          new     # write(f, b'new'); fsync(open('file', O_RDONLY))
+          new     # write(f, b'new'); link('file', '../link'); fsync(open('../link', O_RDONLY))
+          ab      # g = open('g', O_CREAT | O_RDWR); write(g, b'ab'); fsync(g); write(g, b'c'); rename('g', 'file')
+          ""      # write(f, b'x'); write(open('file', O_WRONLY | O_TRUNC), b'longer')
+          new     # write(f, b'x'); write(open('file', O_WRONLY | O_DSYNC), b'new')
+          new     # write(open('file', O_WRONLY | O_SYNC), b'new')
+          new     # pwritev(f, [b'new'], 0, RWF_DSYNC)
+          new     # mmap.mmap(f, 3).write(b'new'); fsync(f); write(f, b'x')
+          new     # g = open('../g', O_CREAT | O_RDWR); write(g, b'new'); rename('../g', 'file')
+          """)
+  void powerLossKeepsSyncedData(String expectedContent, String statements) throws Exception {
+    startScript(statements).awaitSuccess();
+    disk.dropUnsyncedData();
+    assertThat(Files.readString(directory.resolve("file"))).isEqualTo(expectedContent);
+  }
+
+  @Test
+  void refusesSyncOfMappedFile() {
+    assertThatThrownBy(() -> startScript("mmap.mmap(f, 3).flush()").awaitSuccess())
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("msync(2)");
+  }
+
+  private void awaitHeldCall(SupervisedScript script) throws InterruptedException {
+    while (!disk.holdsThread(script.process.pid())) {
+      Thread.sleep(1);
+    }
+  }
+
+  @Test
+  void holdSuspendsTheChosenWriteUntilItsEnd() throws Exception {
+    disk.beginHold(Disk.WRITE_CALLS, 1, 1);
+    SupervisedScript script = startScript("print('pipe'); write(f, b'a'); write(f, b'b')");
+    assertThat(script.readLine()).isEqualTo("pipe");
+    awaitHeldCall(script);
+    startScript("pwrite(f, b'c', 2)").awaitSuccess();
+    assertThat(directory.resolve("file")).hasContent("alc");
+
+    disk.endHold();
+    script.awaitSuccess();
+    assertThat(directory.resolve("file")).hasContent("abc");
+  }
+
+  @Test
+  void heldSyncOfKilledProcessHasNoEffect() throws Exception {
+    disk.beginHold(Disk.SYNC_CALLS, 0, 1);
+    SupervisedScript script = startScript("write(f, b'new'); fsync(f)");
+    awaitHeldCall(script);
+    ProcessHandle.of(script.process.pid()).orElseThrow().destroyForcibly();
+    assertThat(script.process.waitFor()).isEqualTo(137);
+
+    disk.endHold();
+    disk.dropUnsyncedData();
+    assertThat(directory.resolve("file")).hasContent("old");
+  }
+
+  /** The intercepted calls of such a thread would fail once the script has exited. */
+  @Test
+  void noThreadOfThisJvmKeepsTheFilter() throws Exception {
+    startScript("write(f, b'x')").awaitSuccess();
+    String expectedLine =
+        Files.readAllLines(Path.of("/proc/self/status")).stream()
+            .filter(line -> line.startsWith("Seccomp_filters"))
+            .findFirst()
+            .orElseThrow();
+    for (File thread : requireNonNull(new File("/proc/self/task").listFiles())) {
+      try {
+        // The thread that spawned the script may still be exiting.
+        while (!Files.readAllLines(thread.toPath().resolve("status")).contains(expectedLine)) {
+          Thread.sleep(1);
+        }
+      } catch (IOException e) {
+        // The thread has exited.
+      }
+    }
+  }
+}
