@@ -108,7 +108,11 @@ class ReleasedDataTest {
       ignoredPaths =
           path ->
               (isUnfinished && VOLATILE_PATH.matcher(path).matches())
-                  || (isFormat1 && path.endsWith("/skipped_sighting_count"));
+                  || (isFormat1 && path.endsWith("/skipped_sighting_count"))
+                  // Format 2 called this crash absent after one replay, which showed another
+                  // failure.
+                  || (name.equals("format-2/log-only")
+                      && path.matches("c2-report/groups/1/(pending_retests/.*/)?(verdict|reason)"));
       CampaignReport report = client.getReport(campaignId);
       assertReply(expected, campaignId + "-report", removeAddedGroups(report, isFormat1));
       assertReply(expected, campaignId + "-seeds", client.getSeeds(campaignId));
