@@ -3,7 +3,7 @@ target:
   nodes: 3
   command: [../isofarm, standin, --port, "{port}", --data-dir, "{data_dir}", --engine, replicated,
             --node, "{node}", --peer-port, "{port:peer}", --peers, "{proxies:peer}",
-            --bug, retry-applied-twice]
+            --election, single, --bug, retry-applied-twice]
 isolation: serializable
 model: strict-serializable
 faults: [kill, pause, partition]

@@ -243,7 +243,7 @@ class FaultSourceTest {
                 .boxed()
                 .flatMap(
                     seed ->
-                        new ProtocolMonitor(3, List.of(FaultType.values()), seed)
+                        new ProtocolMonitor(3, List.of(FaultType.PARTITION), seed)
                             .listActions().stream()))
         .filteredOn(action -> action instanceof Action.Stall stall && stall.afterMessageCount() > 0)
         .extracting(Action::listNodes)

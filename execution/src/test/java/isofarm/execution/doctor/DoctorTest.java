@@ -22,11 +22,15 @@ class DoctorTest {
   @TempDir Path workDirectory;
 
   private Diagnosis examineTarget(TargetSpec spec) throws InterruptedException {
+    return examineTarget(spec, "");
+  }
+
+  private Diagnosis examineTarget(TargetSpec spec, String checkText) throws InterruptedException {
     Campaign campaign =
         Campaign.forTarget(
             "test", spec, IsolationLevel.SERIALIZABLE, ConsistencyModel.SERIALIZABLE);
     try (Target target = Targets.openTarget(spec, workDirectory)) {
-      return new Doctor(target, campaign, check -> {}).examineTarget();
+      return new Doctor(target, campaign, check -> {}).examineTarget(checkText);
     }
   }
 
@@ -51,6 +55,19 @@ class DoctorTest {
         .satisfies(check -> assertThat(check.rule()).contains("closing a connection"))
         .satisfies(check -> assertThat(check.problem()).contains("returned \"1\"; expected nil"));
     assertThat(diagnosis.missingFeatures()).hasSize(Feature.values().length);
+  }
+
+  @Test
+  void singleCheckListsItsStatementsAndReplies() throws Exception {
+    assertThat(
+            examineTarget(
+                    TestTargets.createThreadedSpec(LONG_TIMEOUT, "defect=commit-on-close"),
+                    "Closing a connection")
+                .checks())
+        .singleElement()
+        .satisfies(
+            check ->
+                assertThat(check.problem()).containsPattern("session \\d+: PUT \\S+ 1 -> \\+OK"));
   }
 
   @Test

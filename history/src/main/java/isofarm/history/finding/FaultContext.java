@@ -48,7 +48,6 @@ public final class FaultContext {
    * @param endIndex the step that ends the fault, or the number of steps
    * @param pausePoint the point at which a statement is paused, or empty
    * @param overlapsRead whether the last cited read is sent during the fault
-   * @param role see {@link isofarm.history.step.FaultLog#describeRole}
    */
   public record Fault(
       Action action,
@@ -56,8 +55,7 @@ public final class FaultContext {
       int endIndex,
       Position position,
       String pausePoint,
-      boolean overlapsRead,
-      String role) {
+      boolean overlapsRead) {
     /** Returns the position as text that follows the fault's name. */
     public String describePosition() {
       return switch (position) {
@@ -206,8 +204,7 @@ public final class FaultContext {
         endIndex,
         position,
         pausePoint,
-        index < lastReadIndex && lastReadIndex < endIndex,
-        transactions.getFaults().describeRole(steps.get(index).action().listNodes(), index));
+        index < lastReadIndex && lastReadIndex < endIndex);
   }
 
   private String findPausePoint(int faultIndex) {

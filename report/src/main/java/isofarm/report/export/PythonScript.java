@@ -155,6 +155,10 @@ public final class PythonScript {
                     + "\nSTEPS = [\n");
     for (int index = 0; index < steps.size(); index++) {
       Step step = steps.get(index);
+      if (step.action() instanceof Action.AwaitLeader leader
+          && transactions.getFaults().hasFaultDuring(index, index)) {
+        step = new Step(0, new Action.Sleep(leader.timeoutMillis()), Reply.OK, 0);
+      }
       data.append(
           formatStep(
               step,

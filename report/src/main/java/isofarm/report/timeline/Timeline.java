@@ -69,7 +69,11 @@ public record Timeline(
 
   public String formatColumnName(int session) {
     String node = faults.hasSeveralNodes() ? ", node " + faults.getNode(session) : "";
-    return session == 0 ? "Environment" : "Session " + session + node;
+    // The role at the start. A later step names each new leader.
+    String role = faults.describeRole(List.of(faults.getNode(session)), 0);
+    return session == 0
+        ? "Environment"
+        : "Session " + session + node + (role.isEmpty() ? "" : " (" + role + ")");
   }
 
   /**

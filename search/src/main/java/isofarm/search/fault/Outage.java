@@ -234,6 +234,8 @@ final class Outage {
       if (!stopsNode) {
         probes.addWrite(firstNode);
       }
+      hasHadLongestInterval = true;
+      startedCount = settings.faultCount();
       timer.addMeasurement(
           () -> {
             run.addLeaderChange(faultyNodes);

@@ -20,10 +20,10 @@ final class OutageTimer {
   private static final int RESOLUTION_MILLIS = 25;
 
   /**
-   * A measurement waits this many failover times for replies. etcd's request timeout is 7 election
-   * timeouts.
+   * How long a measurement waits for blocked statements after the failover. Each replay of its
+   * findings waits as long.
    */
-  private static final int MEASURED_FAILOVER_COUNT = 12;
+  private static final int REPLY_MEASUREMENT_MILLIS = 2_500;
 
   /** Election timeouts are usually drawn from T to 2T, and a split vote adds another. */
   private static final int FAILOVER_TIMEOUT_FACTOR = 3;
@@ -136,8 +136,8 @@ final class OutageTimer {
           timeouts =
               millis >= statementTimeoutMillis
                   ? DEFAULT_TIMEOUTS
-                  : new TargetTimeouts(millis, FAILOVER_TIMEOUT_FACTOR * millis);
-          addElapsedTime();
+                  : new TargetTimeouts(millis, 2 * millis);
+          addFailoverWait();
           afterFailover.run();
           script.addInstruction(() -> addReplyMeasurement(countBlockedStatements()));
         });
@@ -147,7 +147,7 @@ final class OutageTimer {
     int failoverMillis = getTimeouts().failoverMillis();
     if (blockedCount > 0
         && getFaultMillis()
-            < Math.min(statementTimeoutMillis, MEASURED_FAILOVER_COUNT * failoverMillis)) {
+            < Math.min(statementTimeoutMillis, failoverMillis + REPLY_MEASUREMENT_MILLIS)) {
       addWait(new Action.Sleep(failoverMillis / 2));
       script.addInstruction(
           () -> {

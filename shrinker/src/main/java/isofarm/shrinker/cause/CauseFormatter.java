@@ -8,6 +8,9 @@ import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
 import isofarm.history.proof.Observation;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.FaultLog;
+import isofarm.history.step.Step;
+import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.feature.TriggerCondition;
 import isofarm.shrinker.feature.WorkloadFeature;
@@ -49,6 +52,27 @@ public final class CauseFormatter {
    * Cause#conditions}.
    */
   static Cause formatCause(
+      Explanation result, Failure proved, String variant, List<String> conditionNames) {
+    Cause cause = formatCauseWithoutRole(result, proved, variant, conditionNames);
+    // No experiment shows that the failure needs the role, so it is no part of the key.
+    List<Step> steps = result.symptom().recording().schedule().getSteps();
+    FaultLog faults = Transactions.splitSteps(steps).getFaults();
+    String role =
+        faults.getEndIndexesByFault().keySet().stream()
+            .findFirst()
+            .map(index -> faults.describeRole(steps.get(index).action().listNodes(), index))
+            .orElse("");
+    return role.isEmpty()
+        ? cause
+        : new Cause(
+            cause.key(),
+            cause.variant(),
+            cause.title() + " (fault at " + role + ")",
+            cause.description(),
+            cause.conditions());
+  }
+
+  private static Cause formatCauseWithoutRole(
       Explanation result, Failure proved, String variant, List<String> conditionNames) {
     Phenomenon phenomenon = result.symptom().phenomenon();
     Failure failure = result.symptom().recording().failure();
