@@ -47,7 +47,11 @@ public final class PromisedModels {
     return switch (target.protocol()) {
       case RESP, JDBC, POSTGRESQL -> true;
       case MYSQL -> false;
-      case MARIADB -> settings.isSettingEnabled(target, "innodb_snapshot_isolation");
+      // A campaign has one model, which must hold under each alternative value.
+      case MARIADB ->
+          target.alternatives().keySet().stream()
+                  .noneMatch(name -> name.matches("(?i).*innodb.snapshot.isolation"))
+              && settings.isSettingEnabled(target, "innodb_snapshot_isolation");
       case H2 -> isolation == IsolationLevel.SNAPSHOT_ISOLATION;
     };
   }

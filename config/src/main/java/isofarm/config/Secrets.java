@@ -24,7 +24,8 @@ import java.util.stream.Collectors;
 public final class Secrets {
   private static final Pattern REFERENCE = Pattern.compile("\\{secret:([^{}]+)}");
   private static final Pattern ONLY_PLACEHOLDERS =
-      Pattern.compile("(?:\\{(?:secret:[^{}]+|(?:port|proxy|proxies|node|data_dir)[\\w:.-]*)})*");
+      Pattern.compile(
+          "(?:\\{(?:secret:[^{}]+|(?:port|proxy|proxies|node|data_dir|setting)[\\w:.-]*)})*");
 
   private static final String CREDENTIAL_WORD =
       "(?:password|passwd|passphrase|pwd|secret|token|credentials?|(?:access|api|license|private|secret)[-_]?key)";
@@ -78,6 +79,13 @@ public final class Secrets {
   /** Returns {@code url} without its credentials, for a message. */
   static String hideUrlCredentials(String url) {
     return new Secrets("").hideCredentials(new Field("url", "", url));
+  }
+
+  /**
+   * Returns whether {@link #hideSecrets} would change {@code value} of the setting {@code name}.
+   */
+  static boolean hasCredential(String name, String value) {
+    return !new Secrets("").hideCredentials(new Field("settings", name, value)).equals(value);
   }
 
   /** Replaces the references in {@code spec}. The result must only be used to start the target. */

@@ -7,6 +7,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Reads the {@code target} section of a campaign file. */
@@ -43,6 +44,10 @@ final class TargetSection {
         section.findValue("bundle", text -> resolveExistingPath(fileDirectory, text));
     Path directory = bundle.filter(Files::isDirectory).orElse(fileDirectory);
     Protocol protocol = section.findValue("protocol", Protocol::parseName).orElse(Protocol.RESP);
+    Map<String, List<String>> alternatives = new TreeMap<>(section.readListMap("settings"));
+    Map<String, String> settings = new TreeMap<>();
+    alternatives.forEach((name, values) -> settings.put(name, values.get(0)));
+    alternatives.values().removeIf(values -> values.size() == 1);
     TargetSpec target =
         new TargetSpec(
             protocol,
@@ -52,7 +57,7 @@ final class TargetSection {
             section
                 .findValue("bin_dir", word -> relocatePath(word, fileDirectory, directory))
                 .orElse(null),
-            section.readMap("settings"),
+            settings,
             section
                 .findValue("start_timeout", ScalarParsers::parseTimeout)
                 .orElse(TargetSpec.DEFAULT_START_TIMEOUT),
@@ -70,9 +75,11 @@ final class TargetSection {
             JdbcSection.readJdbcSpec(
                 section, protocol, word -> relocatePath(word, fileDirectory, directory)),
             readLimits(section),
-            faultTolerance);
+            faultTolerance,
+            alternatives);
     validateTarget(section, target);
     PlaceholderRules.checkTarget(section, target);
+    SettingRules.checkSettings(section, target);
     return target;
   }
 
@@ -107,9 +114,8 @@ final class TargetSection {
           "command",
           "neither command nor env contains \"{port}\", so the target cannot learn its port");
     }
-    if (target.binDir() != null || !target.settings().isEmpty()) {
-      throw section.describeKeyError(
-          target.binDir() != null ? "bin_dir" : "settings", "applies only to SQL protocols");
+    if (target.binDir() != null) {
+      throw section.describeKeyError("bin_dir", "applies only to SQL protocols");
     }
   }
 

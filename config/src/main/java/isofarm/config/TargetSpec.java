@@ -3,10 +3,15 @@ package isofarm.config;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import isofarm.base.InconclusiveException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param directory the absolute working directory, against which relative paths resolve: the
  *     campaign file's directory, or the unpacked bundle
  * @param binDir the directory of a SQL server's programs; null means PATH
- * @param settings server settings of a SQL target
+ * @param settings the settings of a SQL server, the properties of a JDBC driver, or the values of
+ *     the placeholders {@code {setting:NAME}} in {@code command}
  * @param maxInstances the limit on simultaneous instances per worker; null means no limit
  * @param bundle the directory or archive that {@code submit} ships to the workers
  * @param nodes how many processes of the command make up one instance
@@ -25,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * @param jdbc null unless {@code protocol} is JDBC
  * @param limits the limits that the campaign file declares
  * @param faultTolerance the conditions under which the target tolerates {@code faults}
+ * @param alternatives by setting, the values from which each run draws one. {@code settings} has
+ *     the first value in a campaign, and the drawn value in a run, a finding or a case
  */
 public record TargetSpec(
     Protocol protocol,
@@ -44,7 +52,8 @@ public record TargetSpec(
     @Nullable JdbcSpec jdbc,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Limit, Long> limits,
     @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = FaultTolerance.class)
-        FaultTolerance faultTolerance) {
+        FaultTolerance faultTolerance,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> alternatives) {
   public static final Duration DEFAULT_START_TIMEOUT = Duration.ofSeconds(60);
   public static final Duration DEFAULT_STATEMENT_TIMEOUT = Duration.ofSeconds(10);
   public static final Duration DEFAULT_STOP_TIMEOUT = Duration.ofSeconds(5);
@@ -55,6 +64,9 @@ public record TargetSpec(
     faults = requireNonNullElse(faults, List.<FaultType>of()).stream().distinct().sorted().toList();
     limits = Map.copyOf(requireNonNullElse(limits, Map.of()));
     faultTolerance = requireNonNullElse(faultTolerance, new FaultTolerance());
+    // The order of the names determines the values that a seed draws.
+    alternatives =
+        Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(alternatives, Map.of())));
   }
 
   /** Returns a RESP target with default settings that starts in the current directory. */
@@ -76,7 +88,8 @@ public record TargetSpec(
         List.of(),
         null,
         Map.of(),
-        new FaultTolerance());
+        new FaultTolerance(),
+        Map.of());
   }
 
   /** Returns the number of a worker's slots that one instance occupies. */
@@ -113,7 +126,8 @@ public record TargetSpec(
         faults,
         jdbc,
         limits,
-        faultTolerance);
+        faultTolerance,
+        alternatives);
   }
 
   public TargetSpec withNodesAndFaults(int nodeCount, List<FaultType> faultTypes) {
@@ -139,6 +153,79 @@ public record TargetSpec(
         faultTypes,
         jdbc,
         limits,
-        tolerance);
+        tolerance,
+        alternatives);
+  }
+
+  /** Returns the target of the run of {@code seed}, with one value for each of the alternatives. */
+  public TargetSpec drawSettings(long seed) {
+    // The split keeps these draws independent of the run's own.
+    SplittableRandom random = new SplittableRandom(seed).split();
+    Map<String, String> drawn = new TreeMap<>(settings);
+    alternatives.forEach(
+        (name, values) -> drawn.put(name, values.get(random.nextInt(values.size()))));
+    return withSettings(drawn, alternatives);
+  }
+
+  /**
+   * Returns this target with the value that {@code recorded} has for each setting for which either
+   * lists alternatives.
+   *
+   * @throws InconclusiveException if {@code command} has no placeholder for one of these values
+   */
+  public TargetSpec withSettingsOf(TargetSpec recorded) {
+    Map<String, List<String>> allAlternatives = new TreeMap<>(alternatives);
+    allAlternatives.putAll(recorded.alternatives);
+    Map<String, String> values = new TreeMap<>(recorded.settings);
+    values.keySet().retainAll(allAlternatives.keySet());
+    values.forEach(
+        (name, value) -> {
+          if (protocol == Protocol.RESP && !hasPlaceholder(name)) {
+            throw new InconclusiveException(
+                "the schedule was recorded with the setting %s = %s, but target.command has no %s"
+                    .formatted(name, value, formatPlaceholder(name)));
+          }
+        });
+    settings.forEach(values::putIfAbsent);
+    return withSettings(values, allAlternatives);
+  }
+
+  /** Returns {@code command} with the values of {@code settings} instead of their placeholders. */
+  public List<String> substituteSettings() {
+    List<String> words = new ArrayList<>(command);
+    settings.forEach(
+        (name, value) -> words.replaceAll(word -> word.replace(formatPlaceholder(name), value)));
+    return words;
+  }
+
+  boolean hasPlaceholder(String settingName) {
+    return command.stream().anyMatch(word -> word.contains(formatPlaceholder(settingName)));
+  }
+
+  static String formatPlaceholder(String settingName) {
+    return "{setting:" + settingName + "}";
+  }
+
+  private TargetSpec withSettings(
+      Map<String, String> newSettings, Map<String, List<String>> newAlternatives) {
+    return new TargetSpec(
+        protocol,
+        command,
+        directory,
+        env,
+        binDir,
+        newSettings,
+        startTimeout,
+        statementTimeout,
+        stopTimeout,
+        maxInstances,
+        bundle,
+        nodes,
+        cores,
+        faults,
+        jdbc,
+        limits,
+        faultTolerance,
+        newAlternatives);
   }
 }

@@ -122,10 +122,28 @@ final class YamlSection {
 
   /** Reads a mapping with arbitrary, case-sensitive keys; an absent key is an empty mapping. */
   Map<String, String> readMap(String key) {
-    Map<String, String> map = new TreeMap<>();
+    return readEntries(key, this::readScalar);
+  }
+
+  /** Like {@link #readMap}, but a value may also be a non-empty list. */
+  Map<String, List<String>> readListMap(String key) {
+    return readEntries(
+        key,
+        value -> {
+          List<Node> elements =
+              value instanceof SequenceNode sequence ? sequence.getValue() : List.of(value);
+          if (elements.isEmpty()) {
+            throw describeError(value, prefix + key + ": expected at least one value, got []");
+          }
+          return elements.stream().map(this::readScalar).toList();
+        });
+  }
+
+  private <T> Map<String, T> readEntries(String key, Function<Node, T> reader) {
+    Map<String, T> map = new TreeMap<>();
     for (NodeTuple entry : findNode(key).map(this::listEntries).orElse(List.of())) {
       String name = readScalar(entry.getKeyNode());
-      if (map.put(name, readScalar(entry.getValueNode())) != null) {
+      if (map.put(name, reader.apply(entry.getValueNode())) != null) {
         throw describeError(
             entry.getKeyNode(), "duplicate key '" + prefix + key + "." + name + "'");
       }

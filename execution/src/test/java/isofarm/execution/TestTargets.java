@@ -47,7 +47,8 @@ public final class TestTargets {
         List.of(),
         null,
         Map.of(),
-        new FaultTolerance());
+        new FaultTolerance(),
+        Map.of());
   }
 
   /** Returns a {@link ThreadedServer} with {@code properties} such as {@code waits=true}. */

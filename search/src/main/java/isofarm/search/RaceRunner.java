@@ -102,7 +102,8 @@ final class RaceRunner {
 
   private void executeRounds(Campaign campaign, long seed) throws InterruptedException {
     TargetInfo target =
-        RunGenerator.selectUsableFeatures(campaign, instance.getInfo(), StrategyName.PORTFOLIO);
+        RunGenerator.selectUsableFeatures(
+            campaign, instance.getInfo(), StrategyName.PORTFOLIO, seed);
     RaceGenerator generator = new RaceGenerator(campaign, target, seed);
     boolean isRequested = campaign.search().raceShare() != null;
     int coreCount =

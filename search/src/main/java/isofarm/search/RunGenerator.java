@@ -65,7 +65,7 @@ final class RunGenerator implements PlanListener {
 
   RunGenerator(Campaign campaign, TargetInfo info, long seed, RunParameters parameters) {
     StrategyName strategy = StrategyName.parseName(parameters.strategy());
-    TargetInfo target = selectUsableFeatures(campaign, info, strategy);
+    TargetInfo target = selectUsableFeatures(campaign, info, strategy, seed);
     SeededRandom random = new SeededRandom(seed);
     Workload workload =
         new Workload(target, new TransactionModes(campaign), campaign.model(), random);
@@ -207,12 +207,22 @@ final class RunGenerator implements PlanListener {
   }
 
   static TargetInfo selectUsableFeatures(
-      Campaign campaign, TargetInfo info, StrategyName strategy) {
+      Campaign campaign, TargetInfo info, StrategyName strategy, long seed) {
     Set<Feature> features = EnumSet.noneOf(Feature.class);
     features.addAll(info.features());
+    List<String> tasks = new ArrayList<>(info.tasks());
+    // The reversal keeps these draws independent of the run's others.
+    SeededRandom random = new SeededRandom(Long.reverse(seed));
+    if (!info.forms().schemaTasks().isEmpty()
+        && new SettingsSampler(Map.of(), features, random)
+            .drawSettings()
+            .isEnabled(Parameter.SCHEMA_CHANGE)) {
+      tasks.add(random.drawElement(info.forms().schemaTasks()));
+      features.add(Feature.MAINTAIN);
+    }
     features.removeIf(
         feature -> campaign.search().disabledFeatures().contains(EnumNames.formatName(feature)));
-    if (info.tasks().isEmpty()) {
+    if (tasks.isEmpty()) {
       features.remove(Feature.MAINTAIN);
     }
     if (!strategy.isScheduled()) {
@@ -221,7 +231,7 @@ final class RunGenerator implements PlanListener {
     return new TargetInfo(
         info.build(),
         features,
-        info.tasks().stream().sorted().toList(),
+        tasks.stream().sorted().toList(),
         campaign.search().disabledFeatures().contains("access-paths")
             ? info.forms().withoutPaths()
             : info.forms());

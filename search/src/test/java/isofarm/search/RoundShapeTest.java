@@ -144,6 +144,7 @@ class RoundShapeTest {
             Parameter.OVERLAP,
             Parameter.BYSTANDERS,
             Parameter.BURST,
+            Parameter.TASK_SERIES,
             Parameter.LONG_LIVED,
             Parameter.IDLE_TRANSACTIONS,
             Parameter.YIELDS)) {

@@ -20,7 +20,7 @@ final class SearchFixtures {
           "test",
           EnumSet.allOf(Feature.class),
           List.of("gc", "flush"),
-          new StatementForms(Map.of(Verb.PUT, 3), List.of("")));
+          new StatementForms(Map.of(Verb.PUT, 3), List.of(""), List.of()));
 
   private SearchFixtures() {}
 

@@ -1,31 +1,58 @@
 package isofarm.target;
 
+import static java.util.Objects.requireNonNull;
+
 import isofarm.config.TargetSpec;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 
 /** One build of the database under test. Thread-safe. */
 public final class Target implements AutoCloseable {
   private final TargetSpec spec;
-  private final InstanceFactory factory;
+  private final Function<TargetSpec, InstanceFactory> factories;
   private final Runnable cleanup;
   private final InstanceLimit instanceLimit;
-  private volatile Duration startTime = Duration.ZERO;
+  private final AtomicReference<Duration> startTime;
 
   /** Creates a target that runs {@code cleanup} when it is closed. */
   public Target(TargetSpec spec, InstanceFactory factory, Runnable cleanup) {
-    this(spec, factory, cleanup, new InstanceLimit(spec.getMaxInstanceCount()));
+    this(spec, unused -> factory, cleanup, new InstanceLimit(spec.getMaxInstanceCount()));
   }
 
-  Target(TargetSpec spec, InstanceFactory factory, Runnable cleanup, InstanceLimit instanceLimit) {
+  /** {@code factories} receives {@code spec} with the settings of the instance to start. */
+  public Target(
+      TargetSpec spec,
+      Function<TargetSpec, InstanceFactory> factories,
+      Runnable cleanup,
+      InstanceLimit instanceLimit) {
+    this(spec, factories, cleanup, instanceLimit, new AtomicReference<>(Duration.ZERO));
+  }
+
+  private Target(
+      TargetSpec spec,
+      Function<TargetSpec, InstanceFactory> factories,
+      Runnable cleanup,
+      InstanceLimit instanceLimit,
+      AtomicReference<Duration> startTime) {
     this.spec = spec;
-    this.factory = factory;
+    this.factories = factories;
+    this.startTime = startTime;
     this.cleanup = cleanup;
     this.instanceLimit = instanceLimit;
   }
 
   /** Returns this target under {@code limit}, which other targets may share. */
   public Target withInstanceLimit(InstanceLimit limit) {
-    return new Target(spec, factory, cleanup, limit);
+    return new Target(spec, factories, cleanup, limit);
+  }
+
+  /**
+   * Returns a view with {@link TargetSpec#withSettingsOf}. Its instances stop when this target
+   * closes.
+   */
+  public Target withSettingsOf(TargetSpec recorded) {
+    return new Target(spec.withSettingsOf(recorded), factories, () -> {}, instanceLimit, startTime);
   }
 
   public TargetSpec getSpec() {
@@ -40,14 +67,14 @@ public final class Target implements AutoCloseable {
    */
   public Instance startInstance() throws InterruptedException {
     long startNanos = System.nanoTime();
-    Instance instance = factory.startInstance();
-    startTime = Duration.ofNanos(System.nanoTime() - startNanos);
+    Instance instance = factories.apply(spec).startInstance();
+    startTime.set(Duration.ofNanos(System.nanoTime() - startNanos));
     return instance;
   }
 
   /** Returns how long the latest instance took to start; zero before the first. */
   public Duration getStartTime() {
-    return startTime;
+    return requireNonNull(startTime.get());
   }
 
   InstanceLimit getInstanceLimit() {

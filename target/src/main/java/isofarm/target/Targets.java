@@ -2,6 +2,7 @@ package isofarm.target;
 
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
+import isofarm.config.Secrets;
 import isofarm.config.SettingReader;
 import isofarm.config.TargetSpec;
 import isofarm.target.process.ProcessLauncher;
@@ -11,6 +12,9 @@ import isofarm.target.sql.SqlInstanceFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,11 +55,18 @@ public final class Targets {
   }
 
   private static Target openTarget(TargetSpec spec, ProcessLauncher launcher) {
-    InstanceFactory factory =
-        spec.protocol().isSql()
-            ? new SqlInstanceFactory(launcher.getSpec(), launcher)
-            : new RespInstanceFactory(launcher.getSpec(), launcher);
-    return new Target(spec, factory, launcher::close);
+    // Settings such as a page size affect the template directory that a SQL factory keeps.
+    Map<Map<String, String>, InstanceFactory> sqlFactories = new ConcurrentHashMap<>();
+    Function<TargetSpec, InstanceFactory> factories =
+        selected -> {
+          TargetSpec resolved = Secrets.resolveReferences(selected, System.getenv());
+          return spec.protocol().isSql()
+              ? sqlFactories.computeIfAbsent(
+                  resolved.settings(), unused -> new SqlInstanceFactory(resolved, launcher))
+              : new RespInstanceFactory(resolved, launcher);
+        };
+    return new Target(
+        spec, factories, launcher::close, new InstanceLimit(spec.getMaxInstanceCount()));
   }
 
   /**
@@ -77,7 +88,7 @@ public final class Targets {
                 ATTACHED_STATEMENT_TIMEOUT,
                 resetsData);
     // With this limit a pool closes an idle instance, and its open transactions, before the next.
-    return new Target(spec, factory, () -> {}, new InstanceLimit(1));
+    return new Target(spec, unused -> factory, () -> {}, new InstanceLimit(1));
   }
 
   /**

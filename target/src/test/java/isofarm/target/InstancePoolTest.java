@@ -53,7 +53,8 @@ class InstancePoolTest {
             List.of(),
             null,
             Map.of(),
-            new FaultTolerance());
+            new FaultTolerance(),
+            Map.of());
     return new Target(spec, this::startFakeInstance, () -> {});
   }
 

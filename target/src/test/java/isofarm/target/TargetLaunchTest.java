@@ -55,7 +55,8 @@ class TargetLaunchTest {
         List.of(),
         null,
         Map.of(),
-        new FaultTolerance());
+        new FaultTolerance(),
+        Map.of());
   }
 
   private Target openWrapper(String script) {

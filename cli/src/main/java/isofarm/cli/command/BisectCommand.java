@@ -63,9 +63,10 @@ public final class BisectCommand implements Callable<Integer> {
       if (!Files.exists(campaignFile)) {
         return reportVerdict("abort", "--campaign " + campaignFile + " does not exist", ABORT);
       }
-      TargetSpec spec = CampaignFile.readCampaign(campaignFile).target();
+      TargetSpec spec =
+          CampaignFile.readCampaign(campaignFile).target().withSettingsOf(stored.origin().target());
       try (LocalTarget target = LocalTarget.openTemporary(spec, slots.count, 0);
-          LocalTarget control = ControlOption.openTarget(controlSpec)) {
+          LocalTarget control = ControlOption.openTarget(controlSpec, stored)) {
         result = target.retestCase(stored, original, control);
       }
     } catch (InvalidInputException | InconclusiveException e) {

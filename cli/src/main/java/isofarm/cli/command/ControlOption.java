@@ -3,6 +3,7 @@ package isofarm.cli.command;
 import isofarm.cli.replay.LocalTarget;
 import isofarm.config.CampaignFile;
 import isofarm.config.TargetSpec;
+import isofarm.history.finding.Case;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -20,8 +21,13 @@ final class ControlOption {
     return file == null ? null : CampaignFile.readCampaign(file).target();
   }
 
-  /** Returns null for null. The target starts an instance only when a replay needs one. */
-  static @Nullable LocalTarget openTarget(@Nullable TargetSpec spec) {
-    return spec == null ? null : LocalTarget.openTemporary(spec, 1, 0);
+  /**
+   * Opens {@code spec}, if any, with the settings of {@code stored}. It starts an instance only
+   * when a replay needs one.
+   */
+  static @Nullable LocalTarget openTarget(@Nullable TargetSpec spec, Case stored) {
+    return spec == null
+        ? null
+        : LocalTarget.openTemporary(spec.withSettingsOf(stored.origin().target()), 1, 0);
   }
 }

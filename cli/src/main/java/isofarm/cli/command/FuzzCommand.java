@@ -56,6 +56,7 @@ public final class FuzzCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Campaign campaign = CampaignOptions.readSearchCampaign(campaignFile);
 
+    campaign = campaign.withTarget(campaign.target().drawSettings(seed));
     RunParameters parameters = chooseParameters(campaign);
     Files.createDirectories(outputDirectory);
     CpuAffinity.shareCoresWithTarget(

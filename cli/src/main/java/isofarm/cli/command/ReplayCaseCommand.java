@@ -90,7 +90,10 @@ public final class ReplayCaseCommand implements Callable<Integer> {
     ReplayReport report;
     String build;
     try (TemporaryDirectory bundleDirectory = new TemporaryDirectory("isofarm-bundle");
-        LocalTarget target = openTarget(selectTarget(stored, bundleDirectory.getPath()))) {
+        LocalTarget target =
+            openTarget(
+                selectTarget(stored, bundleDirectory.getPath())
+                    .withSettingsOf(stored.origin().target()))) {
       report = replayCase(stored, target);
       // Asking costs a process start, and an attached server is in the middle of a debugging
       // session.
@@ -130,11 +133,21 @@ public final class ReplayCaseCommand implements Callable<Integer> {
       Finding finding = new Finding(stored.origin(), stored.counterexample());
       return new ReplaySeries(finding, null, replayer).replayOnce();
     }
-    try (LocalTarget control = ControlOption.openTarget(controlOption.readTarget())) {
-      return new Retest(stored, replayer)
-          .withOriginal(caseArgument.loadOriginal())
-          .withControl(control == null ? null : control.getReplayer())
-          .replayCase(runCount);
+    try (LocalTarget control = ControlOption.openTarget(controlOption.readTarget(), stored)) {
+      ReplayReport report =
+          new Retest(stored, replayer)
+              .withOriginal(caseArgument.loadOriginal())
+              .withControl(control == null ? null : control.getReplayer())
+              .replayCase(runCount);
+      if (attachedAddress != null
+          && report.outcome() == Outcome.ABSENT
+          && !stored.origin().target().alternatives().isEmpty()) {
+        return ReplayReport.forDoubt(
+            report.runs(),
+            "no run failed, but an attached server may lack the recorded settings "
+                + stored.origin().target().settings());
+      }
+      return report;
     }
   }
 

@@ -1,5 +1,6 @@
 package isofarm.cli.command;
 
+import isofarm.base.InconclusiveException;
 import isofarm.cli.campaign.StatusLine;
 import isofarm.cli.replay.LocalTarget;
 import isofarm.cli.replay.ReportCases;
@@ -9,6 +10,9 @@ import isofarm.config.CampaignFile;
 import isofarm.config.TargetSpec;
 import isofarm.history.finding.Case;
 import isofarm.shrinker.retest.RetestResult;
+import isofarm.target.Instance;
+import isofarm.target.Target;
+import isofarm.target.Targets;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -63,8 +67,11 @@ public final class RetestCommand implements Callable<Integer> {
     }
     StatusLine statusLine = new StatusLine();
     RetestOutput output;
-    try (LocalTarget newBuild = LocalTarget.openTemporary(spec, slots.count, slots.count)) {
-      String build = newBuild.readBuild();
+    try (Target newBuild = Targets.openTemporaryTarget(spec)) {
+      String build;
+      try (Instance instance = newBuild.startInstance()) {
+        build = instance.getInfo().build();
+      }
       List<RetestOutput.Entry> entries = new ArrayList<>();
       for (Case each : report.cases()) {
         statusLine.showStatus(
@@ -79,13 +86,19 @@ public final class RetestCommand implements Callable<Integer> {
     return output.getExitCode();
   }
 
-  private RetestResult retestCase(
-      Case retested, LocalTarget newBuild, @Nullable TargetSpec controlSpec)
+  private RetestResult retestCase(Case retested, Target newBuild, @Nullable TargetSpec controlSpec)
       throws InterruptedException {
     TargetSpec spec =
         controlSpec == null && usesStoredControl ? retested.origin().target() : controlSpec;
-    try (LocalTarget control = ControlOption.openTarget(spec)) {
-      return newBuild.retestCase(
+    Target configured;
+    try {
+      configured = newBuild.withSettingsOf(retested.origin().target());
+    } catch (InconclusiveException e) {
+      return RetestResult.forUnusableBuild(String.valueOf(e.getMessage()));
+    }
+    try (LocalTarget target = new LocalTarget(configured, slots.count, slots.count);
+        LocalTarget control = ControlOption.openTarget(spec, retested)) {
+      return target.retestCase(
           retested, ReportCases.findOriginal(reportDirectory, retested.id()), control);
     }
   }

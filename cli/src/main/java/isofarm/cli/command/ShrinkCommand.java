@@ -10,6 +10,7 @@ import isofarm.cli.replay.LocalTarget;
 import isofarm.cli.replay.ShrinkDirectory;
 import isofarm.config.Campaign;
 import isofarm.config.CampaignFile;
+import isofarm.config.TargetSpec;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
@@ -71,8 +72,9 @@ public final class ShrinkCommand implements Callable<Integer> {
     Finding stored = FindingFormat.readFinding(file);
     String caseId = computeId(StepCodec.encodeSteps(stored.counterexample().steps()));
     ShrinkDirectory directory = new ShrinkDirectory(outputDirectory, caseId);
-    try (LocalTarget target = LocalTarget.openTemporary(campaign.target(), slots.count, 0)) {
-      RunOrigin origin = stored.origin().withTarget(campaign.target(), target.readBuild());
+    TargetSpec spec = campaign.target().withSettingsOf(stored.origin().target());
+    try (LocalTarget target = LocalTarget.openTemporary(spec, slots.count, 0)) {
+      RunOrigin origin = stored.origin().withTarget(spec, target.readBuild());
       Shrinker shrinker = target.createShrinker(origin, createListener(directory, origin));
       Optional<MinimalCase> result;
       try {

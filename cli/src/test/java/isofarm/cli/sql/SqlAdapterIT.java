@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.ReplayObserver;
 import isofarm.execution.replay.ScheduleReplay;
 import isofarm.execution.replay.Traces;
@@ -188,6 +189,24 @@ class SqlAdapterIT {
                     instance, Schedules.parseSteps(String.join("\n", lines)), ReplayObserver.NONE)
                 .failure())
         .isNull();
+  }
+
+  @Test
+  void schemaChangeWaitsForOpenTransactionAndKeepsItsRow() throws InterruptedException {
+    for (String task : instance.getInfo().forms().schemaTasks()) {
+      Replay replay =
+          ScheduleReplay.replaySchedule(
+              instance,
+              Schedules.parseSteps(
+                  "1 BEGIN read-committed\n1 PUT k %s\n2 MAINTAIN %1$s\n1 COMMIT\n2 BEGIN read-committed\n2 GET k\n2 COMMIT"
+                      .formatted(task)),
+              ReplayObserver.NONE);
+
+      assertThat(replay.failure()).isNull();
+      assertThat(replay.steps().get(2).isBlocked()).as(task).isTrue();
+      assertThat(replay.steps().get(2).reply()).isEqualTo(Reply.OK);
+      assertThat(replay.steps().get(5).reply()).isEqualTo(new Reply.Value(task));
+    }
   }
 
   /** Update-then-insert either waits and updates, or fails on the duplicate key. */

@@ -75,7 +75,7 @@ public final class CaseFormat {
   public static byte[] encodeCase(Case source) {
     Counterexample counterexample = source.counterexample();
     ObjectNode root = Json.MAPPER.createObjectNode();
-    root.put("format", FormatVersion.chooseVersion(counterexample))
+    root.put("format", FormatVersion.chooseVersion(source.origin(), counterexample))
         .put("id", source.id())
         .put("group", source.group());
     ObjectNode failure = Json.MAPPER.valueToTree(counterexample.failure());

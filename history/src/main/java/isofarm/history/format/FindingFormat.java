@@ -23,7 +23,7 @@ public final class FindingFormat {
   public static byte[] encodeFinding(Finding finding) {
     return BinaryWriter.writeFrame(
         KIND,
-        FormatVersion.chooseVersion(finding.counterexample()),
+        FormatVersion.chooseVersion(finding.origin(), finding.counterexample()),
         writer -> {
           writer.writeString(Json.MAPPER.writeValueAsString(finding.origin()));
           writer.writeString(Json.MAPPER.writeValueAsString(finding.counterexample().failure()));

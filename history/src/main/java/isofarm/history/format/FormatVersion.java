@@ -2,6 +2,7 @@ package isofarm.history.format;
 
 import isofarm.base.InvalidInputException;
 import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.RunOrigin;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.step.Action;
 import isofarm.history.step.Step;
@@ -11,7 +12,7 @@ import java.util.List;
 /**
  * The version that every stored form of this package carries. A file states the lowest version that
  * can express it: format 2 adds steps that are not requests, transaction modes, failures that are
- * not anomalies, and derivations; format 3 adds roles, rotations and quiet periods.
+ * not anomalies, and derivations; format 3 adds drawn settings, roles, rotations and quiet periods.
  */
 final class FormatVersion {
   private FormatVersion() {}
@@ -36,7 +37,10 @@ final class FormatVersion {
         : 2;
   }
 
-  static int chooseVersion(Counterexample counterexample) {
+  static int chooseVersion(RunOrigin origin, Counterexample counterexample) {
+    if (!origin.target().alternatives().isEmpty()) {
+      return 3;
+    }
     return counterexample.failure() instanceof Anomaly anomaly
             && anomaly.proof().derivations().isEmpty()
         ? chooseVersion(counterexample.steps())

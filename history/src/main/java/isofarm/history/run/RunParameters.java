@@ -35,7 +35,7 @@ public record RunParameters(
     Map<String, List<Integer>> weights,
     int sleepMillis,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TargetTimeouts timeouts) {
-  public static final int FORMAT = 2;
+  public static final int FORMAT = 3;
 
   public RunParameters {
     // Format 1 stored a race_width instead.

@@ -49,7 +49,7 @@ public final class PythonScript {
     String header =
         Comments.describeCase(exportedCase, "#")
             + "#\n# Recorded with: "
-            + formatList(target.command(), "")
+            + formatList(target.substituteSettings(), "")
             + "\n";
     return fillTemplate(
         header
@@ -82,6 +82,11 @@ public final class PythonScript {
   private static String formatAbsenceRule(Case exportedCase) {
     OptionalInt runCount =
         AbsenceRule.countRequiredRuns(AbsenceRule.computeFloor(exportedCase.replays()));
+    if (!exportedCase.origin().target().alternatives().isEmpty()) {
+      return formatAbsenceRule(
+          runCount.orElse(AbsenceRule.MINIMUM_RUN_COUNT),
+          "only `isofarm replay` can ensure that the server has the recorded settings");
+    }
     Counterexample counterexample = exportedCase.counterexample();
     int citedCount = counterexample.failure().proof().listEvidence().size();
     boolean isMostlyUncited = citedCount > 0 && counterexample.countOperations() > 2 * citedCount;

@@ -203,7 +203,7 @@ public final class Dispatcher implements StatementSource {
       return pauseSteps;
     }
     addTask(probe, null);
-    return random.drawInteger(2, probe.statements().size());
+    return random.drawInteger(probe.findLastBegin() + 2, probe.statements().size());
   }
 
   private static boolean drawDisconnect(RunningProgram task, Verb verb) {

@@ -129,6 +129,21 @@ final class Load {
   }
 
   /**
+   * Sends {@code task} to {@code node}, racing with the next release, if a connection is available.
+   */
+  void addRacingTask(int node, Request task) {
+    RoundStream program =
+        new RoundStream(sideRounds.createProgram(List.of(task)), connections, session -> node);
+    script.addInstruction(
+        () -> {
+          if (connections.countAvailable() > 0) {
+            programs.add(program);
+            advanceStream(program, true);
+          }
+        });
+  }
+
+  /**
    * Sends only the first {@code stepCount} of {@code requests}. The result adds the instructions
    * that send the rest.
    */

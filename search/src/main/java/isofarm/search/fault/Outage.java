@@ -37,6 +37,9 @@ final class Outage {
 
   private static final int READ_COUNT = 4;
 
+  /** A flush typically syncs its new file, the directory and a manifest. */
+  private static final int TASK_SYNC_COUNT = 3;
+
   /** A quarter of the draws isolate a node, so this many miss that with probability 0.0001. */
   private static final int MEASUREMENT_DRAW_COUNT = 32;
 
@@ -154,14 +157,41 @@ final class Outage {
   private void addAcknowledgedCommits() {
     random.shuffleElements(heldRounds);
     addTasks(random.drawElement(load.nodes));
-    for (RoundStream round : List.copyOf(heldRounds)) {
-      if (random.drawChance(settings.acknowledgedPercent())) {
-        heldRounds.remove(round);
-        listNextKeys(round).forEach(acknowledgedKeys::addFirst);
-        addHeldStatement(round, settings.isUnscheduled(), 90);
-      }
+    boolean isInsideTask = settings.workload().isEnabled(Parameter.COMMITS_IN_TASK);
+    List<RoundStream> rounds =
+        heldRounds.stream()
+            .filter(round -> isInsideTask || random.drawChance(settings.acknowledgedPercent()))
+            .toList();
+    heldRounds.removeAll(rounds);
+    rounds.forEach(round -> listNextKeys(round).forEach(acknowledgedKeys::addFirst));
+    if (isInsideTask) {
+      addCommitsInsideTask(rounds);
+    } else {
+      rounds.forEach(round -> addHeldStatement(round, settings.isUnscheduled(), 90));
     }
     script.addInstruction(script::endRace);
+  }
+
+  /** Ends the commits of {@code rounds} during a task. Those with pause points begin before it. */
+  private void addCommitsInsideTask(List<RoundStream> rounds) {
+    for (RoundStream round : rounds) {
+      Connection connection = round.findNextConnection();
+      if (connection != null && connection.state.hasYieldsOn()) {
+        addHeldStatement(round, false, 30);
+      }
+    }
+    Request task = new Request(Verb.MAINTAIN, random.drawElement(run.tasks), "");
+    if (run.kinds.stream().anyMatch(SlowDiskFault.class::isInstance)) {
+      // Unlike a race, a held sync stops the task at the same point in every replay.
+      Action.HoldSync hold = new Action.HoldSync(firstNode, random.drawIndex(TASK_SYNC_COUNT), 1);
+      script.addAction(hold);
+      load.addProgram(firstNode, List.of(task));
+      rounds.forEach(round -> addHeldStatement(round, false, 90));
+      script.addAction(hold.createEnd());
+    } else {
+      load.addRacingTask(firstNode, task);
+      rounds.forEach(round -> addHeldStatement(round, true, 90));
+    }
   }
 
   /**

@@ -8,19 +8,23 @@ import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
+import isofarm.search.swarm.Parameter;
 import isofarm.search.swarm.SeededRandom;
+import isofarm.search.swarm.SettingsSampler;
 import isofarm.shim.Feature;
 import isofarm.target.TargetInfo;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /**
  * Draws the steps of {@link RaceBlock}s. A block is either an interleaved cycle in which
  * conflicting statements race, or a <em>nesting</em>: whole transactions and tasks inside any one
- * statement. They share counters, logs and index pages with it, even on other keys.
+ * statement. They share counters, logs and index pages with it, even on other keys. Some blocks
+ * have further commits and tasks before and after the race.
  */
 public final class RaceGenerator {
   private static final int EMPTY_STORE_PERCENT = 30;
@@ -37,12 +41,18 @@ public final class RaceGenerator {
   private static final int NESTED_TASK_LIMIT = 3;
   private static final int READER_PERCENT = 35;
 
+  /**
+   * A history multiplies the cost of a repetition, and mostly matters to tasks, which process it.
+   */
+  private static final int HISTORY_WITHOUT_TASK_PERCENT = 10;
+
   private static final Action.Repeat ONCE = new Action.Repeat(1, 1, 0);
 
   private final TargetInfo target;
   private final Request begin;
   private final ConsistencyModel model;
   private final SeededRandom random;
+  private final SettingsSampler sampler;
 
   /** {@code target} lists only the features that the campaign may use. */
   public RaceGenerator(Campaign campaign, TargetInfo target, long seed) {
@@ -50,6 +60,7 @@ public final class RaceGenerator {
     begin = new Request(Verb.BEGIN, campaign.isolation().toString(), "");
     model = campaign.model();
     random = new SeededRandom(seed);
+    sampler = new SettingsSampler(Map.of(), target.features(), random);
   }
 
   public List<Step> drawSteps() {
@@ -60,15 +71,41 @@ public final class RaceGenerator {
     List<Step> race =
         isNesting ? drawNesting(transactions, isEmpty) : drawCycle(transactions, isEmpty);
 
+    List<Request> tasks =
+        race.stream().filter(step -> step.hasVerb(Verb.MAINTAIN)).map(Step::request).toList();
+    int historyLength =
+        !tasks.isEmpty() || random.drawChance(HISTORY_WITHOUT_TASK_PERCENT)
+            ? sampler.drawSettings().getValue(Parameter.RACE_HISTORY)
+            : 0;
     List<Step> steps = new ArrayList<>();
     if (isEmpty) {
       steps.add(new Step(0, new Action.Clear(), Reply.OK, 0));
     } else if (isNesting || random.drawChance(LOAD_PERCENT)) {
       steps.addAll(createSteps(1, transactions.createLoad(isNesting)));
     }
+    if (historyLength > 0 && !isEmpty) {
+      steps.addAll(drawHistory(transactions, historyLength, tasks));
+    }
     steps.addAll(race);
+    if (historyLength > 0) {
+      steps.addAll(drawHistory(transactions, random.drawLogUniform(1, historyLength), tasks));
+    }
     steps.addAll(createSteps(1, transactions.createFinalRead()));
     return steps;
+  }
+
+  /**
+   * Returns {@code writerCount} serial transactions, and half the time {@code tasks} after them.
+   * They avoid the session of the final read, whose cache could hide the loss of its own writes.
+   */
+  private List<Step> drawHistory(
+      RaceTransactions transactions, int writerCount, List<Request> tasks) {
+    List<Request> program = new ArrayList<>();
+    for (int index = 0; index < writerCount; index++) {
+      program.addAll(transactions.drawWriter());
+    }
+    program.addAll(random.drawChance(50) ? tasks : List.of());
+    return createSteps(2, program);
   }
 
   private static List<Step> createSteps(int session, List<Request> program) {

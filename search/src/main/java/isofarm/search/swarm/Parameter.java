@@ -138,6 +138,19 @@ public enum Parameter {
   LOCKING_READS(Feature.LOCK, 0, 52, 35, 30, 80, 18),
   /** The percentage of transaction ends that are followed by maintenance tasks. */
   MAINTENANCE(Feature.MAINTAIN, 0, 55, 35, 25, 90, 20),
+  /**
+   * The number of tasks, each after a commit, that run in a row inside an open transaction or a
+   * paused statement. Engines retain only their last few flushed buffers or logs.
+   */
+  TASK_SERIES(Feature.MAINTAIN, 0, 92, 2, 3, 3, 3, 5, 2),
+  /** Whether the last commits before a fault run inside a task. */
+  COMMITS_IN_TASK(Feature.MAINTAIN, 0, 65, 1, 35),
+  /** The number of commits before the race of a race block, and the most after it. */
+  RACE_HISTORY(0, 45, 1, 15, 3, 25, 9, 15),
+  /**
+   * Whether a run has a schema change among its tasks. One takes as long as hundreds of statements.
+   */
+  SCHEMA_CHANGE(0, 88, 1, 12),
   /** The percentage of transactions without a write or a lock that declare it in BEGIN. */
   DECLARED_READ_ONLY(Feature.READ_ONLY, 0, 55, 50, 15, 100, 30),
   /** Whether some transactions run below the campaign's isolation level. */

@@ -14,6 +14,7 @@ public final class SizePolicy {
           Parameter.PADDING,
           Parameter.EXTRA_ROWS,
           Parameter.BURST,
+          Parameter.TASK_SERIES,
           Parameter.IDLE_TRANSACTIONS,
           Parameter.FAN_OUT);
 

@@ -88,8 +88,11 @@ public final class AuxiliaryPrograms {
     return keys.stream().map(key -> new Request(Verb.GET, key.name, "")).toList();
   }
 
-  /** Returns one maintenance task, or all of them in random order. */
+  /** Returns one maintenance task, all of them in random order, or the round's task series. */
   public static Program createMaintenance(RoundContext round) {
+    if (round.settings.isEnabled(Parameter.TASK_SERIES)) {
+      return new Program(createTaskSeries(round), round.drawChance(Parameter.YIELDS));
+    }
     List<String> tasks = new ArrayList<>(round.workload.getTarget().tasks());
     round.random.shuffleElements(tasks);
     return new Program(
@@ -98,6 +101,20 @@ public final class AuxiliaryPrograms {
             .map(task -> new Statement(new Request(Verb.MAINTAIN, task, "")))
             .toList(),
         round.drawChance(Parameter.YIELDS));
+  }
+
+  /**
+   * Precedes each task with a commit, because a task that finds no new write usually does nothing.
+   */
+  private static List<Statement> createTaskSeries(RoundContext round) {
+    List<Statement> statements = new ArrayList<>();
+    for (int index = 0; index < round.settings.getValue(Parameter.TASK_SERIES); index++) {
+      // A write to one of the round's keys could wait for the transaction that is to stay open.
+      statements.addAll(createUpdate(round, round.group.createFillerKey()).statements());
+      String task = round.random.drawElement(round.workload.getTarget().tasks());
+      statements.add(new Statement(new Request(Verb.MAINTAIN, task, "")));
+    }
+    return statements;
   }
 
   /**
@@ -144,7 +161,8 @@ public final class AuxiliaryPrograms {
 
   /**
    * Returns a transaction that observes what {@code paused} has half done. It reads some of the
-   * written keys and ends with a write or a second read, by which time the pause may be over.
+   * written keys and ends with a write or a second read, by which time the pause may be over. The
+   * round's task series precedes it.
    */
   public static Program createPauseProbe(RoundContext round, Program paused) {
     List<Key> keys = paused.listWrittenKeys();
@@ -157,7 +175,10 @@ public final class AuxiliaryPrograms {
     boolean isWrite = round.random.drawChance(50);
     transaction.addAccess(
         isWrite && round.random.drawChance(40) ? round.drawKey() : keys.get(0), isWrite);
-    return transaction.buildAuxiliaryProgram();
+    Program probe = transaction.buildAuxiliaryProgram();
+    List<Statement> statements = createTaskSeries(round);
+    statements.addAll(probe.statements());
+    return new Program(statements, probe.yielding());
   }
 
   /**

@@ -36,6 +36,14 @@ public record Program(List<Statement> statements, boolean yielding) {
     return false;
   }
 
+  /** Returns the index of the last BEGIN, or -1 if there is none. */
+  public int findLastBegin() {
+    return statements.stream()
+        .map(statement -> statement.request().verb())
+        .toList()
+        .lastIndexOf(Verb.BEGIN);
+  }
+
   double getEndRank() {
     return statements.get(statements.size() - 1).rank();
   }

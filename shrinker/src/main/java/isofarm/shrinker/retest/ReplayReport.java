@@ -57,6 +57,11 @@ public record ReplayReport(
    */
   public record Divergence(int index, Step expected, @Nullable Step actual) {}
 
+  /** Returns the report of {@code runs} that have no failure, but do not show absence. */
+  public static ReplayReport forDoubt(List<Run> runs, String doubt) {
+    return new ReplayReport(Outcome.DIVERGED, runs, null, List.of(), doubt, null, null);
+  }
+
   public List<String> listOtherSignatures() {
     return otherFailures.stream().map(each -> each.failure().signature()).toList();
   }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import isofarm.history.finding.CaseVerdict;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.ReplayCounts;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,4 +26,18 @@ public record RetestResult(
     @Nullable ReplayCounts control,
     @Nullable Counterexample reproduction,
     boolean undecidable,
-    @JsonIgnore ReplayReport report) {}
+    @JsonIgnore ReplayReport report) {
+  /** Returns the result for a build on which the case cannot be replayed. */
+  public static RetestResult forUnusableBuild(String reason) {
+    ReplayCounts none = new ReplayCounts(0, 0);
+    return new RetestResult(
+        CaseVerdict.INCONCLUSIVE,
+        reason,
+        none,
+        none,
+        null,
+        null,
+        false,
+        ReplayReport.forDoubt(List.of(), reason));
+  }
+}

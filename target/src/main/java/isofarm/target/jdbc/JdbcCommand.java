@@ -35,7 +35,7 @@ public final class JdbcCommand {
                 target.settings(),
                 dialect.statements(),
                 dialect.abortErrors(),
-                target.command().stream().map(JdbcCommand::renamePort).toList())
+                target.substituteSettings().stream().map(JdbcCommand::renamePort).toList())
             .formatArguments());
     return command;
   }

@@ -27,7 +27,7 @@ public final class RespInstanceFactory implements InstanceFactory {
   @Override
   public Instance startInstance() throws InterruptedException {
     return launcher.startDeployment(
-        spec.jdbc() == null ? spec.command() : JdbcCommand.buildCommand(spec),
+        spec.jdbc() == null ? spec.substituteSettings() : JdbcCommand.buildCommand(spec),
         DirectoryInitializer.EMPTY,
         deployment ->
             Instance.connectInstance(

@@ -95,6 +95,10 @@ final class ControlConnection implements AutoCloseable {
     return callWithRetry("the wait probe", () -> dialect.probeWaits(connection, sessionIds));
   }
 
+  List<LockWait> probeSchemaWaits() throws InterruptedException {
+    return callWithRetry("the wait probe", () -> dialect.probeSchemaWaits(connection));
+  }
+
   boolean hasRows() throws InterruptedException {
     return !queryColumn("SELECT 1 FROM " + SqlSchema.TABLE + " LIMIT 1").isEmpty();
   }

@@ -38,6 +38,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -257,6 +258,10 @@ final class SqlDriver implements Driver {
   private WaitGraph queryWaits() throws InterruptedException {
     List<Long> waiterIds = outstandingSessions.stream().map(session -> session.sessionId).toList();
     List<LockWait> waits = waiterIds.isEmpty() ? List.of() : control.probeWaits(waiterIds);
+    if (outstandingSessions.stream()
+        .anyMatch(session -> session.state.getStatementVerb() == Verb.MAINTAIN)) {
+      waits = Stream.concat(waits.stream(), control.probeSchemaWaits().stream()).toList();
+    }
     if (database.protocol() == Protocol.H2) {
       waits = victimFilter.filterWaits(waits);
     }

@@ -50,15 +50,17 @@ final class StatementFormatter {
         variantCounts,
         catalog.paths().stream()
             .map(path -> catalog.indexes().containsKey(path.name()) ? path.name() : "")
-            .toList());
+            .toList(),
+        catalog.schemaChanges().keySet().stream().sorted().toList());
   }
 
   List<String> listTaskNames() {
     return catalog.tasks().keySet().stream().sorted().toList();
   }
 
+  /** A cancelled rebuild can leave an index behind too. */
   boolean createsIndex(Request request) {
-    return request.verb() == Verb.MAINTAIN && catalog.indexes().containsKey(request.first());
+    return request.verb() == Verb.MAINTAIN && !catalog.tasks().containsKey(request.first());
   }
 
   /** Returns null for a pause point command, an unknown task or an unknown isolation level. */
@@ -98,7 +100,11 @@ final class StatementFormatter {
   }
 
   private @Nullable String formatTask(String name) {
-    String template = catalog.tasks().getOrDefault(name, catalog.indexes().get(name));
+    String template =
+        catalog
+            .tasks()
+            .getOrDefault(
+                name, catalog.indexes().getOrDefault(name, catalog.schemaChanges().get(name)));
     return template == null ? null : template.replace("$table", SqlSchema.TABLE);
   }
 

@@ -9,6 +9,8 @@ import isofarm.target.InstancePool;
 import isofarm.target.Target;
 import isofarm.target.TargetInfo;
 import isofarm.worker.triage.Triage;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -22,13 +24,23 @@ public final class Build {
   private static final Logger LOGGER = LoggerFactory.getLogger(Build.class);
   private static final int CORE_COUNT = CpuAffinity.listAllowedCores().size();
 
+  /** Bounds the memory of the classifiers' caches. An evicted one repeats its experiments. */
+  private static final int MAX_PROFILE_COUNT = 16;
+
+  /**
+   * What the target reports under one combination of settings, and the classifier that caches its
+   * experiments.
+   */
+  record Profile(TargetInfo info, CauseClassifier classifier) {}
+
   private final CampaignDefinition definition;
   private final Target target;
   private final Triage triage;
   private volatile boolean ignoresBaseline;
 
-  private volatile @Nullable TargetInfo info;
-  private @Nullable CauseClassifier classifier;
+  /** By the target's settings, least recently used first. */
+  private final Map<Map<String, String>, Profile> profiles = new LinkedHashMap<>(4, 1, true);
+
   private final ReentrantLock setupLock = new ReentrantLock();
   private volatile @Nullable Campaign checkedCampaign;
 
@@ -69,23 +81,23 @@ public final class Build {
     return Objects.requireNonNull(checkedCampaign, "checkSetup has not completed");
   }
 
-  /** Returns null until an instance has reported it. */
-  @Nullable TargetInfo getInfo() {
-    return info;
+  /** Returns null until an instance with {@code settings} has reported its info. */
+  synchronized @Nullable Profile findProfile(Map<String, String> settings) {
+    return profiles.get(settings);
   }
 
-  void setInfo(TargetInfo reportedInfo) {
-    info = reportedInfo;
-  }
-
-  /** Returns the build's one classifier, which caches its experiments. */
-  public synchronized CauseClassifier getClassifier(TargetInfo reportedInfo) {
-    if (classifier == null) {
-      classifier =
-          new CauseClassifier(
-              definition.campaign().model(), definition.campaign().isolation(), reportedInfo);
+  synchronized Profile recordInfo(Map<String, String> settings, TargetInfo info) {
+    Campaign campaign = definition.campaign();
+    Profile profile =
+        profiles.computeIfAbsent(
+            settings,
+            unused ->
+                new Profile(
+                    info, new CauseClassifier(campaign.model(), campaign.isolation(), info)));
+    if (profiles.size() > MAX_PROFILE_COUNT) {
+      profiles.remove(profiles.keySet().iterator().next());
     }
-    return classifier;
+    return profile;
   }
 
   public Triage getTriage() {

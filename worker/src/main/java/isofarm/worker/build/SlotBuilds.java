@@ -1,10 +1,12 @@
 package isofarm.worker.build;
 
+import isofarm.config.TargetSpec;
 import isofarm.worker.load.SlotCores;
 import isofarm.worker.load.StartConcurrency;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** The builds that one slot used last. Two stay open, because a retest needs a control. */
@@ -15,6 +17,8 @@ public final class SlotBuilds implements AutoCloseable {
   private final StartConcurrency startConcurrency;
   private final SlotCores cores;
   private final Map<String, SlotInstances> leastRecentFirst = new LinkedHashMap<>(4, 1, true);
+
+  private final AtomicReference<@Nullable TargetSpec> selection = new AtomicReference<>();
 
   public SlotBuilds(Builds builds, StartConcurrency startConcurrency, SlotCores cores) {
     this.cores = cores;
@@ -28,10 +32,23 @@ public final class SlotBuilds implements AutoCloseable {
       if (leastRecentFirst.size() == OPEN_BUILD_LIMIT) {
         closeLeastRecent();
       }
-      instances = new SlotInstances(builds.acquireBuild(campaignId), startConcurrency, cores);
+      instances =
+          new SlotInstances(builds.acquireBuild(campaignId), startConcurrency, cores, selection);
       leastRecentFirst.put(campaignId, instances);
     }
     return instances;
+  }
+
+  /**
+   * Gives the slot's later runs and replays the drawn settings of {@code recorded}, on every build.
+   * Null selects each campaign's first values.
+   */
+  public void selectSettings(@Nullable TargetSpec recorded) {
+    selection.set(recorded);
+  }
+
+  public @Nullable TargetSpec getSelection() {
+    return selection.get();
   }
 
   private void closeLeastRecent() {

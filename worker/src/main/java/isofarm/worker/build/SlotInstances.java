@@ -1,8 +1,7 @@
 package isofarm.worker.build;
 
-import static java.util.Objects.requireNonNull;
-
 import isofarm.config.Campaign;
+import isofarm.config.TargetSpec;
 import isofarm.execution.replay.LocalReplayer;
 import isofarm.execution.replay.Replay;
 import isofarm.history.run.RaceMode;
@@ -11,11 +10,15 @@ import isofarm.history.step.RaceBlock;
 import isofarm.history.step.Step;
 import isofarm.target.Instance;
 import isofarm.target.InstancePool;
+import isofarm.target.Target;
 import isofarm.target.TargetInfo;
 import isofarm.worker.load.SlotCores;
 import isofarm.worker.load.StartConcurrency;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One slot's instances of one build. The last used one stays for accelerated replays, across tasks.
@@ -30,13 +33,26 @@ public final class SlotInstances implements AutoCloseable {
   private final Build build;
   private final StartConcurrency startConcurrency;
   private final SlotCores cores;
+
+  /** The argument of {@link SlotBuilds#selectSettings}, which all builds of the slot share. */
+  final AtomicReference<@Nullable TargetSpec> selection;
+
   private InstancePool pool;
   private LocalReplayer replayer;
 
   /** The cores of the threads and instances of {@code pool}; empty before its first use. */
   private List<Integer> poolCores = List.of();
 
-  SlotInstances(Build build, StartConcurrency startConcurrency, SlotCores cores) {
+  /** The settings of the instances of {@code pool}. */
+  private Map<String, String> poolSettings;
+
+  SlotInstances(
+      Build build,
+      StartConcurrency startConcurrency,
+      SlotCores cores,
+      AtomicReference<@Nullable TargetSpec> selection) {
+    this.selection = selection;
+    poolSettings = build.getTarget().getSpec().settings();
     this.cores = cores;
     this.build = build;
     this.startConcurrency = startConcurrency;
@@ -52,14 +68,27 @@ public final class SlotInstances implements AutoCloseable {
     return build.getDefinition().campaign();
   }
 
+  /** Returns this build's target with the settings that the slot has selected. */
+  private Target getSelectedTarget() {
+    TargetSpec recorded = selection.get();
+    return recorded == null ? build.getTarget() : build.getTarget().withSettingsOf(recorded);
+  }
+
+  Map<String, String> getPoolSettings() {
+    return poolSettings;
+  }
+
   public Duration getStartTime() {
     return build.getTarget().getStartTime();
   }
 
   /** Returns a fresh instance, which the caller passes to {@link #returnInstance}. */
   public Instance acquireInstanceForRun(RaceMode races) throws InterruptedException {
-    useCores(races.countCores(getCampaign().target()));
-    startConcurrency.startBatch(MAX_BATCH_FOR_RUNS, pool::prepareFreshInstances);
+    preparePool(races.countCores(getCampaign().target()));
+    // The next run may draw other settings, and could then not use a spare instance.
+    startConcurrency.startBatch(
+        getCampaign().target().alternatives().isEmpty() ? MAX_BATCH_FOR_RUNS : 1,
+        pool::prepareFreshInstances);
     build.checkSetup(pool);
     return pool.acquireFreshInstance();
   }
@@ -70,7 +99,7 @@ public final class SlotInstances implements AutoCloseable {
   }
 
   public void returnInstance(Instance instance, boolean isReusable) {
-    build.setInfo(instance.getInfo());
+    build.recordInfo(poolSettings, instance.getInfo());
     if (isReusable) {
       pool.releaseInstance(instance);
     } else {
@@ -78,29 +107,39 @@ public final class SlotInstances implements AutoCloseable {
     }
   }
 
-  /** Starts an instance only if the worker has had none of this build. */
   public TargetInfo fetchTargetInfo() throws InterruptedException {
-    if (build.getInfo() == null) {
-      useCores(1);
-      returnInstance(pool.acquireResetInstance(), true);
+    return fetchProfile().info();
+  }
+
+  /** Starts an instance only if the worker has had none with the selected settings. */
+  Build.Profile fetchProfile() throws InterruptedException {
+    Build.Profile profile = build.findProfile(getSelectedTarget().getSpec().settings());
+    if (profile == null) {
+      preparePool(1);
+      Instance instance = pool.acquireResetInstance();
+      profile = build.recordInfo(poolSettings, instance.getInfo());
+      pool.releaseInstance(instance);
     }
-    return requireNonNull(build.getInfo());
+    return profile;
   }
 
   /** Replays on the calling thread. */
   public Replay replaySchedule(List<Step> schedule, ReplayMode mode) throws InterruptedException {
-    useCores(RaceBlock.fromSchedule(schedule).map(RaceBlock::coreCount).orElse(1));
+    preparePool(RaceBlock.fromSchedule(schedule).map(RaceBlock::coreCount).orElse(1));
     if (mode == ReplayMode.FRESH) {
       startConcurrency.startBatch(MAX_BATCH_FOR_REPLAYS, pool::prepareFreshInstances);
     }
     return replayer.runReplay(schedule, mode);
   }
 
-  private void useCores(int coreCount) throws InterruptedException {
+  private void preparePool(int coreCount) throws InterruptedException {
     List<Integer> pinned = cores.pinThread(getCampaign().target(), coreCount);
-    if (!poolCores.isEmpty() && !poolCores.equals(pinned)) {
+    Target target = getSelectedTarget();
+    if ((!poolCores.isEmpty() && !poolCores.equals(pinned))
+        || !poolSettings.equals(target.getSpec().settings())) {
       close();
-      pool = new InstancePool(build.getTarget(), 0);
+      poolSettings = target.getSpec().settings();
+      pool = new InstancePool(target, 0);
       replayer = new LocalReplayer(pool, 1);
     }
     poolCores = pinned;

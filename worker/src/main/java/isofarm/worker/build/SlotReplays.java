@@ -3,6 +3,7 @@ package isofarm.worker.build;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.base.TimeSource;
+import isofarm.config.TargetSpec;
 import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Counterexample;
@@ -12,8 +13,9 @@ import isofarm.history.step.Step;
 import isofarm.shrinker.BaselineComparison;
 import isofarm.shrinker.ShrinkListener;
 import isofarm.shrinker.Shrinker;
-import isofarm.target.TargetInfo;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -48,6 +50,20 @@ public final class SlotReplays {
     return clock.getNanos();
   }
 
+  /** See {@link SlotBuilds#selectSettings}. */
+  public void selectSettings(TargetSpec recorded) {
+    instances.selection.set(recorded);
+  }
+
+  /** Returns the settings under which a replay needs no new instance. */
+  public Map<String, String> getPoolSettings() {
+    return instances.getPoolSettings();
+  }
+
+  public Duration getStartTime() {
+    return instances.getStartTime();
+  }
+
   /** Permits replays that start, and whose sleeps end, within {@code nanos}. */
   public void startBudget(long nanos) {
     budgetStartNanos = clock.getNanos();
@@ -61,13 +77,9 @@ public final class SlotReplays {
   /** Creates a shrinker whose replays on the tested build go to {@code replayer}. */
   public Shrinker createShrinker(ShrinkListener listener, Replayer replayer)
       throws InterruptedException {
-    TargetInfo info = instances.fetchTargetInfo();
+    Build.Profile profile = instances.fetchProfile();
     return new Shrinker(
-        instances.getCampaign().model(),
-        info,
-        instances.getBuild().getClassifier(info),
-        replayer,
-        listener);
+        instances.getCampaign().model(), profile.info(), profile.classifier(), replayer, listener);
   }
 
   public boolean hasBaseline() {

@@ -1,6 +1,7 @@
 package isofarm.worker.replay;
 
 import isofarm.base.Json;
+import isofarm.config.TargetSpec;
 import isofarm.execution.replay.Replay;
 import isofarm.history.format.StepCodec;
 import isofarm.history.run.ReplayMode;
@@ -8,11 +9,15 @@ import isofarm.history.step.Step;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The content of a replay job and of its result. */
 public final class ReplayCodec {
-  /** A replay job; {@code schedule} is in {@code StepCodec} form. */
-  public record Request(byte[] schedule, ReplayMode mode) {
+  /**
+   * A replay job; {@code schedule} is in {@code StepCodec} form, and runs with the settings of
+   * {@code recordedTarget}.
+   */
+  public record Request(byte[] schedule, ReplayMode mode, @Nullable TargetSpec recordedTarget) {
     public List<Step> decodeSchedule() {
       return StepCodec.decodeSteps(schedule);
     }
@@ -23,8 +28,9 @@ public final class ReplayCodec {
 
   private ReplayCodec() {}
 
-  static byte[] encodeRequest(List<Step> schedule, ReplayMode mode) {
-    return writeJson(new Request(StepCodec.encodeSteps(schedule), mode));
+  static byte[] encodeRequest(
+      List<Step> schedule, ReplayMode mode, @Nullable TargetSpec recordedTarget) {
+    return writeJson(new Request(StepCodec.encodeSteps(schedule), mode, recordedTarget));
   }
 
   public static Request decodeRequest(byte[] content) {

@@ -3,6 +3,7 @@ package isofarm.worker.replay;
 import isofarm.api.work.ReplayBatch;
 import isofarm.api.work.ReplayBatchReply;
 import isofarm.base.TimeSource;
+import isofarm.config.TargetSpec;
 import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.run.ReplayMode;
@@ -14,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,10 +61,21 @@ public final class SpreadReplayer implements Replayer, AutoCloseable {
     localTermination = startLoop(() -> replayLocally(queue.takeLocalEntry()));
   }
 
-  /** Lets other slots run replays, as jobs of the lease {@code taskId}. */
-  public void startExchange(CoordinatorLink link, String workerId, long taskId) {
+  /**
+   * Lets other slots run replays, as jobs of the lease {@code taskId}, with the settings of {@code
+   * recordedTarget}.
+   */
+  public void startExchange(
+      CoordinatorLink link,
+      String workerId,
+      long taskId,
+      Supplier<@Nullable TargetSpec> recordedTarget) {
     var unused =
-        startLoop(() -> exchangeReplays(link, createBatch(workerId, taskId, queue.takeChanges())));
+        startLoop(
+            () ->
+                exchangeReplays(
+                    link,
+                    createBatch(workerId, taskId, queue.takeChanges(), recordedTarget.get())));
   }
 
   @Override
@@ -117,13 +131,17 @@ public final class SpreadReplayer implements Replayer, AutoCloseable {
   }
 
   private static ReplayBatch createBatch(
-      String workerId, long taskId, ReplayQueue.Changes changes) {
+      String workerId,
+      long taskId,
+      ReplayQueue.Changes changes,
+      @Nullable TargetSpec recordedTarget) {
     List<ReplayBatch.Entry> added =
         changes.added().stream()
             .map(
                 entry ->
                     new ReplayBatch.Entry(
-                        entry.id(), ReplayCodec.encodeRequest(entry.schedule(), entry.mode())))
+                        entry.id(),
+                        ReplayCodec.encodeRequest(entry.schedule(), entry.mode(), recordedTarget)))
             .toList();
     Duration maxWait = changes.awaitedIds().isEmpty() ? Duration.ZERO : POLL_WAIT;
     return new ReplayBatch(

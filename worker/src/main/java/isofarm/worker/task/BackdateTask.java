@@ -28,6 +28,7 @@ record BackdateTask(TaskRunner runner, Task.Backdate task, Replayer ownBuild) {
   TaskResult backdateCase(HeldTask held) throws IOException, InterruptedException {
     Case stored =
         runner.link().awaitCall(api -> api.getRetestCase(task.findingId(), task.retained()));
+    runner.builds().selectSettings(stored.origin().target());
     BaselineResult baseline =
         task.baselineId() == null ? null : replayOnBuild(task.baselineId(), stored, held);
     String firstBadId = task.campaignId();

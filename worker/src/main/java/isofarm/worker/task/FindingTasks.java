@@ -26,7 +26,7 @@ record FindingTasks(CoordinatorLink link, SlotReplays replays, Replayer replayer
   private static final Logger LOGGER = LoggerFactory.getLogger(FindingTasks.class);
 
   TaskResult reduceFinding(Task.Reduce task) throws InterruptedException {
-    Counterexample finding = downloadFinding(task).counterexample();
+    Counterexample finding = openFinding(task).counterexample();
     Counterexample checkpoint = task.hasCheckpoint() ? downloadCheckpoint(task) : null;
     try (CheckpointSender sender = new CheckpointSender(link, task)) {
       Shrinker shrinker = replays.createShrinker(sender, replayer);
@@ -51,7 +51,7 @@ record FindingTasks(CoordinatorLink link, SlotReplays replays, Replayer replayer
   }
 
   TaskResult publishCase(Task.Publish task) throws InterruptedException {
-    Counterexample finding = downloadFinding(task).counterexample();
+    Counterexample finding = openFinding(task).counterexample();
     ReducedFinding reduced =
         new ReducedFinding(
             link.awaitCall(api -> api.getReducedSchedule(task.findingId())), task.cause());
@@ -71,7 +71,7 @@ record FindingTasks(CoordinatorLink link, SlotReplays replays, Replayer replayer
   }
 
   TaskResult confirmFinding(Task.Confirm task) throws InterruptedException {
-    LabeledSchedule confirmation = LabelSeries.labelFinding(downloadFinding(task), replayer);
+    LabeledSchedule confirmation = LabelSeries.labelFinding(openFinding(task), replayer);
     return new TaskResult.Replayed(confirmation.label(), confirmation.replays());
   }
 
@@ -102,9 +102,12 @@ record FindingTasks(CoordinatorLink link, SlotReplays replays, Replayer replayer
         schedule.targetLog());
   }
 
-  private Finding downloadFinding(Task.FindingTask task) throws InterruptedException {
-    return FindingFormat.decodeFinding(
-        link.awaitCall(api -> api.downloadFinding(task.findingId())));
+  /** Downloads the finding of {@code task}, and selects its settings for the task's replays. */
+  private Finding openFinding(Task.FindingTask task) throws InterruptedException {
+    Finding finding =
+        FindingFormat.decodeFinding(link.awaitCall(api -> api.downloadFinding(task.findingId())));
+    replays.selectSettings(finding.origin().target());
+    return finding;
   }
 
   private Counterexample downloadCheckpoint(Task.FindingTask task) throws InterruptedException {

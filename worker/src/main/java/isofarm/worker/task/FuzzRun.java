@@ -3,6 +3,7 @@ package isofarm.worker.task;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.base.Json;
+import isofarm.config.TargetSpec;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.RunStatistics;
@@ -42,6 +43,7 @@ final class FuzzRun implements RunListener {
       Task.Fuzz task,
       HeldTask held,
       SlotInstances instances,
+      TargetSpec target,
       Instance instance) {
     triage = instances.getBuild().getTriage();
     startTime = instances.getStartTime();
@@ -51,7 +53,7 @@ final class FuzzRun implements RunListener {
     this.instance = instance;
     origin =
         RunOrigin.forCampaign(
-            instances.getCampaign(),
+            instances.getCampaign().withTarget(target),
             task.seed(),
             Json.MAPPER.valueToTree(task.parameters().withCurrentFormat()),
             instance.getInfo().build());

@@ -4,6 +4,8 @@ import isofarm.api.finding.FindingUpload;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
+import isofarm.base.InconclusiveException;
+import isofarm.config.TargetSpec;
 import isofarm.execution.ActionSupport;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Case;
@@ -27,16 +29,19 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
   TaskResult retestCase(Replayer replayer, HeldTask held) throws IOException, InterruptedException {
     Case stored =
         runner.link().awaitCall(api -> api.getRetestCase(task.findingId(), task.retained()));
+    TargetSpec target;
+    try {
+      target = instances.getCampaign().target().withSettingsOf(stored.origin().target());
+    } catch (InconclusiveException e) {
+      return createUnusableResult(String.valueOf(e.getMessage()));
+    }
+    runner.builds().selectSettings(stored.origin().target());
     Optional<String> problem =
         stored.counterexample().steps().stream()
-            .flatMap(
-                step ->
-                    ActionSupport.findProblem(instances.getCampaign().target(), step.action())
-                        .stream())
+            .flatMap(step -> ActionSupport.findProblem(target, step.action()).stream())
             .findFirst();
     if (problem.isPresent()) {
-      return new TaskResult.Retested(
-          Verdict.UNUSABLE, problem.get(), new ReplayCounts(0, 0), null, null);
+      return createUnusableResult(problem.get());
     }
     byte[] original = runner.link().awaitCall(api -> api.downloadFinding(task.findingId()));
     RetestResult result;
@@ -55,10 +60,16 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
     Counterexample reproduction = result.reproduction();
     String findingId =
         reproduction != null && (verdict != Verdict.REPRODUCED || task.uploadsReproduction())
-            ? uploadReproduction(stored.origin(), reproduction)
+            ? uploadReproduction(
+                stored.origin().withTarget(target, instances.fetchTargetInfo().build()),
+                reproduction)
             : null;
     return new TaskResult.Retested(
         verdict, result.reason(), result.stored(), result.control(), findingId);
+  }
+
+  private static TaskResult createUnusableResult(String reason) {
+    return new TaskResult.Retested(Verdict.UNUSABLE, reason, new ReplayCounts(0, 0), null, null);
   }
 
   /** The coordinator judges the control's replays itself. */
@@ -79,10 +90,9 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
     };
   }
 
-  private String uploadReproduction(RunOrigin earlier, Counterexample reproduction)
+  private String uploadReproduction(RunOrigin origin, Counterexample reproduction)
       throws InterruptedException {
-    RunOrigin origin =
-        earlier.withTarget(instances.getCampaign().target(), instances.fetchTargetInfo().build());
+
     FindingUpload upload =
         new FindingUpload(
             new Fingerprint("retest " + reproduction.failure().anomaly(), List.of()),

@@ -4,6 +4,7 @@ import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.WorkerIdentity;
 import isofarm.base.TimeSource;
+import isofarm.config.TargetSpec;
 import isofarm.search.RunResult;
 import isofarm.search.SeedRunner;
 import isofarm.target.Instance;
@@ -43,7 +44,7 @@ public record TaskRunner(
     held.allowInterrupts();
     try (SpreadReplayer replayer =
         new SpreadReplayer(instances::replaySchedule, clock, held::recordProgress)) {
-      replayer.startExchange(link, worker.id(), task.taskId());
+      replayer.startExchange(link, worker.id(), task.taskId(), builds::getSelection);
       FindingTasks findings =
           new FindingTasks(
               link, new SlotReplays(instances, baseline, clock, held::recordProgress), replayer);
@@ -74,12 +75,14 @@ public record TaskRunner(
       throws IOException, InterruptedException {
     SlotInstances instances = builds.getInstances(task.campaignId());
     long startNanos = clock.getNanos();
+    TargetSpec target = instances.getCampaign().target().drawSettings(task.seed());
+    builds.selectSettings(target);
     Instance instance = instances.acquireInstanceForRun(task.parameters().races());
     boolean isReusable = false;
     FuzzRun run;
     RunResult result;
     try {
-      run = new FuzzRun(this, task, held, instances, instance);
+      run = new FuzzRun(this, task, held, instances, target, instance);
       result =
           SeedRunner.runSeed(
               instance,
@@ -128,9 +131,10 @@ public record TaskRunner(
     return examiner.getReplayedCount();
   }
 
-  private static TaskResult runReplay(Task.Replay task, HeldTask held, SlotInstances instances)
+  private TaskResult runReplay(Task.Replay task, HeldTask held, SlotInstances instances)
       throws InterruptedException {
     ReplayCodec.Request request = ReplayCodec.decodeRequest(task.content());
+    builds.selectSettings(request.recordedTarget());
     held.allowInterrupts();
     try {
       return new TaskResult.ReplayOutput(

@@ -1,5 +1,6 @@
 package isofarm.worker.triage;
 
+import isofarm.config.TargetSpec;
 import isofarm.history.finding.Counterexample;
 import isofarm.shrinker.ReducedFinding;
 import isofarm.shrinker.ShrinkListener;
@@ -7,6 +8,7 @@ import isofarm.shrinker.Shrinker;
 import isofarm.worker.build.SlotReplays;
 import isofarm.worker.outbox.Candidate;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -35,15 +37,20 @@ public final class SightingExaminer {
   /** The known causes whose plain forms are replayed. */
   private static final int CONTROL_COUNT = 2;
 
+  /** Other settings need a new instance. This keeps such starts to about a tenth of the time. */
+  private static final int START_TIMES_PER_SETTINGS = 10;
+
   private final Triage triage;
   private final SlotReplays replays;
   private final Consumer<Candidate> outbox;
   private int replayedCount;
+  private long settingsChangeNanos;
 
   public SightingExaminer(Triage triage, SlotReplays replays, Consumer<Candidate> outbox) {
     this.triage = triage;
     this.replays = replays;
     this.outbox = outbox;
+    settingsChangeNanos = replays.getNanos();
   }
 
   /** Returns the number of sightings whose slices have been replayed. */
@@ -66,7 +73,11 @@ public final class SightingExaminer {
     for (Stage stage = triage.chooseStage(); stage != null; stage = triage.chooseStage()) {
       boolean isBatched = replays.hasBaseline() && stage.isScreening();
       for (int count = isBatched ? SLICES_PER_BATCH : 1; count > 0; count--) {
-        QueuedSighting queued = triage.takeSighting(stage);
+        boolean mayChangeSettings =
+            replays.getNanos() - settingsChangeNanos
+                >= START_TIMES_PER_SETTINGS * replays.getStartTime().toNanos();
+        QueuedSighting queued =
+            triage.takeSighting(stage, each -> mayChangeSettings || hasPoolSettings(each));
         if (queued != null) {
           examineSighting(queued);
         }
@@ -74,10 +85,22 @@ public final class SightingExaminer {
     }
   }
 
+  private boolean hasPoolSettings(QueuedSighting queued) {
+    TargetSpec recorded = queued.run.origin().target();
+    return recorded.alternatives().keySet().stream()
+        .allMatch(
+            name ->
+                Objects.equals(recorded.settings().get(name), replays.getPoolSettings().get(name)));
+  }
+
   private void examineSighting(QueuedSighting queued) throws InterruptedException {
     Stage stage = queued.stage;
     Stage nextStage = stage;
     long startNanos = replays.getNanos();
+    if (!hasPoolSettings(queued)) {
+      settingsChangeNanos = startNanos;
+    }
+    replays.selectSettings(queued.run.origin().target());
     replays.startBudget(triage.computeBudgetNanos(queued));
     try {
       nextStage =

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -142,8 +143,14 @@ public final class Triage {
         : firstNanos << queued.attemptCount;
   }
 
-  synchronized @Nullable QueuedSighting takeSighting(Stage stage) {
-    return getQueue(stage).pollFirst();
+  /**
+   * Removes the best sighting of {@code stage} that {@code isPreferred}, or else the best of all.
+   */
+  synchronized @Nullable QueuedSighting takeSighting(
+      Stage stage, Predicate<QueuedSighting> isPreferred) {
+    NavigableSet<QueuedSighting> queue = getQueue(stage);
+    QueuedSighting preferred = queue.stream().filter(isPreferred).findFirst().orElse(null);
+    return preferred != null && queue.remove(preferred) ? preferred : queue.pollFirst();
   }
 
   /** Adds {@code queued} to the queue of its stage. A full queue drops its last sighting. */

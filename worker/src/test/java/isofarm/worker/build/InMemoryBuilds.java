@@ -18,6 +18,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** A slot's instances of the stand-in's snapshot engine, in this process. */
 public final class InMemoryBuilds {
@@ -44,6 +45,7 @@ public final class InMemoryBuilds {
     return new SlotInstances(
         new Build(new CampaignDefinition("c1", campaign, null, null), target),
         StartConcurrency.createSerial(),
-        SlotCores.createUnpinned());
+        SlotCores.createUnpinned(),
+        new AtomicReference<>());
   }
 }

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,7 +68,10 @@ class SlotInstancesTest {
 
     try (SlotInstances instances =
         new SlotInstances(
-            build, new StartConcurrency(() -> 0, () -> 1), SlotCores.createUnpinned())) {
+            build,
+            new StartConcurrency(() -> 0, () -> 1),
+            SlotCores.createUnpinned(),
+            new AtomicReference<>())) {
       for (int index = 0; index < 10; index++) {
         instances.replaySchedule(SCHEDULE, ReplayMode.FRESH);
       }

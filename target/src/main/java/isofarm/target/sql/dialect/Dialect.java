@@ -59,6 +59,11 @@ public interface Dialect {
   /** Returns the lock waits of this moment, including at least those of {@code sessionIds}. */
   List<LockWait> probeWaits(Connection connection, List<Long> sessionIds) throws SQLException;
 
+  /** Returns the waits that only a schema change causes, if {@link #probeWaits} omits them. */
+  default List<LockWait> probeSchemaWaits(Connection connection) throws SQLException {
+    return List.of();
+  }
+
   /** Returns a statement that aborts a blocked one, or null if the server resolves deadlocks. */
   default @Nullable String formatCancel(long sessionId) {
     return null;

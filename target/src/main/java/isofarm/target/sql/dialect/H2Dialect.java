@@ -84,6 +84,7 @@ public final class H2Dialect implements Dialect {
             AccessPath.forExpression("sequential-scan", "CONCAT(k, '')"),
             AccessPath.DEFAULT.withMatch("primary-key", "key_hash = $hash")),
         Map.of(),
+        Map.of(),
         Map.of());
   }
 

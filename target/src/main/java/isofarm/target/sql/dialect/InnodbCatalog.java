@@ -27,7 +27,8 @@ final class InnodbCatalog {
           Map.of(),
           Map.of(
               "secondary-index", "ALTER TABLE $table ADD INDEX (k, v(64))",
-              "unique-index", "ALTER TABLE $table ADD UNIQUE (k DESC)"));
+              "unique-index", "ALTER TABLE $table ADD UNIQUE (k DESC)"),
+          Map.of("rebuild-table", "ALTER TABLE $table FORCE, ALGORITHM = INPLACE, LOCK = NONE"));
 
   private InnodbCatalog() {}
 

@@ -21,11 +21,11 @@ import org.mariadb.jdbc.Driver;
 /** What MySQL and MariaDB have in common. MariaDB's driver connects to both. */
 public abstract class InnodbDialect implements Dialect {
   /**
-   * Record changed since the snapshot, duplicate key, lock timeout, full lock table, deadlock, and
-   * the statement timeouts of MariaDB and MySQL.
+   * Record changed since the snapshot, duplicate key, lock timeout, full lock table, deadlock, a
+   * snapshot older than a rebuilt table, and the statement timeouts of MariaDB and MySQL.
    */
   private static final Set<Integer> CONFLICT_CODES =
-      Set.of(1020, 1062, 1205, 1206, 1213, 1969, 3024);
+      Set.of(1020, 1062, 1205, 1206, 1213, 1412, 1969, 3024);
 
   @Override
   public Connection openConnection(Endpoint endpoint, Duration timeout) throws SQLException {
@@ -89,6 +89,15 @@ public abstract class InnodbDialect implements Dialect {
   @Override
   public String getSessionIdQuery() {
     return "SELECT CONNECTION_ID()";
+  }
+
+  @Override
+  public List<LockWait> probeSchemaWaits(Connection connection) throws SQLException {
+    try (PreparedStatement query =
+        connection.prepareStatement(
+            "SELECT id, 0 FROM information_schema.processlist WHERE state = 'Waiting for table metadata lock'")) {
+      return LockWait.queryWaits(query);
+    }
   }
 
   @Override

@@ -8,8 +8,11 @@ import java.util.stream.Stream;
 /** PostgreSQL's statements. */
 final class PostgresqlCatalog {
   private static final int FIRST_VERSION_WITH_VACUUM_OPTIONS = 12;
+  private static final int FIRST_VERSION_WITH_CONCURRENT_REINDEX = 12;
   private static final int FIRST_VERSION_WITH_MERGE = 15;
   private static final int FIRST_VERSION_WITH_DEBUG_PARALLEL_QUERY = 16;
+
+  private static final String REBUILD = "VACUUM FULL $table";
 
   /** Each index has an expression of its own, so that only its path uses it. */
   private static final Map<String, String> INDEXES =
@@ -57,7 +60,12 @@ final class PostgresqlCatalog {
         majorVersion >= FIRST_VERSION_WITH_VACUUM_OPTIONS
             ? Map.of("vacuum", "VACUUM (TRUNCATE false) $table")
             : Map.of(),
-        INDEXES);
+        INDEXES,
+        // The forms of ALTER TABLE that rewrite it are documented to hide rows from older
+        // snapshots.
+        majorVersion >= FIRST_VERSION_WITH_CONCURRENT_REINDEX
+            ? Map.of("reindex", "REINDEX TABLE CONCURRENTLY $table", "rebuild-table", REBUILD)
+            : Map.of("rebuild-table", REBUILD));
   }
 
   private static List<String> listReadVariants(String query, String second, String third) {

@@ -16,9 +16,11 @@ import java.util.Map;
  *     requested state or fails
  * @param tasks the maintenance tasks that may run at any time, by name
  * @param indexes the statements that create the index of a path, by the path's name
+ * @param schemaChanges the tasks that rebuild the table or its indexes beside transactions, by name
  */
 public record SqlCatalog(
     Map<Verb, List<String>> variants,
     List<AccessPath> paths,
     Map<String, String> tasks,
-    Map<String, String> indexes) {}
+    Map<String, String> indexes,
+    Map<String, String> schemaChanges) {}
