@@ -1,5 +1,6 @@
 package isofarm.coordinator.queue;
 
+import java.util.Collections;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -64,10 +65,9 @@ public final class CampaignQueue {
         || (sequence.hasFindingJobs && !budget.mayStartFindingJob(sequence.jobClass))) {
       return Optional.empty();
     }
-    boolean excludesOptional =
-        minUrgency == Urgency.OPTIONAL
-            && sequence.hasFindingJobs
-            && !budget.mayStartOptionalJob(sequence.jobClass);
-    return sequence.cursor.findJob(excludesOptional ? Urgency.REQUIRED : minUrgency, filter);
-  }
+    Urgency permitted = Urgency.OPTIONAL;
+if (sequence.hasFindingJobs && budget.countSpareCores() <= 0) { permitted = Urgency.PROMPT; }
+else if (sequence.hasFindingJobs && !budget.mayStartOptionalJob(sequence.jobClass)) { permitted = Urgency.REQUIRED; }
+return sequence.cursor.findJob(Collections.min(List.of(permitted, minUrgency)), filter);
+}
 }

@@ -1,6 +1,5 @@
 /**
- * The leader's priority function ({@link isofarm.coordinator.queue.JobQueue}) and its admission of
- * sightings. Both are pure, and their decisions are logged, so they can change between releases.
+ * Decides which job a slot gets ({@link isofarm.coordinator.queue.JobQueue}). A job's class says which budget pays for it, and its urgency says who waits for it. The code is pure, and its decisions are logged, so it can change between releases.
  */
 @NullMarked
 package isofarm.coordinator.queue;

@@ -109,7 +109,7 @@ public final class SchedulingPolicy {
 
   /**
    * Returns the leases whose slots a waiting job can get, best first: runs that are about to end,
-   * other runs from the oldest, which lose no result, and optional jobs. The stream reads the state
+   * other runs from the oldest, which lose no result, and jobs on findings. The stream reads the state
    * on demand.
    *
    * @param preemptionMillis by task id, the cluster time at which a run was told to end
@@ -133,10 +133,10 @@ public final class SchedulingPolicy {
         findingLeases.add(lease);
       }
     }
-    Stream<Lease> optional = findingLeases.stream().filter(lease -> !getJob(lease).isRequired());
+    Stream<Lease> revocable = findingLeases.stream().filter(lease -> !getJob(lease).isRequired() || (lease.getTask() instanceof Task.Reduce && getJob(lease).urgency() == Urgency.REQUIRED));
     return Stream.concat(
         streamRunningJobs(ending.stream(), true),
-        streamRunningJobs(Stream.concat(runs.stream(), optional), false));
+        streamRunningJobs(Stream.concat(runs.stream(), revocable), false));
   }
 
   private Stream<RunningJob> streamRunningJobs(Stream<Lease> leases, boolean isEnding) {
@@ -145,8 +145,7 @@ public final class SchedulingPolicy {
         .map(
             lease ->
                 new RunningJob(
-                    lease.getTask(),
-                    lease.grant.slot(),
+                    lease.getTask(), lease.getTask() instanceof Task.FindingTask && !getJob(lease).isRequired(), lease.grant.slot(),
                     state.getNow() - lease.startMillis,
                     isEnding));
   }
