@@ -1,7 +1,7 @@
 package isofarm.coordinator.queue;
 
-import java.util.Collections;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -66,8 +66,11 @@ public final class CampaignQueue {
       return Optional.empty();
     }
     Urgency permitted = Urgency.OPTIONAL;
-if (sequence.hasFindingJobs && budget.countSpareCores() <= 0) { permitted = Urgency.PROMPT; }
-else if (sequence.hasFindingJobs && !budget.mayStartOptionalJob(sequence.jobClass)) { permitted = Urgency.REQUIRED; }
-return sequence.cursor.findJob(Collections.min(List.of(permitted, minUrgency)), filter);
-}
+    if (sequence.hasFindingJobs && budget.countSpareCores() <= 0) {
+      permitted = Urgency.PROMPT;
+    } else if (sequence.hasFindingJobs && !budget.mayStartOptionalJob(sequence.jobClass)) {
+      permitted = Urgency.REQUIRED;
+    }
+    return sequence.cursor.findJob(Collections.min(List.of(permitted, minUrgency)), filter);
+  }
 }

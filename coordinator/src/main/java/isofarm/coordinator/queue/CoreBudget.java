@@ -13,10 +13,12 @@ public final class CoreBudget {
   /** The jobs of a class hold up to its share of the slots, and their replays as many again. */
   private static final int BURST_FACTOR = 2;
 
-  /** With fewer slots, the 50 replays of a first case take minutes on a target that starts slowly. */
-private static final int MIN_FIRST_CASE_SLOT_COUNT = 4;
+  /**
+   * With fewer slots, the 50 replays of a first case take minutes on a target that starts slowly.
+   */
+  private static final int MIN_FIRST_CASE_SLOT_COUNT = 4;
 
-private final Progress progress;
+  private final Progress progress;
   private final int slotCount;
   private final Map<JobClass, CoreUsage> usage = new EnumMap<>(JobClass.class);
 
@@ -109,16 +111,18 @@ private final Progress progress;
   }
 
   /**
- * Returns how many more cores the other classes' jobs on findings may take, or if it is negative,
- * should yield. While a first case runs, half of the slots are left for it and its replays.
- */
-int countSpareCores() {
-if (countFindingCores(JobClass.FIRST_CASE::equals) == 0) { return slotCount; }
-int reservedCount = Math.min(slotCount, Math.max(MIN_FIRST_CASE_SLOT_COUNT, slotCount / 2));
-return slotCount - reservedCount - countFindingCores(other -> other != JobClass.FIRST_CASE);
-}
+   * Returns how many more cores the other classes' jobs on findings may take, or if it is negative,
+   * should yield. While a first case runs, half of the slots are left for it and its replays.
+   */
+  int countSpareCores() {
+    if (countFindingCores(JobClass.FIRST_CASE::equals) == 0) {
+      return slotCount;
+    }
+    int reservedCount = Math.min(slotCount, Math.max(MIN_FIRST_CASE_SLOT_COUNT, slotCount / 2));
+    return slotCount - reservedCount - countFindingCores(other -> other != JobClass.FIRST_CASE);
+  }
 
-int countLeasedCores() {
+  int countLeasedCores() {
     return usage.values().stream().mapToInt(CoreUsage::coreCount).sum();
   }
 

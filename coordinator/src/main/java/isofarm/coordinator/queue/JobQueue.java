@@ -104,10 +104,13 @@ public final class JobQueue {
                   job -> candidate.isEnding() || mayPreempt(job, candidate))
               .isPresent()) {
         minAgeMillis = computeMinVictimAgeMillis();
-        if (!candidate.isEnding()) { victims.add(candidate); }
-if (candidate.task() instanceof Task.FindingTask) {
-// The next revocation is decided once the budgets reflect this one.
-break; }
+        if (!candidate.isEnding()) {
+          victims.add(candidate);
+        }
+        if (candidate.task() instanceof Task.FindingTask) {
+          // The next revocation is decided once the budgets reflect this one.
+          break;
+        }
       }
     }
     return victims;
@@ -115,8 +118,9 @@ break; }
 
   private boolean mayPreempt(Job job, RunningJob victim) {
     CoreBudget victimBudget = getBudget(victim.task().campaignId());
-    boolean isInterruptible = victim.task() instanceof Task.Fuzz ? victimBudget.isFuzzing() : mayRevoke(job, victim);
-boolean isStarved =
+    boolean isInterruptible =
+        victim.task() instanceof Task.Fuzz ? victimBudget.isFuzzing() : mayRevoke(job, victim);
+    boolean isStarved =
         getBudget(job.campaignId()).countLeasedCores() == 0 && victimBudget.countLeasedCores() > 1;
     return isInterruptible
         && (job.campaignId().equals(victim.task().campaignId()) || isStarved)
@@ -124,15 +128,20 @@ boolean isStarved =
   }
 
   /**
- * A revoked job loses its work since its last checkpoint, whereas a replay's owner can run it. So a
- * replay revokes only a slow job that delays a first case, and that cannot restart before its end.
- */
-private boolean mayRevoke(Job job, RunningJob victim) {
-if (!(job.task() instanceof Task.Replay)) { return victim.isOptional(); }
-return job.jobClass() == JobClass.FIRST_CASE && victim.ageMillis() >= Urgency.PROMPT.minVictimAgeMillis && getBudget(victim.task().campaignId()).countSpareCores() < 0;
-}
+   * A revoked job loses its work since its last checkpoint, whereas a replay's owner can run it. So
+   * a replay revokes only a slow job that delays a first case, and that cannot restart before its
+   * end.
+   */
+  private boolean mayRevoke(Job job, RunningJob victim) {
+    if (!(job.task() instanceof Task.Replay)) {
+      return victim.isOptional();
+    }
+    return job.jobClass() == JobClass.FIRST_CASE
+        && victim.ageMillis() >= Urgency.PROMPT.minVictimAgeMillis
+        && getBudget(victim.task().campaignId()).countSpareCores() < 0;
+  }
 
-private CoreBudget getBudget(String campaignId) {
+  private CoreBudget getBudget(String campaignId) {
     return campaigns.stream()
         .filter(campaign -> campaign.campaignId.equals(campaignId))
         .findFirst()

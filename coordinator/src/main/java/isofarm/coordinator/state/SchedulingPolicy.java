@@ -109,8 +109,8 @@ public final class SchedulingPolicy {
 
   /**
    * Returns the leases whose slots a waiting job can get, best first: runs that are about to end,
-   * other runs from the oldest, which lose no result, and jobs on findings. The stream reads the state
-   * on demand.
+   * other runs from the oldest, which lose no result, and jobs on findings. The stream reads the
+   * state on demand.
    *
    * @param preemptionMillis by task id, the cluster time at which a run was told to end
    */
@@ -133,7 +133,13 @@ public final class SchedulingPolicy {
         findingLeases.add(lease);
       }
     }
-    Stream<Lease> revocable = findingLeases.stream().filter(lease -> !getJob(lease).isRequired() || (lease.getTask() instanceof Task.Reduce && getJob(lease).urgency() == Urgency.REQUIRED));
+    Stream<Lease> revocable =
+        findingLeases.stream()
+            .filter(
+                lease ->
+                    !getJob(lease).isRequired()
+                        || (lease.getTask() instanceof Task.Reduce
+                            && getJob(lease).urgency() == Urgency.REQUIRED));
     return Stream.concat(
         streamRunningJobs(ending.stream(), true),
         streamRunningJobs(Stream.concat(runs.stream(), revocable), false));
@@ -145,7 +151,9 @@ public final class SchedulingPolicy {
         .map(
             lease ->
                 new RunningJob(
-                    lease.getTask(), lease.getTask() instanceof Task.FindingTask && !getJob(lease).isRequired(), lease.grant.slot(),
+                    lease.getTask(),
+                    lease.getTask() instanceof Task.FindingTask && !getJob(lease).isRequired(),
+                    lease.grant.slot(),
                     state.getNow() - lease.startMillis,
                     isEnding));
   }

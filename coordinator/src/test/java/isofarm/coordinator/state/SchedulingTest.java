@@ -297,33 +297,33 @@ class SchedulingTest {
   }
 
   @Test
-void smallFarmStartsNoFurtherSampleWhileAFirstCaseRuns() {
-farm.slotCount = 4;
-IntStream.range(0, 3).forEach(index -> farm.addFinding(campaignId, "key"));
+  void smallFarmStartsNoFurtherSampleWhileAFirstCaseRuns() {
+    farm.slotCount = 4;
+    IntStream.range(0, 3).forEach(index -> farm.addFinding(campaignId, "key"));
 
-assertThat(farm.leaseTasks("a", 4)).filteredOn(Task.Reduce.class::isInstance).hasSize(1);
-}
+    assertThat(farm.leaseTasks("a", 4)).filteredOn(Task.Reduce.class::isInstance).hasSize(1);
+  }
 
-@Test
-void replaysOfAFirstCaseTakeTheSlotsOfSlowFurtherSamples() {
-farm.slotCount = 4;
-farm.publishCase(campaignId, "key", "earlier");
-IntStream.range(0, 3).forEach(index -> farm.addFinding(campaignId, "key"));
-farm.advanceSeconds(600, "a");
-List<Task> samples = farm.leaseTasks("a", 3);
-addReplays(leasePublishTask(), 1, 2, 3, 4);
-farm.advanceSeconds(9, "a");
-assertThat(farm.sendHeartbeat("a").droppedTaskIds()).isEmpty();
+  @Test
+  void replaysOfAFirstCaseTakeTheSlotsOfSlowFurtherSamples() {
+    farm.slotCount = 4;
+    farm.publishCase(campaignId, "key", "earlier");
+    IntStream.range(0, 3).forEach(index -> farm.addFinding(campaignId, "key"));
+    farm.advanceSeconds(600, "a");
+    List<Task> samples = farm.leaseTasks("a", 3);
+    addReplays(leasePublishTask(), 1, 2, 3, 4);
+    farm.advanceSeconds(9, "a");
+    assertThat(farm.sendHeartbeat("a").droppedTaskIds()).isEmpty();
 
-farm.advanceSeconds(4, "a");
+    farm.advanceSeconds(4, "a");
 
-assertThat(farm.sendHeartbeat("a").droppedTaskIds()).hasSize(3);
-samples.forEach(sample -> farm.forgetTask("a", sample));
-assertThat(farm.leaseTasks("a", 3)).hasOnlyElementsOfType(Task.Replay.class);
-}
+    assertThat(farm.sendHeartbeat("a").droppedTaskIds()).hasSize(3);
+    samples.forEach(sample -> farm.forgetTask("a", sample));
+    assertThat(farm.leaseTasks("a", 3)).hasOnlyElementsOfType(Task.Replay.class);
+  }
 
-@Test
-void introducedCauseGoesFirstAndEveryCausePrecedesASecondCase() {
+  @Test
+  void introducedCauseGoesFirstAndEveryCausePrecedesASecondCase() {
     farm.publishCase(campaignId, "first", "published");
     String variantId = farm.addReducedFinding(campaignId, "second", "published");
     String oldId = farm.addReducedFinding(campaignId, "v", "old");
