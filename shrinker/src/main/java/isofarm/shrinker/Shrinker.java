@@ -287,7 +287,7 @@ public final class Shrinker {
     // A costly slice is not replayed in advance, since the result's calibration exposes a chance
     // hit.
     boolean isTrusted = slice.recording().isCostly() && slice.mode() == ReplayMode.FRESH;
-    if (!isTrusted && !reduction.isRepeatable()) {
+    if (!isTrusted && !reduction.isRepeatable(/* usesCache= */ false)) {
       return Optional.empty();
     }
     reportGain(slice.recording(), slice.mode());

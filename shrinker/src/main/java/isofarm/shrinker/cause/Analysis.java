@@ -138,7 +138,7 @@ final class Analysis {
   }
 
   private boolean minimizeSchedule() throws InterruptedException {
-    boolean isRepeatable = reduction.isRepeatable();
+    boolean isRepeatable = reduction.isRepeatable(/* usesCache= */ true);
     if (isRepeatable && !reduction.getSchedule().isShort()) {
       createReducer(false).runPasses(reduction);
     }

@@ -163,13 +163,21 @@ public final class Reduction {
   }
 
   /** Returns whether the current schedule fails once more, so that a search from it can pay. */
-  public boolean isRepeatable() throws InterruptedException {
+  public boolean isRepeatable(boolean usesCache) throws InterruptedException {
     // A reused cluster that needs a second attempt has moved a role, so fresh ones must take over.
     SequentialTest presence =
         needsDeterminism || (getSchedule().hasFault() && mode == ReplayMode.ACCELERATED)
             ? test
             : SequentialTest.forAbsence(context.getLowestRate(), 1 - RELIABLE_RATE);
-    return current.isHang() || findHit(getSchedule(), presence).isPresent();
+    Trial trial =
+        usesCache
+            ? createTrial(getSchedule(), presence)
+            : new Trial(
+                getSchedule(),
+                createOracle.apply(current),
+                presence,
+                SearchContext.UNCOUNTED_RUN_LIMIT);
+    return current.isHang() || context.evaluator().runTrial(trial, mode).isPresent();
   }
 
   /** Measures and returns the current rate, and chooses the test of later candidates by it. */

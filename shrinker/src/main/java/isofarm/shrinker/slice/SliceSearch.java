@@ -21,6 +21,7 @@ import isofarm.shrinker.trial.Trial;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -285,11 +286,14 @@ public final class SliceSearch {
             && !finding.schedule().hasFault()
             && slice.getSteps().stream().noneMatch(step -> step.action() instanceof Action.Sleep);
     double attemptCount = isCheap ? 2.0 * context.getEffortFactor() : 1;
-    return new Trial(
-        slice,
-        new FailureMatcher(context.model(), finding, stage.criterion),
-        SequentialTest.forAbsence(
-            1 - Math.pow(MISS_PROBABILITY, 1 / attemptCount), MISS_PROBABILITY),
-        isCheap ? SearchContext.UNCOUNTED_RUN_LIMIT : Math.min(1, context.effort()));
+    Trial trial =
+        new Trial(
+            slice,
+            new FailureMatcher(context.model(), finding, stage.criterion),
+            SequentialTest.forAbsence(
+                1 - Math.pow(MISS_PROBABILITY, 1 / attemptCount), MISS_PROBABILITY),
+            isCheap ? SearchContext.UNCOUNTED_RUN_LIMIT : Math.min(1, context.effort()));
+    // A later stage judges the same replays by another criterion.
+    return isCheap ? trial.shareEvidence(new HashSet<>()) : trial;
   }
 }
