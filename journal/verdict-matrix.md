@@ -40,6 +40,6 @@ caches invalidated (single measurements on a loaded machine).
 
 ## Limits
 
-Bugs of one anomaly type that are never reduced share one provisional group, so only the first is `new`. A group that is
-new has no last good build: its case is not replayed on earlier bundles. A campaign that ends before it reduces a known
+Bugs of one anomaly type that are never reduced share one provisional group, so only the first is `new`. Replays on
+earlier builds were added later; see [introduced-groups.md](introduced-groups.md). A campaign that ends before it reduces a known
 bug's finding with an unseen fingerprint key reports a provisional `new` group.

@@ -1,5 +1,6 @@
 package isofarm.report;
 
+import isofarm.api.report.CaseSummary;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import isofarm.api.ApiException;
@@ -27,7 +28,7 @@ public final class Dashboard {
   public static final String MOUNT = "/dashboard/";
 
   private static final Pattern FINDING_FILE =
-      Pattern.compile("\\w+/(?<id>(?<campaign>c\\d+)-\\p{XDigit}+)\\.\\w+");
+      Pattern.compile("\\w+/(?<id>(?<campaign>c\\d+)-\\p{XDigit}+)(" + CaseSummary.MASKED_SUFFIX + ")?\\.\\w+");
 
   private final ReportSource source;
   private final ScheduleCache schedules;
