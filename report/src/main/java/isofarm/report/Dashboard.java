@@ -1,11 +1,11 @@
 package isofarm.report;
 
-import isofarm.api.report.CaseSummary;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import isofarm.api.ApiException;
 import isofarm.api.ErrorCode;
 import isofarm.api.report.CampaignReport;
+import isofarm.api.report.CaseSummary;
 import isofarm.api.report.GroupSummary;
 import isofarm.api.report.ReportSource;
 import isofarm.report.ci.FailOn;
@@ -28,7 +28,8 @@ public final class Dashboard {
   public static final String MOUNT = "/dashboard/";
 
   private static final Pattern FINDING_FILE =
-      Pattern.compile("\\w+/(?<id>(?<campaign>c\\d+)-\\p{XDigit}+)(" + CaseSummary.MASKED_SUFFIX + ")?\\.\\w+");
+      Pattern.compile(
+          "\\w+/(?<id>(?<campaign>c\\d+)-\\p{XDigit}+)(" + CaseSummary.MASKED_SUFFIX + ")?\\.\\w+");
 
   private final ReportSource source;
   private final ScheduleCache schedules;

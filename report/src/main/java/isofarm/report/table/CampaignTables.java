@@ -55,7 +55,6 @@ public final class CampaignTables {
             "Bug",
             "Group",
             "Best case",
-            
             "Txns",
             "Ops",
             "Label",
@@ -273,7 +272,6 @@ public final class CampaignTables {
         Cell.ofText(group.title()),
         Cell.ofLink(group.id(), ReportPaths.getGroupPage(group.id())),
         formatBest.apply(each -> Cell.ofLink(each.id(), ReportPaths.getCasePage(each.id()))),
-        
         formatBest.apply(each -> Cell.ofCount(each.size().transactionCount())),
         formatBest.apply(each -> Cell.ofCount(each.size().operationCount())),
         formatBest.apply(each -> Cell.ofBadge(each.label())),
