@@ -1,7 +1,6 @@
 package isofarm.benchmarks.fault;
 
-import static java.util.Objects.requireNonNull;
-
+import isofarm.api.report.CaseSummary;
 import isofarm.base.Json;
 import isofarm.benchmarks.fault.check.Verdict;
 import isofarm.benchmarks.shrinker.CaseAudit;
@@ -11,6 +10,7 @@ import isofarm.config.TargetSpec;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Label;
+import isofarm.history.finding.Minimality;
 import isofarm.history.format.CaseFormat;
 import isofarm.history.proof.Anomaly;
 import java.io.IOException;
@@ -30,6 +30,7 @@ final class ScheduleAudit {
   private static final Set<String> BUILD_OPTIONS =
       Set.of("--data-dir", "--engine", "--bug", "--features", "--node", "--peer-port", "--peers");
   private static final String FAILURE_RULE = "P5 a published case fails";
+  private static final String MASKED_FAILURE_RULE = "P5 a masked case fails";
   private static final String MINIMALITY_RULE = "P5 a published case is 1-minimal";
 
   /** A case at the promised rate has fewer hits in 10 replays once in 600 audits. */
@@ -54,6 +55,10 @@ final class ScheduleAudit {
           "P2 a confirmed case has a cycle of read and write edges",
           published.label() != Label.CONFIRMED
               || published.counterexample().failure().isConfirmable(),
+          file);
+      verdict.checkRule(
+          "P5 a case file claims 1-minimality if and only if the case is not masked",
+          (published.minimality() == null) == CaseSummary.isMaskedId(published.id()),
           file);
       if (SampledAudit.isRequiredFor(published)) {
         // Concurrent audits would change the rates.
@@ -94,6 +99,9 @@ final class ScheduleAudit {
   private static List<Outcome> auditCase(Case published, Path file) throws IOException {
     CaseAudit audit = new CaseAudit(published);
     List<String> command = buildCommandWithoutNoise(published);
+    if (published.minimality() == null) {
+      return List.of(new Outcome(MASKED_FAILURE_RULE, audit.failsOn(command), file));
+    }
     return List.of(
         new Outcome(FAILURE_RULE, audit.failsOn(command), file),
         new Outcome(MINIMALITY_RULE, audit.isMinimalOn(command), file));
@@ -102,23 +110,29 @@ final class ScheduleAudit {
   private static List<Outcome> sampleCase(Case published, Path file, Verdict verdict) {
     try (SampledAudit audit = new SampledAudit(published, buildCommandWithoutNoise(published))) {
       int hitCount = audit.countHits();
-      int removalHitCount = audit.countRemovalHits();
-      double floor = requireNonNull(published.minimality()).reproductionFloor();
+      Minimality minimality = published.minimality();
+      int removalHitCount = minimality == null ? 0 : audit.countRemovalHits();
       String counts =
           "%s, %d hits of %d, and %d after a removal"
               .formatted(published.label(), hitCount, SampledAudit.RUN_COUNT, removalHitCount);
       verdict.countEvents("sampled cases: " + counts, 1);
       String evidence = file + ": " + counts;
-      return List.of(
+      List<Outcome> outcomes = new ArrayList<>();
+      outcomes.add(
           new Outcome(
-              FAILURE_RULE,
+              minimality == null ? MASKED_FAILURE_RULE : FAILURE_RULE,
               hitCount > 0 || audit.failsWithin(INTERMITTENT_RUN_COUNT, audit::hasSignature),
-              evidence),
+              evidence));
+      outcomes.add(
           new Outcome(
               "P3 a case that is not flaky shows in most new replays",
               published.label() == Label.FLAKY || hitCount >= MIN_LABELED_HIT_COUNT,
-              evidence),
-          new Outcome(MINIMALITY_RULE, removalHitCount < floor * SampledAudit.RUN_COUNT, evidence));
+              evidence));
+      if (minimality != null) {
+        double hitLimit = minimality.reproductionFloor() * SampledAudit.RUN_COUNT;
+        outcomes.add(new Outcome(MINIMALITY_RULE, removalHitCount < hitLimit, evidence));
+      }
+      return outcomes;
     }
   }
 

@@ -2,6 +2,7 @@ package isofarm.benchmarks.fault;
 
 import isofarm.api.CoordinatorClient;
 import isofarm.api.TrafficLog;
+import isofarm.api.report.CampaignReport;
 import isofarm.api.report.CampaignSummary;
 import isofarm.api.report.CaseSummary;
 import isofarm.api.report.FindingSummary;
@@ -11,6 +12,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -56,10 +58,12 @@ final class StateObserver implements Closeable {
     return summary;
   }
 
-  /** Reads the state, and then every case and every history. */
+  /** Reads the state, and then every case, masked case and history. */
   void captureFinalState() throws IOException, InterruptedException {
     String campaignId = observeState().id();
-    List<CaseSummary> cases = client.getReport(campaignId).cases();
+    CampaignReport report = client.getReport(campaignId);
+    List<CaseSummary> cases = new ArrayList<>(report.cases());
+    cases.addAll(report.maskedCases());
     for (CaseSummary published : cases) {
       Files.write(
           recordDirectory.resolve(CASE_DIRECTORY).resolve(published.id() + ".json"),

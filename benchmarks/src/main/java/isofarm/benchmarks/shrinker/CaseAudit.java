@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -22,7 +23,15 @@ public final class CaseAudit {
   private static final Set<String> SINGLE_STEP_COMMANDS =
       Set.of("GET", "GETFORUPDATE", "PUT", "APPEND", "DELETE", "SCAN", "MAINTAIN");
   private static final Set<String> TRANSACTION_BOUNDARIES = Set.of("BEGIN", "MAINTAIN", "YIELDS");
-  private static final Set<String> RECOVERIES = Set.of("start", "resume", "heal", "reset");
+  private static final Map<String, Set<String>> RECOVERIES_BY_FAULT =
+      Map.of(
+          "kill", Set.of("start"),
+          "power-loss", Set.of("start"),
+          "pause", Set.of("resume"),
+          "stall", Set.of("heal", "reset"),
+          "hold-write", Set.of("release-disk"),
+          "hold-sync", Set.of("release-disk"),
+          "shift-clock", Set.of("restore-clock"));
 
   private final List<JsonNode> steps = new ArrayList<>();
   private final String signature;
@@ -121,12 +130,10 @@ public final class CaseAudit {
       List<JsonNode> remaining = new ArrayList<>(steps);
       if (command.equals("BEGIN")) {
         removeTransaction(remaining, index);
-      } else if (Set.of(
-              "kill", "pause", "stall", "power-loss", "hold-write", "hold-sync", "shift-clock")
-          .contains(action)) {
+      } else if (RECOVERIES_BY_FAULT.containsKey(action)) {
         removeFault(remaining, index);
       } else if (SINGLE_STEP_COMMANDS.contains(command)
-          || Set.of("sleep", "disconnect", "clear").contains(action)) {
+          || Set.of("sleep", "quiesce", "disconnect", "clear").contains(action)) {
         remaining.remove(index);
       }
       if (remaining.size() < steps.size()) {
@@ -138,9 +145,11 @@ public final class CaseAudit {
 
   private static void removeFault(List<JsonNode> remaining, int faultIndex) {
     JsonNode fault = remaining.remove(faultIndex);
+    Set<String> recoveries =
+        RECOVERIES_BY_FAULT.getOrDefault(fault.path("action").asText(), Set.of());
     for (int index = faultIndex; index < remaining.size(); index++) {
       JsonNode step = remaining.get(index);
-      if (RECOVERIES.contains(step.path("action").asText())
+      if (recoveries.contains(step.path("action").asText())
           && Stream.of("node", "from", "to")
               .allMatch(field -> step.path(field).equals(fault.path(field)))) {
         remaining.remove(index);

@@ -7,12 +7,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** P5: no shrink of a campaign is lost. */
 final class CompletionCheck {
   private final TrafficRecord record;
   private final Verdict verdict;
   private final Map<String, List<RecordedLease>> leasesByFinding;
+  private final UploadedReductions uploadedReductions;
 
   private record Variant(String causeKey, String name) {}
 
@@ -20,6 +22,7 @@ final class CompletionCheck {
     this.record = record;
     this.verdict = verdict;
     leasesByFinding = leases.stream().collect(Collectors.groupingBy(RecordedLease::getFindingId));
+    uploadedReductions = new UploadedReductions(record);
   }
 
   void checkCampaign(String campaignId, RecordedCall finalReport) {
@@ -111,14 +114,17 @@ final class CompletionCheck {
 
   /** Returns the variants that workers reported for the finding's reduction and for its case. */
   private Set<Variant> listVariants(String findingId) {
-    return leasesByFinding.getOrDefault(findingId, List.of()).stream()
-        .flatMap(
-            lease ->
-                lease
-                    .findPossiblyRecorded("reduced")
-                    .or(() -> lease.findPossiblyRecorded("shrunk"))
-                    .stream())
-        .map(report -> report.result().path("cause"))
+    Stream<JsonNode> taskResults =
+        leasesByFinding.getOrDefault(findingId, List.of()).stream()
+            .flatMap(
+                lease ->
+                    lease
+                        .findPossiblyRecorded("reduced")
+                        .or(() -> lease.findPossiblyRecorded("shrunk"))
+                        .stream())
+            .map(RecordedLease.Report::result);
+    return Stream.concat(taskResults, uploadedReductions.listReductions(findingId).stream())
+        .map(result -> result.path("cause"))
         .map(cause -> new Variant(cause.path("key").asText(), cause.path("variant").asText()))
         .collect(Collectors.toSet());
   }

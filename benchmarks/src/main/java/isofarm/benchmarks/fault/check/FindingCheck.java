@@ -20,6 +20,9 @@ final class FindingCheck {
   /** For each campaign and fingerprint key, when the first upload that survived was sent. */
   private final Map<String, Long> firstUploadMicros = new HashMap<>();
 
+  /** The same for each campaign and sample key. */
+  private final Map<String, Long> firstSampleMicros = new HashMap<>();
+
   private record Acknowledgement(RecordedCall call, String hash) {}
 
   FindingCheck(TrafficRecord record, Verdict verdict) {
@@ -120,8 +123,10 @@ final class FindingCheck {
       String hash = upload.request().at("/finding/sha256").asText();
       uploadedHashes.add(hash);
       if (savedHashes.contains(hash)) {
-        firstUploadMicros.putIfAbsent(
-            formatKey(upload.id(), upload.request().at("/fingerprint/key").asText()),
+        String key = upload.request().at("/fingerprint/key").asText();
+        firstUploadMicros.putIfAbsent(formatKey(upload.id(), key), upload.sentMicros());
+        firstSampleMicros.putIfAbsent(
+            formatKey(upload.id(), upload.request().path("sample_key").asText(key)),
             upload.sentMicros());
       }
     }
@@ -135,11 +140,20 @@ final class FindingCheck {
     JsonNode fingerprints = offer.request().path("fingerprints");
     for (int index = 0; index < fingerprints.size(); index++) {
       if (offer.reply().path("decisions").path(index).asText().equals("duplicate")) {
+        String key = fingerprints.path(index).path("key").asText();
+        String sampleKey = offer.request().path("sample_keys").path(index).asText(key);
         verdict.checkRuleOnCompleteRecord(
             "P1 a duplicate has a saved finding of its fingerprint key",
-            isKeySaved(
-                offer.id(), fingerprints.path(index).path("key").asText(), offer.repliedMicros()),
+            isKeySaved(offer.id(), key, offer.repliedMicros()),
             fingerprints.path(index),
+            offer);
+        verdict.checkRuleOnCompleteRecord(
+            "P1 a duplicate has a saved finding of its sample key",
+            !record.isBefore(
+                offer.repliedMicros(),
+                firstSampleMicros.getOrDefault(
+                    formatKey(offer.id(), sampleKey), RecordedCall.NEVER)),
+            sampleKey,
             offer);
       }
     }

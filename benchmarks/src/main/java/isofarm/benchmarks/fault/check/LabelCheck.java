@@ -1,9 +1,12 @@
 package isofarm.benchmarks.fault.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** P3: each label follows from the counts of one series of replays that a worker reported. */
 final class LabelCheck {
@@ -29,6 +32,7 @@ final class LabelCheck {
         checkCase(
             verdict, published, byFinding.getOrDefault(published.path("id").asText(), List.of()));
       }
+      checkMaskedCases(verdict, report.reply(), byFinding);
     }
   }
 
@@ -54,26 +58,71 @@ final class LabelCheck {
         recorded);
   }
 
-  private static void checkCase(Verdict verdict, JsonNode published, List<RecordedLease> leases) {
-    String id = published.path("id").asText();
+  private static void checkCaseLabel(Verdict verdict, JsonNode published) {
     verdict.checkRule(
         "P3 a case is flaky unless it shows in 9 of 10 replays of a complete series",
         hasPassedSeries(published)
             ? !isFlaky(published) || isLong(published.path("size"))
             : isFlaky(published),
-        id,
+        published.path("id"),
         published.path("replays"));
-    boolean isReported =
-        leases.stream()
-            .flatMap(lease -> lease.findPossiblyRecorded("shrunk").stream())
-            .map(report -> report.result().path("shrunk_case"))
-            .anyMatch(
-                shrunk ->
-                    shrunk.has("minimality")
-                        && shrunk.path("replays").equals(published.path("replays"))
-                        && shrunk.at("/counterexample/size").equals(published.path("size")));
+  }
+
+  private static void checkCase(Verdict verdict, JsonNode published, List<RecordedLease> leases) {
+    checkCaseLabel(verdict, published);
     verdict.checkRuleOnCompleteRecord(
-        "P5 a worker reported each published case as 1-minimal", isReported, id);
+        "P5 a worker reported each published case as 1-minimal",
+        streamReportedCases(leases, "shrunk_case", published)
+            .anyMatch(each -> each.has("minimality")),
+        published.path("id"));
+  }
+
+  private static void checkMaskedCases(
+      Verdict verdict, JsonNode report, Map<String, List<RecordedLease>> leasesByFinding) {
+    Set<String> maskedFindingIds = new HashSet<>();
+    for (JsonNode masked : report.path("masked_cases")) {
+      String findingId = masked.path("id").asText().replaceFirst("-masked$", "");
+      maskedFindingIds.add(findingId);
+      checkCaseLabel(verdict, masked);
+      verdict.checkRuleOnCompleteRecord(
+          "P5 a worker reported each masked case, and not as 1-minimal",
+          streamReportedCases(
+                  leasesByFinding.getOrDefault(findingId, List.of()), "retained", masked)
+              .anyMatch(each -> !each.has("minimality")),
+          masked.path("id"));
+    }
+    for (JsonNode published : report.path("cases")) {
+      String id = published.path("id").asText();
+      List<JsonNode> results =
+          streamResults(leasesByFinding.getOrDefault(id, List.of()))
+              .filter(result -> isSameCase(result.path("shrunk_case"), published))
+              .toList();
+      if (!results.isEmpty() && results.stream().allMatch(result -> result.has("retained"))) {
+        verdict.checkRuleOnCompleteRecord(
+            "P5 the report has the masked case of a published finding",
+            maskedFindingIds.contains(id),
+            id);
+      }
+    }
+  }
+
+  private static Stream<JsonNode> streamResults(List<RecordedLease> leases) {
+    return leases.stream()
+        .flatMap(lease -> lease.findPossiblyRecorded("shrunk").stream())
+        .map(RecordedLease.Report::result);
+  }
+
+  /** Returns the values of {@code field} in publication results that match {@code summary}. */
+  private static Stream<JsonNode> streamReportedCases(
+      List<RecordedLease> leases, String field, JsonNode summary) {
+    return streamResults(leases)
+        .map(result -> result.path(field))
+        .filter(each -> isSameCase(each, summary));
+  }
+
+  private static boolean isSameCase(JsonNode reported, JsonNode summary) {
+    return reported.path("replays").equals(summary.path("replays"))
+        && reported.at("/counterexample/size").equals(summary.path("size"));
   }
 
   private static boolean isFlaky(JsonNode labeled) {

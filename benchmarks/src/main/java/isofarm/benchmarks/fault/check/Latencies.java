@@ -1,15 +1,17 @@
 package isofarm.benchmarks.fault.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Measures the times from a sighting to its acknowledgement and to its published case. */
+/** Measures the times from a sighting to its acknowledgement and case, and those of commits. */
 final class Latencies {
   private Latencies() {}
 
@@ -48,7 +50,11 @@ final class Latencies {
                       ? parseMicros(times.path("acknowledged_at"))
                       : upload.repliedMicros();
               verdict.addTime(
-                  formatName("sighting to acknowledgement", isUploaderLost),
+                  formatName(
+                      upload != null && upload.request().has("reduction")
+                          ? "sighting to acknowledgement, with its triage"
+                          : "sighting to acknowledgement",
+                      isUploaderLost),
                   acknowledgedMicros - sightedMicros);
               if (times.has("published_at")) {
                 verdict.addTime(
@@ -63,6 +69,31 @@ final class Latencies {
         verdict.addTime("upload to acknowledgement", upload.repliedMicros() - upload.sentMicros());
       } else {
         verdict.countEvents(RecordChecker.UNANSWERED_UPLOADS, 1);
+      }
+    }
+    for (RecordedCall result : record.listReplies(RecordedCall.RESULT)) {
+      verdict.addTime(
+          "result to its reply, which is one commit", result.repliedMicros() - result.sentMicros());
+    }
+    measureFirstCases(record, verdict);
+  }
+
+  private static void measureFirstCases(TrafficRecord record, Verdict verdict) {
+    Map<String, JsonNode> findings = record.listFinalFindings();
+    for (RecordedCall report : record.findLastReplies(RecordedCall.GET_REPORT).values()) {
+      for (JsonNode group : report.reply().path("groups")) {
+        group
+            .path("case_ids")
+            .valueStream()
+            .map(id -> findings.getOrDefault(id.asText(), MissingNode.getInstance()).path("times"))
+            .filter(times -> times.has("sighted_at") && times.has("published_at"))
+            .min(Comparator.comparingLong(times -> parseMicros(times.path("published_at"))))
+            .ifPresent(
+                times ->
+                    verdict.addTime(
+                        "sighting to the first case of a group",
+                        parseMicros(times.path("published_at"))
+                            - parseMicros(times.path("sighted_at"))));
       }
     }
   }

@@ -36,7 +36,7 @@ final class ShrinkCheck {
   void checkShrinks(List<RecordedLease> leases) {
     Map<String, List<RecordedCall>> checkpoints = groupReplies(RecordedCall.CHECKPOINT);
     Map<String, List<RecordedCall>> downloads = groupReplies(RecordedCall.GET_BEST);
-    Map<String, JsonNode> reducedSizes = new HashMap<>();
+    Map<String, JsonNode> reducedSizes = listUploadedSizes();
     for (RecordedCall call : record.listReplies(RecordedCall.CHECKPOINT)) {
       addSize(call.id(), call, call.reply(), true);
       verdict.checkRule(
@@ -77,6 +77,18 @@ final class ShrinkCheck {
     }
     checkCases();
     sizeReplies.forEach(this::checkSizes);
+  }
+
+  /** Returns by finding id the size of the reduced schedule that was uploaded with the finding. */
+  private Map<String, JsonNode> listUploadedSizes() {
+    UploadedReductions uploaded = new UploadedReductions(record);
+    Map<String, JsonNode> sizes = new HashMap<>();
+    for (String id : finalFindings.keySet()) {
+      for (JsonNode reduction : uploaded.listReductions(id)) {
+        sizes.merge(id, reduction.at("/reduced/size"), BinaryOperator.minBy(SIZE_ORDER));
+      }
+    }
+    return sizes;
   }
 
   private Map<String, List<RecordedCall>> groupReplies(String route) {
@@ -160,11 +172,15 @@ final class ShrinkCheck {
               report.reply().at("/summary/id").asText(), unused -> new HashMap<>());
       Map<String, JsonNode> versions = new HashMap<>();
       for (JsonNode published : report.reply().path("cases")) {
-        String id = published.path("id").asText();
-        versions.put(id, published.path("size"));
-        firstVersions.putIfAbsent(id, published.path("size"));
-        campaign.putIfAbsent(id, report);
-        addSize(id, report, published.path("size"), true);
+        addSize(published.path("id").asText(), report, published.path("size"), true);
+      }
+      for (String field : List.of("cases", "masked_cases")) {
+        for (JsonNode published : report.reply().path(field)) {
+          String id = published.path("id").asText();
+          versions.put(id, published.path("size"));
+          firstVersions.putIfAbsent(id, published.path("size"));
+          campaign.putIfAbsent(id, report);
+        }
       }
       campaign.forEach(
           (id, first) -> {

@@ -30,16 +30,19 @@ class RecordCheckerTest {
       c | 12 | POST /v1/leases | {slot_index:1} | {task:{type:'replay',task_id:6,campaign_id:'c1'}}
       c | 13 | POST /v1/results | {task_id:5,result:{type:'reduced',cause:{variant:'v',key:'k'}}} | 'recorded'
       c | 14 | POST /v1/results | {task_id:6,result:{type:'replay-output'}} | 'recorded'
+      c | 15 | POST /v1/campaigns/c1/findings | {fingerprint:{key:'s'},finding:{sha256:'j'},sample_key:'r',reduction:{cause:{key:'k',title:'t',variant:'v'}}} | {id:'e'}
+      b | 16 | POST /v1/campaigns/c1/offers | {fingerprints:[{key:'s'}],sample_keys:['r']} | {decisions:['duplicate']}
       o | 69 | POST /v1/campaigns | {resume:true} | {id:'c1'}
       b | 70 | POST /v1/leases | {} | {task:{type:'fuzz',task_id:3,campaign_id:'c1',seed:7}}
       b | 71 | POST /v1/results | {task_id:3,result:{type:'fuzzed',sighting_counts:{s:1},statistics:{statement_count:10}}} | 'recorded'
       a | 72 | POST /v1/results | {task_id:1,result:{type:'fuzzed',statistics:{statement_count:12}}} | 'fenced'
       b | 73 | POST /v1/leases | {} | {task:{type:'publish',task_id:4,campaign_id:'c1',finding_id:'f',has_checkpoint:true}}
       b | 74 | GET /v1/findings/f/best | {} | {size:{operation_count:6}}
-      b | 75 | POST /v1/results | {task_id:4,result:{type:'shrunk',cause:{key:'k',variant:'v'},shrunk_case:{counterexample:{size:{operation_count:4}},minimality:{},replays:{runs:20,hits:20}}}} | 'recorded'
+      b | 75 | POST /v1/results | {task_id:4,result:{type:'shrunk',cause:{key:'k',variant:'v'},shrunk_case:{counterexample:{size:{operation_count:4}},minimality:{},replays:{runs:20,hits:20}},retained:{counterexample:{size:{operation_count:8}},replays:{runs:29,hits:28}}}} | 'recorded'
       o | 80 | GET /v1/campaigns/c1/seeds | {} | {counts:{issued:1,completed:1},ranges:[{first_seed:7,count:1,state:'completed'}]}
-      o | 81 | GET /v1/campaigns/c1/report | {} | {summary:{id:'c1',state:'finished',totals:{seed_count:1,statistics:{statement_count:10}}},cases:[{id:'f',label:'confirmed',size:{operation_count:4},replays:{runs:20,hits:20}}]}
-      o | 82 | GET /v1/campaigns/c1/findings | {} | [{id:'f',campaign_id:'c1',history_hash:'h',state:'published',best_size:{operation_count:4},confirmation:{label:'confirmed',replays:{runs:10,hits:9}}},{id:'d',campaign_id:'c1',history_hash:'i',state:'duplicate'}]
+      o | 81 | GET /v1/campaigns/c1/report | {} | {summary:{id:'c1',state:'finished',totals:{seed_count:1,statistics:{statement_count:10}}},cases:[{id:'f',label:'confirmed',size:{operation_count:4},replays:{runs:20,hits:20}}],masked_cases:[{id:'f-masked',label:'confirmed',size:{operation_count:8},replays:{runs:29,hits:28}}]}
+      o | 82 | GET /v1/campaigns/c1/findings | {} | [{id:'f',campaign_id:'c1',history_hash:'h',state:'published',best_size:{operation_count:4},confirmation:{label:'confirmed',replays:{runs:10,hits:9}}},{id:'d',campaign_id:'c1',history_hash:'i',state:'duplicate'},{id:'e',campaign_id:'c1',history_hash:'j',state:'duplicate'}]
+      o | 85 | GET /v1/findings/e/history | {} | {sha256:'j'}
       o | 84 | GET /v1/findings/d/history | {} | {sha256:'i'}
       o | 83 | GET /v1/findings/f/history | {} | {sha256:'h'}
       """;
@@ -102,6 +105,13 @@ class RecordCheckerTest {
       sighting_counts:{s: => sighting_counts:{t: => P4 a seed's result follows a saved finding
       totals:{ => totals:{lost_sighting_count:1, => P1 a campaign has no lost sighting
       max_instances:2 => max_instances:1 => a host uses at most max_instances slots
+      sample_keys:['r'] => sample_keys:['q'] => P1 a duplicate has a saved finding of its sample key
+      't',variant:'v' => 't',variant:'w' => P5 the report has a finding with a duplicate's cause
+      key:'k',title => key:'l',title => P5 a drained campaign has a case of every finding's cause
+      retained:{ => retained:{minimality:{}, => P5 a worker reported each masked case, and not as 1-minimal
+      masked_cases: => other: => P5 the report has the masked case of a published finding
+      ],masked_cases:[ => , => P5 a worker reported each published case as 1-minimal
+      hits:28 => hits:27 => P3 a case is flaky unless
       minimality:{}, => group_key:'g', => P5 a worker reported each published case as 1-minimal
       """)
   void reportsViolation(String correctText, String wrongText, String expectedRule)
