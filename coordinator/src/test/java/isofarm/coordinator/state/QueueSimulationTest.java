@@ -72,7 +72,7 @@ class QueueSimulationTest {
     assertThat(report.cases().get(0).publishedAfterSeconds()).isLessThan(maxFirstCaseSeconds);
     assertThat(fuzzStepCount * (STEP_MILLIS / 1000.0) / FUZZ_SECONDS / workerCount)
         .isGreaterThan(minFuzzShare);
-    assertThat(report.summary().elapsedSeconds()).isLessThan(FUZZ_SECONDS + 5);
+    assertThat(report.summary().elapsedSeconds()).isLessThan(FUZZ_SECONDS * 4 / 3.0 + 5);
     assertThat(report.summary().totals().lostSightingCount()).isZero();
   }
 

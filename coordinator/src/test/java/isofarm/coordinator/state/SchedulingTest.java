@@ -114,12 +114,14 @@ class SchedulingTest {
   }
 
   @Test
-  void furtherVariantDoesNotHoldUpTheDrain() {
+  void drainWaitsForAFurtherVariantForAThirdOfTheFuzzingTime() {
     farm.publishCase(campaignId, "first", "g");
     farm.addReducedFinding(campaignId, "second", "g");
     Task.Publish variant = (Task.Publish) farm.leaseTask("a");
 
     farm.advanceSeconds(601, "a");
+assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.DRAINING);
+farm.advanceSeconds(200, "a");
 
     assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.FINISHED);
     assertThat(farm.sendHeartbeat("a").droppedTaskIds()).containsExactly(variant.taskId());
