@@ -109,7 +109,9 @@ public final class SightingExaminer {
             case CONTROL -> replayControls(queued);
             case UNEXPLAINED, RETRY, EXPLAINED -> reduceSighting(queued);
           };
-    } catch (SlotReplays.BudgetExhaustedException e) {
+    triage.recordAttempt(queued, false);
+} catch (SlotReplays.BudgetExhaustedException e) {
+triage.recordAttempt(queued, true);
       nextStage = stage.isScreening() ? Stage.UNEXPLAINED : postponeSighting(queued);
     } catch (RuntimeException e) {
       if (Thread.interrupted()) {

@@ -35,14 +35,7 @@ public final class Triage {
   /** The sightings after which half of the runs end. Their triage takes a few seconds. */
   private static final int SIGHTINGS_PER_RUN = 256;
 
-  /** Nine of ten reductions take less, and the others would take nine tenths of the time. */
-  private static final Duration FIRST_BUDGET = Duration.ofSeconds(1);
-
-  /** The budget on a slow target: a typical reduction has 100 replays of 30 statements. */
-  private static final int STATEMENTS_PER_FIRST_BUDGET = 3000;
-
-  /** A slice or a control takes 5 ms in the median, but a few would take seconds. */
-  private static final int SCREENINGS_PER_FIRST_BUDGET = 8;
+  
 
   private static final int MAX_SIGHTINGS_PER_STAGE = 4096;
 
@@ -61,7 +54,15 @@ public final class Triage {
   /** No cause that the baseline has can explain a slice that passes on the baseline. */
   private final KnownCauses introducedCauses = new KnownCauses();
 
-  private long sightingCount;
+  /** A slice takes 5 ms in the median, but one with sleeps takes seconds. So do the controls. */
+private final TimeBudget slicingBudget = new TimeBudget(Duration.ofMillis(125), 400);
+
+private final TimeBudget controlBudget = new TimeBudget(Duration.ofMillis(125), 400);
+
+/** A typical reduction takes 0.1 s, for 100 replays of 30 statements. */
+private final TimeBudget reductionBudget = new TimeBudget(Duration.ofSeconds(1), 3000);
+
+private long sightingCount;
   private long fuzzingNanos;
   private long screeningNanos;
   private long reductionNanos;
@@ -134,14 +135,12 @@ public final class Triage {
 
   /** Returns the time for the next stage of {@code queued}. */
   synchronized long computeBudgetNanos(QueuedSighting queued) {
-    long firstNanos =
-        Math.max(
-            FIRST_BUDGET.toNanos(),
-            fuzzingNanos / Math.max(1, statementCount) * STATEMENTS_PER_FIRST_BUDGET);
-    return queued.stage.isScreening()
-        ? firstNanos / SCREENINGS_PER_FIRST_BUDGET
-        : firstNanos << queued.attemptCount;
-  }
+    return getBudget(queued.stage).computeNanos(fuzzingNanos / Math.max(1, statementCount)) << queued.attemptCount; }
+
+synchronized void recordAttempt(QueuedSighting queued, boolean exceedsBudget) {
+if (queued.attemptCount == 0) { getBudget(queued.stage).recordAttempt(exceedsBudget); } }
+
+private TimeBudget getBudget(Stage stage) { return switch (stage) { case SLICING -> slicingBudget; case CONTROL -> controlBudget; case UNEXPLAINED, RETRY, EXPLAINED -> reductionBudget; }; }
 
   /**
    * Removes the best sighting of {@code stage} that {@code isPreferred}, or else the best of all.
