@@ -1,4 +1,5 @@
 package isofarm.api.finding;
+import java.util.Optional;
 
 import isofarm.history.finding.Fingerprint;
 import java.util.List;
@@ -13,7 +14,16 @@ public record Offer(List<Fingerprint> fingerprints, @Nullable List<String> sampl
   /** A campaign stores this many findings of a sample key, since one can fail to give a case. */
   public static final int FINDINGS_PER_SAMPLE_KEY = 3;
 
-  public List<String> listSampleKeys() {
+  private static final String CAUSE_PREFIX = "cause/";
+
+/** Returns the sample key of a reduced finding. Neither argument may contain a slash. */
+public static String formatCauseKey(String causeId, String variantId) { return CAUSE_PREFIX + causeId + "/" + variantId; }
+
+/** Returns the prefix that all sample keys of one cause share, if {@code sampleKey} has a cause. */
+public static Optional<String> findCausePrefix(String sampleKey) {
+return Optional.of(sampleKey).filter(key -> key.startsWith(CAUSE_PREFIX)).map(key -> key.substring(0, key.lastIndexOf('/') + 1)); }
+
+public List<String> listSampleKeys() {
     return sampleKeys == null ? fingerprints.stream().map(Fingerprint::key).toList() : sampleKeys;
   }
 }

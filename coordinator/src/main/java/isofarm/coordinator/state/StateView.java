@@ -121,7 +121,12 @@ public final class StateView {
         .filter(state.findings::containsKey);
   }
 
-  public int countSamples(String campaignId, String sampleKey) {
+  /** Returns how many more findings the campaign takes under the sample keys of one cause. */
+public int countFreeCauseSamples(String campaignId, String causePrefix) {
+CampaignRecord campaign = state.getCampaign(campaignId);
+return campaign.sightings.countFreeCauseSamples(causePrefix, campaign.getElapsedSeconds(state.getNow())); }
+
+public int countSamples(String campaignId, String sampleKey) {
     return state.getCampaign(campaignId).sightings.sampleCounts.getOrDefault(sampleKey, 0);
   }
 

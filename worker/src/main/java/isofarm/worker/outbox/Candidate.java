@@ -1,4 +1,5 @@
 package isofarm.worker.outbox;
+import isofarm.api.finding.Offer;
 
 import isofarm.api.finding.FindingUpload;
 import isofarm.api.work.TaskResult;
@@ -33,9 +34,8 @@ public record Candidate(
    */
   public static Candidate forReduced(RunPrefix run, Sighting sighting, ReducedFinding reduced) {
     int sizeClass = Integer.highestOneBit(reduced.counterexample().countOperations());
-    String identity =
-        List.of(reduced.cause().key(), reduced.cause().variant(), sizeClass).toString();
-    return new Candidate(run, sighting, "cause/" + DigestUtils.sha256Hex(identity), reduced);
+    String sampleKey = Offer.formatCauseKey(DigestUtils.md5Hex(reduced.cause().key()), DigestUtils.md5Hex(reduced.cause().variant()) + "-" + sizeClass);
+return new Candidate(run, sighting, sampleKey, reduced);
   }
 
   String getFingerprintKey() {
