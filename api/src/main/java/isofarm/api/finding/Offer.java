@@ -1,8 +1,8 @@
 package isofarm.api.finding;
-import java.util.Optional;
 
 import isofarm.history.finding.Fingerprint;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,14 +16,21 @@ public record Offer(List<Fingerprint> fingerprints, @Nullable List<String> sampl
 
   private static final String CAUSE_PREFIX = "cause/";
 
-/** Returns the sample key of a reduced finding. Neither argument may contain a slash. */
-public static String formatCauseKey(String causeId, String variantId) { return CAUSE_PREFIX + causeId + "/" + variantId; }
+  /** Returns the sample key of a reduced finding. Neither argument may contain a slash. */
+  public static String formatCauseKey(String causeId, String variantId) {
+    return CAUSE_PREFIX + causeId + "/" + variantId;
+  }
 
-/** Returns the prefix that all sample keys of one cause share, if {@code sampleKey} has a cause. */
-public static Optional<String> findCausePrefix(String sampleKey) {
-return Optional.of(sampleKey).filter(key -> key.startsWith(CAUSE_PREFIX)).map(key -> key.substring(0, key.lastIndexOf('/') + 1)); }
+  /**
+   * Returns the prefix that all sample keys of one cause share, if {@code sampleKey} has a cause.
+   */
+  public static Optional<String> findCausePrefix(String sampleKey) {
+    return Optional.of(sampleKey)
+        .filter(key -> key.startsWith(CAUSE_PREFIX))
+        .map(key -> key.substring(0, key.lastIndexOf('/') + 1));
+  }
 
-public List<String> listSampleKeys() {
+  public List<String> listSampleKeys() {
     return sampleKeys == null ? fingerprints.stream().map(Fingerprint::key).toList() : sampleKeys;
   }
 }

@@ -11,7 +11,8 @@ public record OfferReply(List<Decision> decisions) {
   public enum Decision {
     UPLOAD,
     /**
-     * The sighting is sampled out. Its fingerprint key has a durable finding, and so has its sample key or cause.
+     * The sighting is sampled out. Its fingerprint key has a durable finding, and so has its sample
+     * key or cause.
      */
     DUPLICATE,
     /**

@@ -32,7 +32,11 @@ public final class OfferAdmission {
 
   /** The keys of an offered sighting, and what the campaign has stored of each. */
   private record Offered(
-      String fingerprintKey, boolean hasFinding, String sampleKey, int sampleCount, int freeCauseSampleCount) {}
+      String fingerprintKey,
+      boolean hasFinding,
+      String sampleKey,
+      int sampleCount,
+      int freeCauseSampleCount) {}
 
   private static final class CampaignOffers {
     final List<Reservation> reservations = new ArrayList<>();
@@ -65,7 +69,10 @@ public final class OfferAdmission {
                       fingerprint.key(),
                       view.hasFinding(campaignId, fingerprint.key()),
                       sampleKey,
-                      view.countSamples(campaignId, sampleKey), Offer.findCausePrefix(sampleKey).map(prefix -> view.countFreeCauseSamples(campaignId, prefix)).orElse(Integer.MAX_VALUE)));
+                      view.countSamples(campaignId, sampleKey),
+                      Offer.findCausePrefix(sampleKey)
+                          .map(prefix -> view.countFreeCauseSamples(campaignId, prefix))
+                          .orElse(Integer.MAX_VALUE)));
       steering.acceptSighting(campaignId, fingerprint);
       decisions.add(decideOffer(campaignId, offered));
     }
@@ -112,12 +119,17 @@ public final class OfferAdmission {
             .filter(each -> each.sampleKey().equals(offered.sampleKey()))
             .count();
     String causePrefix = Offer.findCausePrefix(offered.sampleKey()).orElse("");
-long causeReservedCount = offers.reservations.stream().filter(each -> each.sampleKey().startsWith(causePrefix)).count();
-if (offered.sampleCount() + reservedCount < Offer.FINDINGS_PER_SAMPLE_KEY && causeReservedCount < offered.freeCauseSampleCount()) {
+    long causeReservedCount =
+        offers.reservations.stream()
+            .filter(each -> each.sampleKey().startsWith(causePrefix))
+            .count();
+    if (offered.sampleCount() + reservedCount < Offer.FINDINGS_PER_SAMPLE_KEY
+        && causeReservedCount < offered.freeCauseSampleCount()) {
       offers.reservations.add(new Reservation(offered.sampleKey(), state.getClock().getNanos()));
       return OfferReply.Decision.UPLOAD;
     }
-    return offered.hasFinding() && (offered.sampleCount() > 0 || offered.freeCauseSampleCount() <= 0)
+    return offered.hasFinding()
+            && (offered.sampleCount() > 0 || offered.freeCauseSampleCount() <= 0)
         ? OfferReply.Decision.DUPLICATE
         : OfferReply.Decision.ASK_AGAIN;
   }

@@ -35,9 +35,9 @@ final class PhasePolicy {
   private static final long SPOOL_TIMEOUT_MILLIS = 10_000;
 
   /** A drain waits for further cases for this share of the fuzzing time. */
-private static final double FURTHER_CASE_SHARE = 1 / 3.0;
+  private static final double FURTHER_CASE_SHARE = 1 / 3.0;
 
-private PhasePolicy() {}
+  private PhasePolicy() {}
 
   /**
    * While {@code agreedTime} is null, no deadline passes and no campaign that has one goes back.
@@ -170,15 +170,20 @@ private PhasePolicy() {}
                     worker ->
                         worker.spooledFindingCount > 0
                             && now - worker.heardMillis < SPOOL_TIMEOUT_MILLIS);
-    return now < campaign.drainEndMillis && (awaitsUploads || hasRequiredWork(state, campaign) || awaitsFurtherCases(state, campaign))
+    return now < campaign.drainEndMillis
+            && (awaitsUploads
+                || hasRequiredWork(state, campaign)
+                || awaitsFurtherCases(state, campaign))
         ? CampaignState.DRAINING
         : CampaignState.FINISHED;
   }
 
-/** Two bugs can share a cause, and only a case of each variant shows both. */
-private static boolean awaitsFurtherCases(FarmState state, CampaignRecord campaign) {
- double waitMillis = FURTHER_CASE_SHARE * (campaign.fuzzEndMillis - campaign.startMillis);
- return state.getNow() < campaign.fuzzEndMillis + (long) waitMillis
-   && state.getBacklog(campaign).listJobs().stream().anyMatch(job -> job.task() instanceof Task.Publish publish && publish.missCount() == 0);
-}
+  /** Two bugs can share a cause, and only a case of each variant shows both. */
+  private static boolean awaitsFurtherCases(FarmState state, CampaignRecord campaign) {
+    double waitMillis = FURTHER_CASE_SHARE * (campaign.fuzzEndMillis - campaign.startMillis);
+    return state.getNow() < campaign.fuzzEndMillis + (long) waitMillis
+        && state.getBacklog(campaign).listJobs().stream()
+            .anyMatch(
+                job -> job.task() instanceof Task.Publish publish && publish.missCount() == 0);
+  }
 }

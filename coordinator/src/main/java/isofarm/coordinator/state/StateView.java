@@ -122,11 +122,13 @@ public final class StateView {
   }
 
   /** Returns how many more findings the campaign takes under the sample keys of one cause. */
-public int countFreeCauseSamples(String campaignId, String causePrefix) {
-CampaignRecord campaign = state.getCampaign(campaignId);
-return campaign.sightings.countFreeCauseSamples(causePrefix, campaign.getElapsedSeconds(state.getNow())); }
+  public int countFreeCauseSamples(String campaignId, String causePrefix) {
+    CampaignRecord campaign = state.getCampaign(campaignId);
+    return campaign.sightings.countFreeCauseSamples(
+        causePrefix, campaign.getElapsedSeconds(state.getNow()));
+  }
 
-public int countSamples(String campaignId, String sampleKey) {
+  public int countSamples(String campaignId, String sampleKey) {
     return state.getCampaign(campaignId).sightings.sampleCounts.getOrDefault(sampleKey, 0);
   }
 

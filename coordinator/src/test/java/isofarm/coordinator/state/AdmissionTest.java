@@ -83,17 +83,27 @@ class AdmissionTest {
         .containsExactly(OfferReply.Decision.ASK_AGAIN);
   }
 
-  @Test void variantsOfOneCauseAreLimitedUntilMoreTimeHasPassed() {
-farm.leaseTask("a");
-IntStream.range(0, 20).forEach(index -> farm.addFinding(campaignId, COMMON, Offer.formatCauseKey("a", "v" + index), null));
-Offer offer = new Offer(List.of(COMMON, COMMON), List.of(Offer.formatCauseKey("a", "rare"), Offer.formatCauseKey("ab", "rare")));
-assertThat(farm.coordinator.offerFingerprints(campaignId, offer).decisions()).containsExactly(OfferReply.Decision.DUPLICATE, OfferReply.Decision.UPLOAD);
+  @Test
+  void variantsOfOneCauseAreLimitedUntilMoreTimeHasPassed() {
+    farm.leaseTask("a");
+    IntStream.range(0, 20)
+        .forEach(
+            index ->
+                farm.addFinding(campaignId, COMMON, Offer.formatCauseKey("a", "v" + index), null));
+    Offer offer =
+        new Offer(
+            List.of(COMMON, COMMON),
+            List.of(Offer.formatCauseKey("a", "rare"), Offer.formatCauseKey("ab", "rare")));
+    assertThat(farm.coordinator.offerFingerprints(campaignId, offer).decisions())
+        .containsExactly(OfferReply.Decision.DUPLICATE, OfferReply.Decision.UPLOAD);
 
-farm.advanceSeconds(10, "a");
+    farm.advanceSeconds(10, "a");
 
-assertThat(farm.coordinator.offerFingerprints(campaignId, offer).decisions()).containsOnly(OfferReply.Decision.UPLOAD); }
+    assertThat(farm.coordinator.offerFingerprints(campaignId, offer).decisions())
+        .containsOnly(OfferReply.Decision.UPLOAD);
+  }
 
-@Test
+  @Test
   void findingThatArrivesReducedIsPublishedWithoutAReduceTask() {
     farm.addFinding(campaignId, COMMON, "cause", farm.createReduction(Samples.CAUSE));
 

@@ -120,8 +120,8 @@ class SchedulingTest {
     Task.Publish variant = (Task.Publish) farm.leaseTask("a");
 
     farm.advanceSeconds(601, "a");
-assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.DRAINING);
-farm.advanceSeconds(200, "a");
+    assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.DRAINING);
+    farm.advanceSeconds(200, "a");
 
     assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.FINISHED);
     assertThat(farm.sendHeartbeat("a").droppedTaskIds()).containsExactly(variant.taskId());

@@ -1,13 +1,12 @@
 package isofarm.worker.outbox;
-import isofarm.api.finding.Offer;
 
 import isofarm.api.finding.FindingUpload;
+import isofarm.api.finding.Offer;
 import isofarm.api.work.TaskResult;
 import isofarm.history.finding.Finding;
 import isofarm.history.format.FindingFormat;
 import isofarm.search.Sighting;
 import isofarm.shrinker.ReducedFinding;
-import java.util.List;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +33,11 @@ public record Candidate(
    */
   public static Candidate forReduced(RunPrefix run, Sighting sighting, ReducedFinding reduced) {
     int sizeClass = Integer.highestOneBit(reduced.counterexample().countOperations());
-    String sampleKey = Offer.formatCauseKey(DigestUtils.md5Hex(reduced.cause().key()), DigestUtils.md5Hex(reduced.cause().variant()) + "-" + sizeClass);
-return new Candidate(run, sighting, sampleKey, reduced);
+    String sampleKey =
+        Offer.formatCauseKey(
+            DigestUtils.md5Hex(reduced.cause().key()),
+            DigestUtils.md5Hex(reduced.cause().variant()) + "-" + sizeClass);
+    return new Candidate(run, sighting, sampleKey, reduced);
   }
 
   String getFingerprintKey() {

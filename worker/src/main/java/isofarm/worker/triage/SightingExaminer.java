@@ -109,9 +109,9 @@ public final class SightingExaminer {
             case CONTROL -> replayControls(queued);
             case UNEXPLAINED, RETRY, EXPLAINED -> reduceSighting(queued);
           };
-    triage.recordAttempt(queued, false);
-} catch (SlotReplays.BudgetExhaustedException e) {
-triage.recordAttempt(queued, true);
+      triage.recordAttempt(queued, false);
+    } catch (SlotReplays.BudgetExhaustedException e) {
+      triage.recordAttempt(queued, true);
       nextStage = stage.isScreening() ? Stage.UNEXPLAINED : postponeSighting(queued);
     } catch (RuntimeException e) {
       if (Thread.interrupted()) {

@@ -21,7 +21,8 @@ final class TimeBudget {
   }
 
   long computeNanos(long nanosPerStatement) {
-    return (long) (scale * (double) Math.max(minimum.toNanos(), nanosPerStatement * statementCount));
+    return (long)
+        (scale * (double) Math.max(minimum.toNanos(), nanosPerStatement * statementCount));
   }
 
   void recordAttempt(boolean isExceeded) {

@@ -35,8 +35,6 @@ public final class Triage {
   /** The sightings after which half of the runs end. Their triage takes a few seconds. */
   private static final int SIGHTINGS_PER_RUN = 256;
 
-  
-
   private static final int MAX_SIGHTINGS_PER_STAGE = 4096;
 
   /** A queued sighting keeps its run in memory. This many steps take about 100 MB. */
@@ -55,14 +53,14 @@ public final class Triage {
   private final KnownCauses introducedCauses = new KnownCauses();
 
   /** A slice takes 5 ms in the median, but one with sleeps takes seconds. So do the controls. */
-private final TimeBudget slicingBudget = new TimeBudget(Duration.ofMillis(125), 400);
+  private final TimeBudget slicingBudget = new TimeBudget(Duration.ofMillis(125), 400);
 
-private final TimeBudget controlBudget = new TimeBudget(Duration.ofMillis(125), 400);
+  private final TimeBudget controlBudget = new TimeBudget(Duration.ofMillis(125), 400);
 
-/** A typical reduction takes 0.1 s, for 100 replays of 30 statements. */
-private final TimeBudget reductionBudget = new TimeBudget(Duration.ofSeconds(1), 3000);
+  /** A typical reduction takes 0.1 s, for 100 replays of 30 statements. */
+  private final TimeBudget reductionBudget = new TimeBudget(Duration.ofSeconds(1), 3000);
 
-private long sightingCount;
+  private long sightingCount;
   private long fuzzingNanos;
   private long screeningNanos;
   private long reductionNanos;
@@ -135,12 +133,23 @@ private long sightingCount;
 
   /** Returns the time for the next stage of {@code queued}. */
   synchronized long computeBudgetNanos(QueuedSighting queued) {
-    return getBudget(queued.stage).computeNanos(fuzzingNanos / Math.max(1, statementCount)) << queued.attemptCount; }
+    return getBudget(queued.stage).computeNanos(fuzzingNanos / Math.max(1, statementCount))
+        << queued.attemptCount;
+  }
 
-synchronized void recordAttempt(QueuedSighting queued, boolean exceedsBudget) {
-if (queued.attemptCount == 0) { getBudget(queued.stage).recordAttempt(exceedsBudget); } }
+  synchronized void recordAttempt(QueuedSighting queued, boolean exceedsBudget) {
+    if (queued.attemptCount == 0) {
+      getBudget(queued.stage).recordAttempt(exceedsBudget);
+    }
+  }
 
-private TimeBudget getBudget(Stage stage) { return switch (stage) { case SLICING -> slicingBudget; case CONTROL -> controlBudget; case UNEXPLAINED, RETRY, EXPLAINED -> reductionBudget; }; }
+  private TimeBudget getBudget(Stage stage) {
+    return switch (stage) {
+      case SLICING -> slicingBudget;
+      case CONTROL -> controlBudget;
+      case UNEXPLAINED, RETRY, EXPLAINED -> reductionBudget;
+    };
+  }
 
   /**
    * Removes the best sighting of {@code stage} that {@code isPreferred}, or else the best of all.
