@@ -81,6 +81,8 @@ class WorkerSimulationTest {
       farm.beginOutage(Duration.ZERO);
       WorkerContext restarted = farm.workers.get(0).context();
       restarted.outbox().flushOutbox();
+      // The further sightings of a key become duplicates only once its first one is stored.
+      restarted.outbox().flushOutbox();
 
       assertThat(farm.listFindings()).isNotEmpty();
       assertThat(restarted.outbox().countUnsentSightings()).isZero();

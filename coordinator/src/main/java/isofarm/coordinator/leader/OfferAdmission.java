@@ -24,6 +24,13 @@ public final class OfferAdmission {
 
   private static final int MAX_KEYS_PER_TICK = 100;
 
+  /**
+   * From this many findings on, a fingerprint key gets only one unexamined finding. One bug can
+   * have 20 keys, the drain waits for the reduction of each finding, and triage examines the
+   * others.
+   */
+  private static final int FLOOD_FINDING_COUNT = 3 * Offer.FINDINGS_PER_SAMPLE_KEY;
+
   private final ReplicatedState state;
   private final SearchSteering steering;
   private final Map<String, CampaignOffers> campaigns = new HashMap<>();
@@ -36,7 +43,8 @@ public final class OfferAdmission {
       boolean hasFinding,
       String sampleKey,
       int sampleCount,
-      int freeCauseSampleCount) {}
+      int freeCauseSampleCount,
+      int findingCount) {}
 
   private static final class CampaignOffers {
     final List<Reservation> reservations = new ArrayList<>();
@@ -72,7 +80,8 @@ public final class OfferAdmission {
                       view.countSamples(campaignId, sampleKey),
                       Offer.findCausePrefix(sampleKey)
                           .map(prefix -> view.countFreeCauseSamples(campaignId, prefix))
-                          .orElse(Integer.MAX_VALUE)));
+                          .orElse(Integer.MAX_VALUE),
+                      view.countFindings(campaignId)));
       steering.acceptSighting(campaignId, fingerprint);
       decisions.add(decideOffer(campaignId, offered));
     }
@@ -123,7 +132,12 @@ public final class OfferAdmission {
         offers.reservations.stream()
             .filter(each -> each.sampleKey().startsWith(causePrefix))
             .count();
-    if (offered.sampleCount() + reservedCount < Offer.FINDINGS_PER_SAMPLE_KEY
+    boolean isFlood = offered.findingCount() + offers.reservations.size() >= FLOOD_FINDING_COUNT;
+    int limit =
+        isFlood && offered.sampleKey().equals(offered.fingerprintKey())
+            ? 1
+            : Offer.FINDINGS_PER_SAMPLE_KEY;
+    if (offered.sampleCount() + reservedCount < limit
         && causeReservedCount < offered.freeCauseSampleCount()) {
       offers.reservations.add(new Reservation(offered.sampleKey(), state.getClock().getNanos()));
       return OfferReply.Decision.UPLOAD;

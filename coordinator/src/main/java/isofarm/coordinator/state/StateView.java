@@ -128,6 +128,10 @@ public final class StateView {
         causePrefix, campaign.getElapsedSeconds(state.getNow()));
   }
 
+  public int countFindings(String campaignId) {
+    return state.getCampaign(campaignId).findingIds.size();
+  }
+
   public int countSamples(String campaignId, String sampleKey) {
     return state.getCampaign(campaignId).sightings.sampleCounts.getOrDefault(sampleKey, 0);
   }

@@ -104,6 +104,14 @@ class AdmissionTest {
   }
 
   @Test
+  void floodOfKeysStoresOneUnexaminedFindingOfEach() {
+    IntStream.range(0, 9).forEach(index -> farm.addFinding(campaignId, "key" + index));
+
+    assertThat(offerCopies(COMMON, 2))
+        .containsExactly(OfferReply.Decision.UPLOAD, OfferReply.Decision.ASK_AGAIN);
+  }
+
+  @Test
   void findingThatArrivesReducedIsPublishedWithoutAReduceTask() {
     farm.addFinding(campaignId, COMMON, "cause", farm.createReduction(Samples.CAUSE));
 
