@@ -74,6 +74,30 @@ class CauseClassifierTest {
   }
 
   @Test
+  void bugOfLockWaitsDoesNotSlipToABugOfAbsentKeys() throws Exception {
+    InMemoryBuild waitBug = InMemoryBuild.withBugs(Bug.GROUP_GRANT_OVERRUN);
+    InMemoryBuild plainBug =
+        InMemoryBuild.withBugs(Bug.GROUP_GRANT_OVERRUN, Bug.EARLY_LOCK_RELEASE);
+    // The plain bug is off in a schedule that starts with a committed write, as the probes do.
+    Replayer replayer =
+        new SynchronousReplayer(
+            (schedule, mode) -> {
+              boolean isPreloaded =
+                  schedule.stream()
+                      .takeWhile(step -> step.session() == schedule.get(0).session())
+                      .anyMatch(step -> step.hasVerb(Verb.COMMIT));
+              return (isPreloaded ? waitBug : plainBug).replaySchedule(schedule, mode).join();
+            });
+    String script =
+        "4 PUT x 0,; 4 COMMIT; 1 APPEND x 1,; 2 GET x; 3 APPEND x 2,; 1 COMMIT; 3 COMMIT; 2 GET x;"
+            + " 2 COMMIT";
+
+    assertThat(
+            classifyCase(waitBug.recordFinding(script).counterexample(), waitBug, replayer).key())
+        .isEqualTo("missed-conflict+lock-wait");
+  }
+
+  @Test
   void titleNamesTaskAndItsPosition() throws Exception {
     InMemoryBuild build = InMemoryBuild.withBugs(Bug.GC_IGNORES_READERS);
     assertThat(classifyCase(build.recordFinding(GC_CASE).counterexample(), build, build).title())

@@ -57,6 +57,7 @@ final class Analysis {
   private final Symptom recorded;
   private final Oracle oracle;
   private final ReplayMode mode;
+  private final SlipGuard guard = new SlipGuard();
   private Reduction reduction;
   private String keyPrefix = KEY_PREFIXES.get(0);
   private boolean areReadsMinimal;
@@ -70,7 +71,7 @@ final class Analysis {
   }
 
   private Reduction createReduction(Recording start, ReplayMode replayMode) {
-    return new Reduction(context, start, replayMode, unused -> oracle, Complexity::isSimpler);
+    return new Reduction(context, start, replayMode, unused -> oracle, guard);
   }
 
   /** Returns nothing if the symptom reproduces too rarely for experiments. */
@@ -143,6 +144,9 @@ final class Analysis {
       createReducer(false).runPasses(reduction);
     }
     if (isRepeatable && reduction.getSchedule().isShort()) {
+      if (!reduction.isCostly()) {
+        guard.findNeededFeature(reduction);
+      }
       isRepeatable =
           createReducer(hasFault())
               .reduceAtSameRate(reduction, Precision.CLASSIFICATION, unused -> List.of());

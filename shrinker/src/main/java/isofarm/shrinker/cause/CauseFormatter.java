@@ -234,7 +234,7 @@ public final class CauseFormatter {
   /**
    * Returns all that can distinguish two bugs with one key, since each variant gets a case: the
    * exact symptom, every condition, and the rarest verb of the proof, which an experiment may have
-   * replaced by reaching a bug of plain statements.
+   * replaced by reaching a bug with at most one condition.
    */
   static String formatVariant(Recording reduced, Explanation own) {
     Phenomenon phenomenon = own.symptom().phenomenon();
@@ -246,7 +246,7 @@ public final class CauseFormatter {
     List<Verb> citedVerbs = failure.proof().listEvidence().stream().map(Observation::verb).toList();
     return symptom
         + Stream.of(Verb.GETFORUPDATE, Verb.SCAN, Verb.DELETE)
-            .filter(citedVerbs::contains)
+            .filter(verb -> own.conditions().size() <= 1 && citedVerbs.contains(verb))
             .findFirst()
             .map(verb -> "/" + EnumNames.formatName(verb))
             .orElse("")
@@ -290,7 +290,10 @@ public final class CauseFormatter {
   private static String formatTitle(String title, List<TriggerCondition> conditions) {
     List<TriggerCondition> keyConditions = new ArrayList<>(selectKeyConditions(conditions));
     conditions.stream()
-        .filter(each -> each.feature() == WorkloadFeature.STATEMENT_FORM)
+        .filter(
+            each ->
+                each.feature() == WorkloadFeature.STATEMENT_FORM
+                    || each.feature() == WorkloadFeature.USED_PROCESS)
         .forEach(keyConditions::add);
     return conditions.isEmpty()
         ? title

@@ -3,9 +3,12 @@ package isofarm.shrinker.reduction;
 import isofarm.shrinker.feature.Edit;
 import isofarm.shrinker.feature.Site;
 import isofarm.shrinker.feature.WorkloadFeature;
+import isofarm.shrinker.phenomenon.Occurrence;
+import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.ScheduleEditor;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 
 /**
@@ -23,27 +26,35 @@ public record EditPass(Function<Site, List<Edit>> listEdits, boolean combinesSit
     this(feature::listRemovals, true);
   }
 
+  /** Returns {@code recording} after the first edit of every step; nothing if no step has one. */
+  public Optional<Schedule> editAllSites(Reduction reduction, Recording recording) {
+    List<Site> sites =
+        recording.equals(reduction.getCurrent())
+            ? reduction.listSites()
+            : Site.listSites(Occurrence.fromRecording(recording), reduction.getContext().begin());
+    List<Edit> edits =
+        sites.stream().flatMap(site -> listEdits.apply(site).stream().limit(1)).toList();
+    if (edits.isEmpty()) {
+      return Optional.empty();
+    }
+    ScheduleEditor editor = new ScheduleEditor(recording.schedule());
+    for (int index = edits.size() - 1; index >= 0; index--) {
+      edits.get(index).applyEdit(editor);
+    }
+    return Optional.of(editor.buildSchedule());
+  }
+
   @Override
   public void runPass(Reduction reduction) throws InterruptedException {
-    List<Edit> firstEdits =
-        reduction.listSites().stream()
-            .flatMap(site -> listEdits.apply(site).stream().limit(1))
-            .toList();
-    if (combinesSites && firstEdits.size() > 1 && reduction.markEdit(this)) {
+    if (combinesSites) {
       // Most features are not needed at all, which one replay shows.
-      adoptFirstEdit(
-          reduction,
-          List.of(
-              editor -> {
-                for (int index = firstEdits.size() - 1; index >= 0; index--) {
-                  firstEdits.get(index).applyEdit(editor);
-                }
-              }));
+      Optional<Schedule> candidate = editAllSites(reduction, reduction.getCurrent());
+      if (candidate.isEmpty()
+          || (reduction.markEdit(this) && reduction.adoptCandidate(candidate.get()))) {
+        return;
+      }
     }
-    int remainingCount =
-        !firstEdits.isEmpty() && reduction.getSchedule().isShort()
-            ? reduction.listSites().size()
-            : 0;
+    int remainingCount = reduction.getSchedule().isShort() ? reduction.listSites().size() : 0;
     while (remainingCount > 0) {
       List<Edit> edits = listEdits.apply(reduction.listSites().get(remainingCount - 1));
       if (!edits.isEmpty()

@@ -24,8 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +54,7 @@ public final class Reduction {
   private final SearchContext context;
   private final ReplayMode mode;
   private final Function<Recording, Oracle> createOracle;
-  private final BiPredicate<Recording, Recording> isSimpler;
+  private final GainTest gainTest;
   private final LongSet rejectedHashes = new LongOpenHashSet();
   private final TriedEdits triedEdits = new TriedEdits();
   private final Set<Map<Integer, String>> usualErrors = new HashSet<>();
@@ -68,26 +68,27 @@ public final class Reduction {
   private int gainCount;
   private boolean needsDeterminism;
 
+  /** Decides whether a failing candidate is simpler, by an order in which passes cannot cycle. */
+  public interface GainTest {
+    boolean isGain(Reduction reduction, Recording candidate) throws InterruptedException;
+  }
+
   /** Receives each simpler recording. */
   public interface GainListener {
     void acceptGain(Recording gain) throws InterruptedException;
   }
 
-  /**
-   * Creates a reduction in which a candidate must satisfy the oracle of the current recording.
-   *
-   * @param isSimpler a well-founded order, so that passes cannot undo each other
-   */
+  /** Creates a reduction in which a candidate must satisfy the oracle of the current recording. */
   public Reduction(
       SearchContext context,
       Recording start,
       ReplayMode mode,
       Function<Recording, Oracle> createOracle,
-      BiPredicate<Recording, Recording> isSimpler) {
+      GainTest gainTest) {
     this.context = context;
     this.mode = mode;
     this.createOracle = createOracle;
-    this.isSimpler = isSimpler;
+    this.gainTest = gainTest;
     current = start;
   }
 
@@ -99,9 +100,9 @@ public final class Reduction {
             start,
             mode,
             reference -> new FailureMatcher(context.model(), reference, Criterion.OWN_PROOF),
-            (candidate, best) ->
+            (best, candidate) ->
                 ScheduleOrder.isSmaller(
-                    candidate.schedule().getSteps(), best.schedule().getSteps()));
+                    candidate.schedule().getSteps(), best.getSchedule().getSteps()));
     // If a schedule of many transactions fails only at times on a reused process, it depends on
     // elapsed time or on state that survives a reset, and each removal would only lower its rate.
     if (mode == ReplayMode.ACCELERATED
@@ -326,12 +327,14 @@ public final class Reduction {
                 })
             .iterator();
     // A replay can add a lock wait or an abort that the candidate's stale replies did not show.
-    Optional<Trial> accepted =
-        context.searchTrials(trials, mode, hit -> isSimpler.test(hit, current));
+    Optional<Trial> accepted = context.searchTrials(trials, mode);
+    while (accepted.isPresent()
+        && !gainTest.isGain(this, accepted.get().findAcceptedHit().orElseThrow())) {
+      accepted = context.searchTrials(trials, mode);
+    }
     editsByTrial.keySet().stream()
-        .filter(
-            trial ->
-                trial.getDecision() != Decision.UNDECIDED && !Optional.of(trial).equals(accepted))
+        .filter(trial -> trial.getDecision() != Decision.UNDECIDED)
+        .filter(Predicate.not(accepted.stream().toList()::contains))
         .forEach(trial -> rejectedHashes.add(trial.getSchedule().hashActions()));
     if (accepted.isPresent()) {
       setCurrent(accepted.get().findAcceptedHit().orElseThrow());

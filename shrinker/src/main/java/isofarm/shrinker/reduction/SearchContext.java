@@ -16,7 +16,6 @@ import isofarm.shrinker.trial.Trial;
 import isofarm.target.TargetInfo;
 import java.util.Iterator;
 import java.util.Optional;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,19 +78,12 @@ public record SearchContext(
   /** Returns the first of {@code trials} that is accepted, and whose hit the baseline passes. */
   public Optional<Trial> searchTrials(Iterator<Trial> trials, ReplayMode mode)
       throws InterruptedException {
-    return searchTrials(trials, mode, hit -> true);
-  }
-
-  Optional<Trial> searchTrials(
-      Iterator<Trial> trials, ReplayMode mode, Predicate<Recording> isUseful)
-      throws InterruptedException {
     while (true) {
       Optional<Trial> accepted = evaluator.searchTrials(trials, mode);
       Optional<Recording> hit = accepted.flatMap(Trial::findAcceptedHit);
       if (hit.isEmpty()
-          || (isUseful.test(hit.get())
-              && (baseline == null
-                  || baseline.isPassing(hit.get(), accepted.orElseThrow().getOracle(), mode)))) {
+          || baseline == null
+          || baseline.isPassing(hit.get(), accepted.orElseThrow().getOracle(), mode)) {
         return accepted;
       }
     }

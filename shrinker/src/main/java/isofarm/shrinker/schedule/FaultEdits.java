@@ -113,7 +113,7 @@ public final class FaultEdits {
   private static Schedule mapActions(Schedule schedule, UnaryOperator<Action> mapping) {
     return schedule.mapSteps(
         step ->
-            step.isRequest() || schedule.isNodeMarker(step)
+            step.isRequest()
                 ? step
                 : new Step(step.session(), mapping.apply(step.action()), step.reply(), 0));
   }

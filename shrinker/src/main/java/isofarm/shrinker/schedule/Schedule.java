@@ -232,8 +232,6 @@ public final class Schedule {
                 .mapToObj(steps::get)
                 .filter(step -> !isSetUp(step))
                 .mapToInt(Step::session));
-    boolean hasKill =
-        indexes.stream().anyMatch(index -> steps.get(index).action() instanceof Action.Kill);
     int lastIndex = indexes.stream().filter(index -> !isSetUp(steps.get(index))).max().orElse(-1);
     BitSet kept = findRecoveryWaits(indexes);
     kept.or(indexes);
@@ -251,23 +249,12 @@ public final class Schedule {
         kept.set(
             index,
             step.action() instanceof Action.Rotate
-                || (step.action().hasSession() && sessions.contains(step.session()))
-                || (hasKill && isNodeMarker(step)));
+                || (step.action().hasSession() && sessions.contains(step.session())));
       } else if (kept.get(index) && isFaultStep(step)) {
         leaderIndex = -1;
       }
     }
     return kept.stream().toArray();
-  }
-
-  /**
-   * Returns whether {@code step} is the unused first connection that shows a target to have several
-   * nodes.
-   */
-  boolean isNodeMarker(Step step) {
-    return step.action() instanceof Action.Connect
-        && step.equals(steps.get(0))
-        && steps.stream().skip(1).noneMatch(other -> other.session() == step.session());
   }
 
   /** Returns whether {@code step} starts or ends a fault. */
