@@ -17,7 +17,6 @@ import isofarm.target.Target;
 import isofarm.target.TargetFailureException;
 import isofarm.target.TargetInfo;
 import isofarm.target.Targets;
-import isofarm.target.syscall.InterceptionException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -112,7 +111,8 @@ public final class Doctor {
       new FaultRules(campaign.target())
           .checkBypasses(new ScriptClient(instance, campaign.isolation()));
       recordCheck(rule, null);
-    } catch (InterceptionException e) {
+    } catch (InconclusiveException e) {
+      // A campaign that names proxies also runs where the target cannot be intercepted.
       LOGGER.warn("did not check that {}: {}", rule, e.getMessage());
     } catch (RuleViolation | TargetFailureException e) {
       recordCheck(rule, e.getMessage());

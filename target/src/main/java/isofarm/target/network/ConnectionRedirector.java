@@ -38,7 +38,7 @@ public final class ConnectionRedirector {
   private record Port(int node, String name, boolean isListening) {}
 
   private final ProxyFactory proxyFactory;
-  private final Map<Integer, Port> portsByNumber = new ConcurrentHashMap<>();
+  private final Map<InetSocketAddress, Port> portsByAddress = new ConcurrentHashMap<>();
   private final Map<String, Integer> nodesByUnixPath = new ConcurrentHashMap<>();
   private final Map<InetSocketAddress, InetSocketAddress> destinationsByProxy =
       new ConcurrentHashMap<>();
@@ -54,13 +54,13 @@ public final class ConnectionRedirector {
    * be checked just before that moment, and be established just after it.
    */
   public void declarePort(int node, int number, String name) {
-    portsByNumber.put(number, new Port(node, name, false));
+    portsByAddress.put(new InetSocketAddress(number), new Port(node, name, false));
   }
 
   /** Refuses connections to the ports of {@code node} until it listens again. */
   public void acceptKill(int node) {
-    portsByNumber.replaceAll(
-        (number, port) -> port.node() == node ? new Port(node, port.name(), false) : port);
+    portsByAddress.replaceAll(
+        (address, port) -> port.node() == node ? new Port(node, port.name(), false) : port);
   }
 
   /** Names the ports to which another node has connected by their real address. */
@@ -97,7 +97,7 @@ public final class ConnectionRedirector {
 
   private void handleBind(Notification call, CallerSocket socket) throws IOException {
     InetSocketAddress address = RawAddress.parseInetAddress(readAddress(call));
-    Port port = address == null ? null : portsByNumber.get(address.getPort());
+    Port port = findPort(address);
     if (port != null && !socket.isStream()) {
       bypasses.add("UDP on " + port.name());
     }
@@ -109,8 +109,11 @@ public final class ConnectionRedirector {
     InetSocketAddress address = RawAddress.parseInetAddress(rawAddress);
     String path = RawAddress.parseUnixPath(rawAddress);
     if (address != null) {
-      portsByNumber.merge(
-          address.getPort(),
+      InetSocketAddress wildcard = new InetSocketAddress(address.getPort());
+      Port declared = portsByAddress.get(wildcard);
+      boolean isDeclared = declared != null && declared.node() == node;
+      portsByAddress.merge(
+          isDeclared || address.getAddress().isAnyLocalAddress() ? wildcard : address,
           new Port(node, "a port without a placeholder", true),
           (known, added) -> known.node() == node ? new Port(node, known.name(), true) : added);
     } else if (path.startsWith("/") || path.startsWith("@")) {
@@ -122,7 +125,7 @@ public final class ConnectionRedirector {
   private void handleConnect(int node, Notification call, CallerSocket socket) throws IOException {
     byte[] rawAddress = readAddress(call);
     InetSocketAddress address = RawAddress.parseInetAddress(rawAddress);
-    Port port = address == null ? null : portsByNumber.get(address.getPort());
+    Port port = findPort(address);
     String path = RawAddress.parseUnixPath(rawAddress);
     if (nodesByUnixPath.getOrDefault(path, node) != node) {
       bypasses.add("the Unix socket " + path);
@@ -162,6 +165,17 @@ public final class ConnectionRedirector {
         call.getArgument(1), Arrays.copyOf(result, Math.min(result.length, size.getInt(0))));
     call.writeMemory(call.getArgument(2), size.putInt(0, result.length).array());
     socket.completeCall(0);
+  }
+
+  /** Nodes may listen on the same port of different loopback addresses. */
+  private @Nullable Port findPort(@Nullable InetSocketAddress address) {
+    if (address == null) {
+      return null;
+    }
+    // A connection to the wildcard address reaches the loopback address.
+    InetAddress host = address.getAddress().isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : address.getAddress();
+    Port port = portsByAddress.get(new InetSocketAddress(host, address.getPort()));
+    return port != null ? port : portsByAddress.get(new InetSocketAddress(address.getPort()));
   }
 
   private static byte[] readAddress(Notification call) throws IOException {

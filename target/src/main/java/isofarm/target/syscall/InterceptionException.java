@@ -3,7 +3,7 @@ package isofarm.target.syscall;
 import isofarm.base.InconclusiveException;
 
 /** This machine does not let isofarm intercept the target's system calls. */
-public final class InterceptionException extends InconclusiveException {
+final class InterceptionException extends InconclusiveException {
   private static final long serialVersionUID = 1;
 
   InterceptionException(String cause) {

@@ -1,5 +1,8 @@
 package isofarm.target.syscall;
 
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.TimeUnit;
+import java.time.Duration;
 import com.sun.jna.Platform;
 import isofarm.base.InvalidInputException;
 import isofarm.target.DaemonThreadFactory;
@@ -16,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts the command of one node, and passes its system calls to handlers. Thread-safe. */
 public final class Supervisor {
+  /** A killed thread needs one time slice to exit, which a loaded machine delays. */
+  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(1);
+
   private record Subscription(SystemCall call, CallHandler handler) {}
 
   private final Map<Integer, Subscription> subscriptionsByNumber = new HashMap<>();
@@ -79,11 +85,10 @@ public final class Supervisor {
         try {
           dispatchCall(listener, words);
         } catch (IOException | RuntimeException e) {
-          // The files of a killed caller vanish from /proc, and its call never runs.
-          if (listener.isPending(words[0])) {
-            firstFailure.compareAndSet(null, e);
-            Notification.continueCall(listener, words);
-          }
+          if (firstFailure.get() == null && (e instanceof RuntimeException || !awaitCallerExit(listener, words[0]))) {
+ firstFailure.compareAndSet(null, e);
+}
+Notification.continueCall(listener, words);
         }
         isHandlingCall = false;
       }
@@ -92,6 +97,18 @@ public final class Supervisor {
       firstFailure.compareAndSet(null, new IOException(e));
       throw e;
     }
+  }
+
+  /**
+   * Returns whether the caller was killed, which makes a handler fail harmlessly. The threads of a
+   * killed process exit one by one, so its descriptors may be gone while the caller still waits.
+   */
+  private static boolean awaitCallerExit(Listener listener, long id) {
+    long deadlineNanos = System.nanoTime() + EXIT_TIMEOUT.toNanos();
+    while (listener.isPending(id) && System.nanoTime() - deadlineNanos < 0) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+    }
+    return !listener.isPending(id);
   }
 
   private void dispatchCall(Listener listener, long[] words) throws IOException {

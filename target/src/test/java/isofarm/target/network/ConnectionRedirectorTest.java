@@ -55,6 +55,8 @@ class ConnectionRedirectorTest {
                 2,
                 """
                 address = ('127.0.0.1', %d)
+                own = create_server(('127.0.0.2', address[1]))
+                create_connection(own.getsockname())
                 connection = create_connection(address)
                 assert connection.getpeername() == address
                 connection.send(b'x')
