@@ -8,13 +8,18 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** The nodes that a pause, a partition or a disk hold may have separated from their peers since the last recovery. */
+/**
+ * The nodes that a pause, a partition or a disk hold may have separated from their peers since the
+ * last recovery.
+ */
 final class SplitNodes {
   /** A node, or the two ends of a stalled link. */
   private final Set<List<Integer>> subjects = new LinkedHashSet<>();
 
   void recordFault(Action action) {
-    if (action instanceof Action.Pause || action instanceof Action.Stall || action instanceof Action.DiskHold) {
+    if (action instanceof Action.Pause
+        || action instanceof Action.Stall
+        || action instanceof Action.DiskHold) {
       subjects.add(action.listNodes());
     }
   }

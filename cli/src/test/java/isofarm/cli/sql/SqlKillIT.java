@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SqlKillIT {
   private static final Path SEGMENTS = Path.of("/proc/sysvipc/shm");
@@ -65,17 +65,22 @@ class SqlKillIT {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"MARIADB", "H2"})
-  void listingKillMakesCommitsDurable(SqlExample example) throws Exception {
-    TargetSpec spec =
-        example.requireCampaign().target().withNodesAndFaults(1, List.of(FaultType.KILL));
+  @CsvSource({
+    "MARIADB, KILL",
+    "H2, KILL",
+    "MARIADB, POWER_LOSS",
+    "MYSQL, POWER_LOSS",
+    "POSTGRESQL, POWER_LOSS"
+  })
+  void listingFaultMakesCommitsSurviveIt(SqlExample example, FaultType fault) throws Exception {
+    TargetSpec spec = example.requireCampaign().target().withNodesAndFaults(1, List.of(fault));
     Request begin = new Request(Verb.BEGIN, "read-committed", "");
     List<Step> steps =
         Stream.of(
                 begin,
                 new Request(Verb.PUT, "x", "1"),
                 Request.COMMIT,
-                new Action.Kill(1),
+                new Action.Kill(1, fault == FaultType.POWER_LOSS),
                 new Action.Start(1),
                 begin,
                 new Request(Verb.GET, "x", ""))

@@ -111,11 +111,11 @@ public final class Doctor {
       new FaultRules(campaign.target())
           .checkBypasses(new ScriptClient(instance, campaign.isolation()));
       recordCheck(rule, null);
+    } catch (RuleViolation | TargetFailureException e) {
+      recordCheck(rule, e.getMessage());
     } catch (InconclusiveException e) {
       // A campaign that names proxies also runs where the target cannot be intercepted.
       LOGGER.warn("did not check that {}: {}", rule, e.getMessage());
-    } catch (RuleViolation | TargetFailureException e) {
-      recordCheck(rule, e.getMessage());
     }
   }
 

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes the TCP connections between the nodes of one instance through proxies, although the nodes
@@ -173,7 +174,10 @@ public final class ConnectionRedirector {
       return null;
     }
     // A connection to the wildcard address reaches the loopback address.
-    InetAddress host = address.getAddress().isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : address.getAddress();
+    InetAddress host =
+        address.getAddress().isAnyLocalAddress()
+            ? InetAddress.getLoopbackAddress()
+            : address.getAddress();
     Port port = portsByAddress.get(new InetSocketAddress(host, address.getPort()));
     return port != null ? port : portsByAddress.get(new InetSocketAddress(address.getPort()));
   }

@@ -182,6 +182,7 @@ public final class TargetProcess implements AutoCloseable {
     getProcess().waitFor();
     getTree().getSession().releaseIdentifier();
     temporaryDirectory.removeFiles();
+    clock.removeSharedMemory(getProcess().pid());
     initializer.cleanAfterKill(getDataDirectory());
   }
 
@@ -343,6 +344,9 @@ public final class TargetProcess implements AutoCloseable {
         tree.getSession().releaseIdentifier();
         cleanAfterStop();
         sharedMemory.removeObjects();
+        if (state != NodeState.KILLED) {
+          clock.removeSharedMemory(getProcess().pid());
+        }
       }
       if (launcher.keepsData()) {
         log.awaitEndOfStream();

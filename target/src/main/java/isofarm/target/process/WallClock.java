@@ -74,6 +74,17 @@ public final class WallClock {
     offsetMillis = millis;
   }
 
+  /**
+   * Removes the shared memory that the library creates in a command's first process, {@code pid}.
+   * It remains after a kill or an exec, and no process need have it mapped by then.
+   */
+  void removeSharedMemory(long pid) throws IOException {
+    if (Files.exists(offsetFile)) {
+      Files.deleteIfExists(Path.of("/dev/shm/faketime_shm_" + pid));
+      Files.deleteIfExists(Path.of("/dev/shm/sem.faketime_sem_" + pid));
+    }
+  }
+
   public boolean hasOffset() {
     return offsetMillis != 0;
   }

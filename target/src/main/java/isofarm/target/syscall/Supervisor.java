@@ -1,19 +1,19 @@
 package isofarm.target.syscall;
 
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.TimeUnit;
-import java.time.Duration;
 import com.sun.jna.Platform;
 import isofarm.base.InvalidInputException;
 import isofarm.target.DaemonThreadFactory;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -85,10 +85,11 @@ public final class Supervisor {
         try {
           dispatchCall(listener, words);
         } catch (IOException | RuntimeException e) {
-          if (firstFailure.get() == null && (e instanceof RuntimeException || !awaitCallerExit(listener, words[0]))) {
- firstFailure.compareAndSet(null, e);
-}
-Notification.continueCall(listener, words);
+          if (firstFailure.get() == null
+              && (e instanceof RuntimeException || !awaitCallerExit(listener, words[0]))) {
+            firstFailure.compareAndSet(null, e);
+          }
+          Notification.continueCall(listener, words);
         }
         isHandlingCall = false;
       }

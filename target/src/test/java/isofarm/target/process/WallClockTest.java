@@ -34,8 +34,8 @@ class WallClockTest {
       }
       WallClock.checkEffect(requireNonNull(ProcessStatus.readStatus(process.pid())));
     } finally {
-      // Only after a normal exit does the library remove its shared memory.
-      process.getOutputStream().close();
+      process.destroy();
+      clock.removeSharedMemory(process.pid());
     }
   }
 

@@ -1,6 +1,5 @@
 package isofarm.target.sql.server;
 
-import isofarm.base.InvalidInputException;
 import isofarm.target.process.JavaCommand;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,8 +16,7 @@ public final class H2Commands implements ServerCommands {
 
   @Override
   public Map<String, String> getSyncSettings() {
-    throw new InvalidInputException(
-        "faults: power-loss does not apply to H2, which has no setting that syncs each commit");
+    return Map.of();
   }
 
   @Override

@@ -3,6 +3,7 @@ package isofarm.target.sql.server;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** Initializes and starts MariaDB. */
 public final class MariadbCommands extends InnodbCommands {
@@ -15,6 +16,13 @@ public final class MariadbCommands extends InnodbCommands {
   List<String> listVendorOptions() {
     // A long deadlock report would displace the waiters from the output that the probe reads.
     return List.of("--innodb-deadlock-report=off", "--innodb-log-file-size=8M", "--debug-no-sync");
+  }
+
+  @Override
+  public Map<String, String> getSyncSettings() {
+    Map<String, String> settings = new TreeMap<>(super.getSyncSettings());
+    settings.put("debug-no-sync", "0");
+    return settings;
   }
 
   @Override

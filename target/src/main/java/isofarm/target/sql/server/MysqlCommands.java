@@ -3,6 +3,7 @@ package isofarm.target.sql.server;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Initializes and starts MySQL. */
@@ -40,6 +41,13 @@ public final class MysqlCommands extends InnodbCommands {
             UNUSED_STATISTICS.stream()
                 .map(name -> "--loose-performance-schema-" + name + "-size=0"))
         .toList();
+  }
+
+  @Override
+  public Map<String, String> getSyncSettings() {
+    Map<String, String> settings = new TreeMap<>(super.getSyncSettings());
+    settings.put("innodb-flush-method", "fsync");
+    return settings;
   }
 
   @Override

@@ -44,11 +44,10 @@ public final class SqlServerLauncher {
     this.spec = spec;
     this.commands = commands;
     this.launcher = launcher;
-    boolean losesPower = spec.faults().contains(FaultType.POWER_LOSS);
-    if (losesPower || spec.faults().contains(FaultType.KILL)) {
+    if (spec.faults().contains(FaultType.POWER_LOSS) || spec.faults().contains(FaultType.KILL)) {
       settings.putAll(commands.getDurableSettings());
     }
-    if (losesPower) {
+    if (spec.faults().stream().anyMatch(FaultType::isDiskFault)) {
       settings.putAll(commands.getSyncSettings());
     }
     settings.putAll(spec.settings());
