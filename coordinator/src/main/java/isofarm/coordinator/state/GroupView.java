@@ -14,12 +14,8 @@ import isofarm.history.finding.Label;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,12 +33,7 @@ final class GroupView {
   private final CampaignRecord campaign;
   private final VerdictMatrix matrix;
   private final Backdating backdating;
-
-  /** By the id of a group that has lost all its findings, the group of the first of them. */
-  private final Map<String, String> successorIds = new HashMap<>();
-
-  /** By group id, the provisional groups that were edited while they held one of its findings. */
-  private final Map<String, Set<GroupRecord>> editedPredecessors = new HashMap<>();
+  private final GroupSuccession succession;
 
   private final Map<String, Double> sightingCounts = new HashMap<>();
 
@@ -51,8 +42,7 @@ final class GroupView {
     this.campaign = campaign;
     matrix = new VerdictMatrix(state, campaign.getCampaign().name());
     backdating = new Backdating(state, campaign);
-    findSuccessors();
-    findEditedPredecessors();
+    succession = new GroupSuccession(state, campaign, matrix);
     Map<String, Double> maskedCounts = new HashMap<>();
     for (FindingRecord finding : state.listFindings(campaign.findingIds)) {
       String key = finding.upload.fingerprint().key();
@@ -88,67 +78,6 @@ final class GroupView {
                 .thenComparingInt(group -> group.id().length())
                 .thenComparing(GroupSummary::id))
         .toList();
-  }
-
-  /**
-   * A finding passes through a provisional group, and through the default group of its first cause.
-   */
-  private void findSuccessors() {
-    Set<String> anomalies = new HashSet<>();
-    for (FindingRecord finding : state.listFindings(campaign.findingIds)) {
-      String groupId = matrix.getGroupId(new GroupMember(finding, finding.retained != null));
-      if (anomalies.add(finding.upload.anomaly())) {
-        successorIds.put(
-            GroupRules.computeProvisionalId(campaign, finding.upload.anomaly()), groupId);
-      }
-      if (finding.cause != null && !finding.cause.key().isEmpty()) {
-        successorIds.putIfAbsent(
-            GroupRules.getDefaultGroupId(state, campaign, finding.cause), groupId);
-      }
-    }
-    successorIds
-        .keySet()
-        .removeIf(
-            id ->
-                matrix
-                    .findGroup(GroupRules.resolveMerges(state, id))
-                    .filter(group -> group.hasColumn(campaign))
-                    .isPresent());
-  }
-
-  private void findEditedPredecessors() {
-    for (GroupRecord edited : state.groups.values()) {
-      if (edited.campaignName.equals(campaign.getCampaign().name())) {
-        edited.editedFindingIds.stream()
-            .map(state.findings::get)
-            .filter(finding -> finding != null && finding.cause != null)
-            .forEach(
-                finding ->
-                    editedPredecessors
-                        .computeIfAbsent(
-                            matrix.getGroupId(finding), unused -> new LinkedHashSet<>())
-                        .add(edited));
-      }
-    }
-  }
-
-  /**
-   * Returns the records from which a group takes its note and muting, its own first.
-   *
-   * @param onlyReplaced whether to omit a provisional group that only added findings to an older
-   *     group
-   */
-  private Stream<GroupRecord> streamRecords(GroupHistory group, boolean onlyReplaced) {
-    List<String> firstFindingIds = group.getFirstCampaign().findingIds;
-    return Stream.concat(
-        Stream.concat(Stream.of(group.id), group.formerIds.stream())
-            .map(state.groups::get)
-            .filter(Objects::nonNull),
-        editedPredecessors.getOrDefault(group.id, Set.of()).stream()
-            .filter(
-                edited ->
-                    !onlyReplaced
-                        || firstFindingIds.stream().anyMatch(edited.editedFindingIds::contains)));
   }
 
   private GroupSummary summarizeGroup(GroupHistory group) {
@@ -191,11 +120,8 @@ final class GroupView {
         Comparator.comparingDouble(each -> each.retestedCase().publishedAfterSeconds()));
     return new GroupSummary(
         group.id,
-        listFormerIds(group),
-        successorIds.keySet().stream()
-            .filter(id -> group.id.equals(successorIds.get(id)))
-            .sorted()
-            .toList(),
+        succession.listFormerIds(group),
+        succession.listEmptiedIds(group),
         isProvisional,
         example.getAnomaly(),
         cause.title(),
@@ -203,16 +129,8 @@ final class GroupView {
         status,
         group.computeVerdict(campaign),
         isIntroduced,
-        streamRecords(group, /* onlyReplaced= */ true)
-            .map(each -> each.muted)
-            .filter(Objects::nonNull)
-            .findFirst()
-            .orElse(false),
-        streamRecords(group, /* onlyReplaced= */ false)
-            .map(each -> each.note)
-            .filter(note -> !note.isEmpty())
-            .findFirst()
-            .orElse(""),
+        succession.isMuted(group),
+        succession.getNote(group),
         group.getFirstCampaign().getId(),
         range.lastGood(),
         range.firstBad(),
@@ -241,21 +159,6 @@ final class GroupView {
                     && earlier.hasSameBuild(campaign))
         .flatMap(earlier -> state.listFindings(earlier.findingIds).stream())
         .anyMatch(finding -> finding.upload.anomaly().equals(anomaly));
-  }
-
-  private List<String> listFormerIds(GroupHistory group) {
-    Stream<String> mergedIds =
-        state.groups.values().stream()
-            .filter(other -> other.mergedInto != null)
-            .map(other -> other.id)
-            .filter(id -> GroupRules.resolveMerges(state, id).equals(group.id));
-    Stream<String> editedIds =
-        editedPredecessors.getOrDefault(group.id, Set.of()).stream().map(edited -> edited.id);
-    return Stream.of(mergedIds, editedIds, group.formerIds.stream())
-        .flatMap(ids -> ids)
-        .distinct()
-        .sorted()
-        .toList();
   }
 
   /**

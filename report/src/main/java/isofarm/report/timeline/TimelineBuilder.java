@@ -1,5 +1,6 @@
 package isofarm.report.timeline;
 
+import isofarm.checker.exact.ExactCheck;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Edge;
@@ -20,6 +21,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -28,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,9 +80,7 @@ final class TimelineBuilder {
             && steps.stream().filter(step -> step.hasVerb(Verb.MAINTAIN)).count()
                 > UNFOLDED_MAINTENANCE_LIMIT;
     List<List<Observation>> evidenceBySentence =
-        Stream.concat(
-                proof.cycle().stream().map(Edge::evidence),
-                proof.observations().stream().map(List::of))
+        Stream.concat(proof.cycle().stream().map(Edge::evidence), groupObservations(failure))
             .toList();
     for (int index = 0; index < evidenceBySentence.size(); index++) {
       for (Observation observation : evidenceBySentence.get(index)) {
@@ -90,6 +91,22 @@ final class TimelineBuilder {
     if (foldsTransactions) {
       selectBoundarySteps();
     }
+  }
+
+  /**
+   * The exact check's proof has one sentence for each transaction, and any other for each
+   * operation.
+   */
+  private static Stream<List<Observation>> groupObservations(Failure failure) {
+    List<Observation> observations = failure.proof().observations();
+    return failure.anomaly().equals(ExactCheck.NAME)
+        ? observations.stream()
+            .collect(
+                Collectors.groupingBy(
+                    Observation::transaction, LinkedHashMap::new, Collectors.toList()))
+            .values()
+            .stream()
+        : observations.stream().map(List::of);
   }
 
   /**

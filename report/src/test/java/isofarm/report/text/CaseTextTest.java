@@ -147,4 +147,25 @@ class CaseTextTest {
   private static String renderSchedule(String schedule) {
     return CaseText.renderCase(Cases.createCase("a", schedule), "isofarm replay a.json");
   }
+
+  @Test
+  void stepsOfAProofWithoutValidOrderCiteTheSentenceOfTheirTransaction() {
+    String schedule =
+        """
+        1 BEGIN serializable
+        2 BEGIN serializable
+        2 GET x -> nil
+        2 PUT x 1
+        2 COMMIT
+        1 APPEND x 3,
+        1 COMMIT
+        1 BEGIN serializable
+        1 GET x -> 3,
+        1 COMMIT
+        """;
+
+    assertThat(CaseText.describeCase(Cases.createCase("a", schedule)))
+        .contains("no-valid-order", "T2 PUT x 1 [2]", "[2] T2 read", "[3] T3 read")
+        .doesNotContain("[4]");
+  }
 }
