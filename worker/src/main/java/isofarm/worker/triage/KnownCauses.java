@@ -38,6 +38,10 @@ final class KnownCauses {
     return true;
   }
 
+  boolean hasCause(String causeKey) {
+    return groups.containsKey(causeKey);
+  }
+
   void addConditions(String causeKey, Collection<String> names) {
     conditions.merge(
         causeKey, Set.copyOf(names), (known, added) -> added.size() < known.size() ? added : known);

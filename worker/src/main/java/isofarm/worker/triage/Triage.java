@@ -29,8 +29,11 @@ public final class Triage {
   /** Leaves fuzzing a fifth of the time, for bugs that are rare among the statements. */
   private static final int MAX_TRIAGE_TO_FUZZING_RATIO = 4;
 
-  /** Explained sightings are reduced only while triage has had less time than fuzzing. */
-  private static final int EXPLAINED_TO_FUZZING_RATIO = 1;
+  /**
+   * Triage counts as unproductive once its time is this multiple of that at its last new cause. It
+   * then gets only as much time as fuzzing, which brings the sightings of a rare bug sooner.
+   */
+  private static final int UNPRODUCTIVE_TIME_FACTOR = 8;
 
   /** The sightings after which half of the runs end. Their triage takes a few seconds. */
   private static final int SIGHTINGS_PER_RUN = 256;
@@ -65,6 +68,15 @@ public final class Triage {
   private long screeningNanos;
   private long reductionNanos;
   private long retryNanos;
+
+  /** The time that the runs so far have granted to triage. */
+  private long grantedNanos;
+
+  /**
+   * The time that triage had spent when it last found a new cause, and at least a start-up period.
+   */
+  private long lastNewCauseNanos = Duration.ofSeconds(10).toNanos();
+
   private long statementCount;
 
   /** Creates a queue whose sightings at most {@code slotLimit} slots examine at once. */
@@ -93,6 +105,8 @@ public final class Triage {
   /** Records a run that has ended. */
   public synchronized void addRun(long nanos, long runStatementCount) {
     fuzzingNanos += nanos;
+    boolean isProductive = getTriageNanos() < UNPRODUCTIVE_TIME_FACTOR * lastNewCauseNanos;
+    grantedNanos += isProductive ? MAX_TRIAGE_TO_FUZZING_RATIO * nanos : nanos;
     statementCount += runStatementCount;
     evictRuns();
   }
@@ -103,8 +117,7 @@ public final class Triage {
 
   /** Returns the stage whose turn it is, or null if it is that of fuzzing. */
   synchronized @Nullable Stage chooseStage() {
-    long triageNanos = screeningNanos + reductionNanos + retryNanos;
-    if (triageNanos >= MAX_TRIAGE_TO_FUZZING_RATIO * fuzzingNanos) {
+    if (getTriageNanos() >= grantedNanos) {
       return null;
     }
     Stage leastServed =
@@ -115,7 +128,7 @@ public final class Triage {
     if (leastServed != null) {
       return leastServed;
     }
-    return hasSightings(Stage.EXPLAINED) && triageNanos < EXPLAINED_TO_FUZZING_RATIO * fuzzingNanos
+    return hasSightings(Stage.EXPLAINED) && getTriageNanos() < fuzzingNanos
         ? Stage.EXPLAINED
         : null;
   }
@@ -188,6 +201,9 @@ public final class Triage {
   }
 
   synchronized void recordCause(QueuedSighting queued, Cause cause) {
+    if (!allCauses.hasCause(cause.key())) {
+      lastNewCauseNanos = Math.max(lastNewCauseNanos, getTriageNanos());
+    }
     getCauses(queued).addConditions(cause.key(), cause.conditions());
     addSample(queued, cause.key());
   }
@@ -236,6 +252,10 @@ public final class Triage {
 
   private List<QueuedSighting> listSightings() {
     return queues.values().stream().flatMap(Set::stream).toList();
+  }
+
+  private long getTriageNanos() {
+    return screeningNanos + reductionNanos + retryNanos;
   }
 
   private KnownCauses getCauses(QueuedSighting queued) {
