@@ -165,7 +165,9 @@ final class RunGenerator implements PlanListener {
     history = newHistory;
   }
 
-  RunTally getSource() {
+  boolean hasOutages() { return faults != null && faults.hasOutages(); }
+
+RunTally getSource() {
     return tally;
   }
 

@@ -28,7 +28,7 @@ public final class FaultSource implements StatementSource {
    * The time without faults is at least this fraction of the preceding outage, and n times as long
    * with probability 1/n. Long intervals reach the bugs that need an old process.
    */
-  private static final int OUTAGE_TO_INTERVAL_RATIO = 12;
+  private static final int OUTAGE_TO_INTERVAL_RATIO = 24;
 
   private final Campaign campaign;
   private final TargetInfo info;
@@ -136,7 +136,7 @@ public final class FaultSource implements StatementSource {
   }
 
   /**
-   * The interval takes at most half as long as the run so far, so that the first outages come
+   * The interval takes at most a quarter as long as the run so far, so that the first outages come
    * early.
    */
   private void addFaultFreeInterval(long outageStartMillis) {
@@ -145,11 +145,13 @@ public final class FaultSource implements StatementSource {
         nowMillis
             + random.drawPareto(
                 1 + (int) (nowMillis - outageStartMillis) / OUTAGE_TO_INTERVAL_RATIO,
-                1 + (int) (nowMillis - startMillis) / 2);
+                1 + (int) (nowMillis - startMillis) / 4);
     script.addLoop(() -> load.advanceMain() && clock.getAsLong() < endMillis);
   }
 
-  public int getStepCount() {
+  public boolean hasOutages() { return !campaign.target().faults().isEmpty(); }
+
+public int getStepCount() {
     return stepCount;
   }
 
