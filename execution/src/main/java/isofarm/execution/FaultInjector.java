@@ -35,7 +35,7 @@ final class FaultInjector implements FaultState {
   private final RoutingDriver driver;
   private final Deployment deployment;
   private final Sessions sessions;
-  private final LeaderProbe leaderProbe;
+
   private final SplitNodes splitNodes = new SplitNodes();
   private final BitSet unrecoveredNodes = new BitSet();
 
@@ -53,7 +53,7 @@ final class FaultInjector implements FaultState {
     this.driver = driver;
     this.sessions = sessions;
     deployment = driver.getDeployment();
-    leaderProbe = new LeaderProbe(driver);
+
     staleConnectionCounts = new int[deployment.getNodeCount() + 1];
   }
 
@@ -312,7 +312,7 @@ final class FaultInjector implements FaultState {
   @Override
   public int findLeader(int timeoutMillis) {
     try {
-      return leaderProbe.findLeader(Duration.ofMillis(timeoutMillis));
+      return driver.findLeader(Duration.ofMillis(timeoutMillis));
     } catch (InterruptedException e) {
       // The executor checks the flag before its next step.
       Thread.currentThread().interrupt();

@@ -165,9 +165,11 @@ final class RunGenerator implements PlanListener {
     history = newHistory;
   }
 
-  boolean hasOutages() { return faults != null && faults.hasOutages(); }
+  boolean hasOutages() {
+    return faults != null && faults.hasOutages();
+  }
 
-RunTally getSource() {
+  RunTally getSource() {
     return tally;
   }
 

@@ -43,8 +43,11 @@ public final class SeedRunner {
 
   private static final int SPARSE_GROWTH_FACTOR = 8;
 
-/** Outages make the average step a hundred times slower, so such a run is checked whenever it has grown by an eighth. */
-private static final int OUTAGE_GROWTH_DIVISOR = 8;
+  /**
+   * Outages make the average step a hundred times slower, so such a run is checked whenever it has
+   * grown by an eighth.
+   */
+  private static final int OUTAGE_GROWTH_DIVISOR = 8;
 
   /** A long prefix is not checked if it has more than this share of the planned operations. */
   private static final double LAST_PREFIX_SHARE = 0.3;
@@ -171,11 +174,15 @@ private static final int OUTAGE_GROWTH_DIVISOR = 8;
     while (executor.executeSteps(checkStepCount, PROGRESS_INTERVAL)) {
       int stepCount = executor.getStepCount();
       if (stepCount >= checkStepCount) {
-        if (stepCount < (generator.hasOutages() ? SPARSE_STEP_COUNT : DOUBLING_STEP_COUNT) || generator.summarizeCounts().operationCount()
+        if (stepCount < (generator.hasOutages() ? SPARSE_STEP_COUNT : DOUBLING_STEP_COUNT)
+            || generator.summarizeCounts().operationCount()
                 < LAST_PREFIX_SHARE * plannedOperationCount) {
           checkPrefix(executor.getSteps());
         }
-        checkStepCount = generator.hasOutages() && stepCount < SPARSE_STEP_COUNT ? stepCount + stepCount / OUTAGE_GROWTH_DIVISOR : computeNextCheckStepCount(stepCount);
+        checkStepCount =
+            generator.hasOutages() && stepCount < SPARSE_STEP_COUNT
+                ? stepCount + stepCount / OUTAGE_GROWTH_DIVISOR
+                : computeNextCheckStepCount(stepCount);
       }
       if (!listener.acceptProgress(generator.summarizeCounts())
           || Duration.ofNanos(System.nanoTime() - startNanos).compareTo(timeLimit) >= 0) {

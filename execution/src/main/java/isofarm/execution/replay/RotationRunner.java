@@ -17,38 +17,57 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Repeats a schedule on one instance, as a {@link Rotation}. */
 final class RotationRunner {
-  /** One of two candidates loses this many elections in a row with probability 1/64. */
-  private static final int ELECTION_COUNT = 6;
+  /** One of two candidates loses this many elections in a row with probability 1/256. */
+  private static final int ELECTION_COUNT = 8;
 
   private RotationRunner() {}
 
   /**
    * Replays {@code schedule}, and repeats it while its replies differ and an election {@link
-   * #hasDifferentWinner has another winner}.
+   * #hasDifferentWinner has another winner}. It is also repeated on an instance without a leader,
+   * since one node can have led all shards by chance.
    */
   static Replay replayElection(
       Instance instance, List<Step> schedule, ReplayObserver observer, AdaptiveTimeout timeout)
       throws InterruptedException {
     if (!(instance.getDriver() instanceof RoutingDriver driver)
-        || schedule.stream()
-            .map(Step::action)
-            .dropWhile(action -> !action.startsFault())
-            .noneMatch(Action.AwaitLeader.class::isInstance)) {
-      return ScheduleReplay.replayOnce(instance, schedule, observer, timeout);
+        || schedule.stream().map(Step::action).noneMatch(Action.AwaitLeader.class::isInstance)) {
+      return ScheduleReplay.replayOnce(
+          instance, schedule, observer, timeout, IntUnaryOperator.identity());
     }
     return repeatWhile(
-        replay -> hasDifferentWinner(schedule, replay),
+        replay ->
+            driver.hasLackedLeader()
+                || hasDifferentWinner(schedule, replay)
+                || (driver.hasFoundLeader() && hasElectionUnderPartialPartition(replay.steps())),
         instance,
         new Rotation(
             schedule, new Action.Rotate(ELECTION_COUNT, driver.getDeployment().getNodeCount())),
         observer,
         timeout);
+  }
+
+  /**
+   * Returns whether a leader is replaced after stalls that differ between its followers. What it
+   * learns of the election then depends on chance, whoever wins.
+   */
+  static boolean hasElectionUnderPartialPartition(List<Step> steps) {
+    FaultLog faults = Transactions.splitSteps(steps).getFaults();
+    int oldLeader = faults.findLeader(0);
+    int newLeader = faults.findLeader(steps.size());
+    List<Step> stalls =
+        steps.stream().filter(step -> step.action() instanceof Action.Stall).toList();
+    return oldLeader != newLeader
+        && IntStream.rangeClosed(1, faults.getHighestNode())
+            .anyMatch(
+                node -> node != oldLeader && !areInterchangeable(stalls, faults, node, newLeader));
   }
 
   /**
@@ -135,14 +154,16 @@ final class RotationRunner {
           || hasRecordedReplies(rotation.steps(), replay)
           || !needsRepetition.test(replay)
           || !driver.closeSessionsAndEndFaults()) {
-        return new Replay(
-            replay.steps(),
-            replay.sourceIndexes(),
-            replay.firstDivergentStep(),
-            replay.failures(),
-            replay.isComplete(),
-            replay.targetLog(),
-            new Repetitions(count, List.copyOf(traces.values()), new RaceCounts(0, 0, 0, 0)));
+        return count == 1
+            ? replay
+            : new Replay(
+                replay.steps(),
+                replay.sourceIndexes(),
+                replay.firstDivergentStep(),
+                replay.failures(),
+                replay.isComplete(),
+                replay.targetLog(),
+                new Repetitions(count, List.copyOf(traces.values()), new RaceCounts(0, 0, 0, 0)));
       }
     }
   }
@@ -155,14 +176,19 @@ final class RotationRunner {
       AdaptiveTimeout timeout)
       throws InterruptedException {
     Replay replay =
-        ScheduleReplay.replayOnce(instance, rotation.createRepetition(index), observer, timeout);
+        ScheduleReplay.replayOnce(
+            instance,
+            rotation.createRepetition(index),
+            observer,
+            timeout,
+            NodePermutation.createRotation(index, rotation.rotate().nodeCount()));
     return new Replay(
         rotation.restoreRepetition(replay.steps(), index),
         replay.sourceIndexes(),
         replay.firstDivergentStep(),
         replay.failures(),
         replay.isComplete(),
-        instance.readLog(NodePermutation.createRotation(index, rotation.rotate().nodeCount())));
+        replay.targetLog());
   }
 
   private static boolean hasRecordedReplies(List<Step> schedule, Replay replay) {

@@ -18,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Replays one schedule on one instance. */
@@ -45,11 +46,17 @@ public final class ScheduleReplay {
         : RotationRunner.replayElection(instance, schedule, observer, timeout);
   }
 
+  /** {@code logMapping} maps the node numbers of the returned log to those of {@code schedule}. */
   static Replay replayOnce(
-      Instance instance, List<Step> schedule, ReplayObserver observer, AdaptiveTimeout timeout)
+      Instance instance,
+      List<Step> schedule,
+      ReplayObserver observer,
+      AdaptiveTimeout timeout,
+      IntUnaryOperator logMapping)
       throws InterruptedException {
     ScheduleSource source = new ScheduleSource(schedule, observer, false);
-    return runReplay(instance, schedule, source, new Executor(instance, source, timeout));
+    return runReplay(
+        instance, schedule, source, new Executor(instance, source, timeout), logMapping);
   }
 
   /**
@@ -64,7 +71,7 @@ public final class ScheduleReplay {
     ScheduleSource source = new ScheduleSource(schedule, ReplayObserver.NONE, true);
     Executor executor = new Executor(instance, source, timeout);
     try {
-      Replay replay = runReplay(instance, schedule, source, executor);
+      Replay replay = runReplay(instance, schedule, source, executor, IntUnaryOperator.identity());
       return executor.hasUnansweredBatch() && !needsBatches(schedule) ? null : replay;
     } catch (UnplannedReleaseException e) {
       return null;
@@ -76,7 +83,11 @@ public final class ScheduleReplay {
   }
 
   private static Replay runReplay(
-      Instance instance, List<Step> schedule, ScheduleSource source, Executor executor)
+      Instance instance,
+      List<Step> schedule,
+      ScheduleSource source,
+      Executor executor,
+      IntUnaryOperator logMapping)
       throws InterruptedException {
     boolean hasRoles =
         schedule.stream().anyMatch(step -> step.action() instanceof Action.AwaitLeader);
@@ -100,7 +111,7 @@ public final class ScheduleReplay {
         findFirstDivergentStep(schedule, steps, sourceIndexes),
         executor.listFailures(),
         !executor.hasTerminalFailure(),
-        instance.readLog(source.getNodeMapping()));
+        instance.readLog(logMapping.andThen(source.getNodeMapping())));
   }
 
   /**

@@ -136,6 +136,8 @@ class RoleReplayTest {
     Replay replay =
         new Replay(steps, IntStream.range(0, steps.size()).toArray(), -1, List.of(), true, "");
     assertThat(RotationRunner.hasDifferentWinner(createSteps.apply(2), replay)).isEqualTo(expected);
+    assertThat(RotationRunner.hasElectionUnderPartialPartition(steps))
+        .isEqualTo(text.contains("stall 2 1"));
   }
 
   /** Only a repetition that reads on node 2, which has lost the key, gets the recorded reply. */

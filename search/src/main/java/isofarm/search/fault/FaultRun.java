@@ -69,14 +69,15 @@ final class FaultRun {
         });
   }
 
-  /** Records the new leader, if the old one is among {@code faultyNodes}. */
-  void addLeaderChange(Set<Integer> faultyNodes) {
-    load.script.addInstruction(
-        () -> {
-          if (faultyNodes.contains(leader) && load.hasWorkingMajority()) {
-            recordLeader(timer.getFailoverTimeoutMillis());
-          }
-        });
+  /**
+   * Records the new leader if the old one is among {@code faultyNodes}, and returns whether it did.
+   */
+  boolean addLeaderChange(Set<Integer> faultyNodes) {
+    if (!faultyNodes.contains(leader)) {
+      return false;
+    }
+    recordLeader(timer.getFailoverTimeoutMillis());
+    return leader != 0;
   }
 
   private void recordLeader(int waitMillis) {

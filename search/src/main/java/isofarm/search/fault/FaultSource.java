@@ -149,9 +149,11 @@ public final class FaultSource implements StatementSource {
     script.addLoop(() -> load.advanceMain() && clock.getAsLong() < endMillis);
   }
 
-  public boolean hasOutages() { return !campaign.target().faults().isEmpty(); }
+  public boolean hasOutages() {
+    return !campaign.target().faults().isEmpty();
+  }
 
-public int getStepCount() {
+  public int getStepCount() {
     return stepCount;
   }
 

@@ -259,6 +259,15 @@ final class Outage {
           }
         });
     faults.forEach(fault -> fault.changes().forEach(script::addAction));
+    // Any other node can become the leader before it knows of the latest commit.
+    script.addInstruction(
+        () ->
+            acknowledgedKeys.stream()
+                .limit(1)
+                .forEach(
+                    key ->
+                        load.listNodesBelow(Fault.Effect.ISOLATED)
+                            .forEach(node -> probes.addRead(node, key))));
     if (needsMeasurement && faults.size() == 1 && effect != Fault.Effect.DEGRADED) {
       script.addInstruction(this::addKeyReads);
       if (!stopsNode) {
@@ -268,7 +277,7 @@ final class Outage {
       startedCount = settings.faultCount();
       timer.addMeasurement(
           () -> {
-            run.addLeaderChange(faultyNodes);
+            addFailoverWait();
             addLoad();
           });
     }
@@ -343,8 +352,7 @@ final class Outage {
       Length length = drawLength();
       addLoad();
       if (length != Length.BRIEF) {
-        timer.addFailoverWait();
-        run.addLeaderChange(faultyNodes);
+        addFailoverWait();
         addLoad();
       }
       if (length == Length.ALL_TIMEOUTS) {
@@ -353,6 +361,10 @@ final class Outage {
       }
     }
     script.addInstruction(this::addNextChange);
+  }
+
+  private void addFailoverWait() {
+    timer.addFailoverWait(() -> run.addLeaderChange(faultyNodes));
   }
 
   private Length drawLength() {

@@ -6,6 +6,7 @@ import isofarm.history.run.TargetTimeouts;
 import isofarm.history.step.Action;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,15 +107,25 @@ final class OutageTimer {
 
   /**
    * Waits until a failover has had its time, and then until it has happened, which also holds in a
-   * replay on a slower machine.
+   * replay on a slower machine. {@code addLeaderWait} returns whether it has added a step that
+   * awaits a new leader.
    */
-  void addFailoverWait() {
+  void addFailoverWait(BooleanSupplier addLeaderWait) {
     int millis = getTimeouts().failoverMillis();
     addSleepUntil(millis);
     script.addInstruction(
         () -> {
           if (load.hasWorkingMajority()) {
-            addWait(new Action.AwaitRecovery(load.drawHealthyNode(), getFailoverTimeoutMillis()));
+            addElapsedTime();
+            script.addInstruction(
+                () -> {
+                  if (!addLeaderWait.getAsBoolean()) {
+                    script.addAction(
+                        new Action.AwaitRecovery(
+                            load.drawHealthyNode(), getFailoverTimeoutMillis()));
+                  }
+                });
+            script.addInstruction(() -> recordedMillis = state.getClockMillis());
           } else {
             addSleepUntil(2 * millis);
           }
@@ -137,7 +148,6 @@ final class OutageTimer {
               millis >= statementTimeoutMillis
                   ? DEFAULT_TIMEOUTS
                   : new TargetTimeouts(millis, 2 * millis);
-          addFailoverWait();
           afterFailover.run();
           script.addInstruction(() -> addReplyMeasurement(countBlockedStatements()));
         });

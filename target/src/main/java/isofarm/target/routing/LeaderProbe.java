@@ -28,13 +28,13 @@ import java.util.stream.IntStream;
 public final class LeaderProbe {
   public static final int NO_LEADER = 0;
 
-  /** Eleven of these keys hash to the same one of three shards with a probability of 1%. */
+  /** Twelve of these keys hash to the same one of three shards with a probability of 0.2%. */
   private static final int KEY_COUNT = 16;
 
   private static final int VALUE_SIZE = 1024;
 
   /** Compression leaves at least three quarters of random Base64 text. */
-  private static final int TRANSFER_BYTE_COUNT = 11 * VALUE_SIZE;
+  private static final int TRANSFER_BYTE_COUNT = 12 * VALUE_SIZE;
 
   /** How long asynchronous replication may lag behind the acknowledgement. */
   private static final int REPLICATION_TIMEOUT_MILLIS = 200;

@@ -57,6 +57,8 @@ public final class RoutingDriver implements Driver {
   private final Map<Integer, Reply> undeliveredReplies = new LinkedHashMap<>();
   private final Set<NodeClient> busyClients = new LinkedHashSet<>();
   private boolean hasHadFault;
+  private boolean hasLackedLeader;
+  private boolean hasFoundLeader;
 
   /** Stands in for RESET on a target that lacks it. A node's driver would lose it at a restart. */
   private KeyPrefix keyPrefix = KeyPrefix.NONE;
@@ -101,6 +103,24 @@ public final class RoutingDriver implements Driver {
       clients.forEach(NodeClient::closeDriver);
       throw e;
     }
+  }
+
+  /** See {@link LeaderProbe#findLeader}. */
+  public int findLeader(Duration timeout) throws InterruptedException {
+    int leader = new LeaderProbe(this).findLeader(timeout);
+    hasFoundLeader = leader != LeaderProbe.NO_LEADER;
+    hasLackedLeader |= leader == LeaderProbe.NO_LEADER && !deployment.hasActiveFault();
+    return leader;
+  }
+
+  /** Returns whether {@link #findLeader} has ever found none although no fault was active. */
+  public boolean hasLackedLeader() {
+    return hasLackedLeader;
+  }
+
+  /** Returns whether the latest {@link #findLeader} found one. */
+  public boolean hasFoundLeader() {
+    return hasFoundLeader;
   }
 
   public Deployment getDeployment() {
