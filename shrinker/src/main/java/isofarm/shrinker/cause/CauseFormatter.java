@@ -92,7 +92,7 @@ public final class CauseFormatter {
       return new Cause(
           (failure instanceof Anomaly ? INTERMEDIATE_KEY : formatFailureKey(failure))
               + joinNames(keyConditions),
-          failure.proof().cycle().isEmpty() ? failure.anomaly() : CYCLE_KEY,
+          variant,
           formatTitle(failure.anomaly().replace('-', ' '), conditions),
           describeConditions(conditions) + " In either order, the statements do not fail.",
           conditionNames);

@@ -39,7 +39,7 @@ record Classification(SearchContext context, SymptomFinder finder, Recording red
       return CauseFormatter.formatCause(
           new Explanation(failure, listReducedConditions(failure)),
           reduced.failure(),
-          "",
+          first.formatName(),
           finder.listConditionNames(first));
     }
     return first.phenomenon() == null ? explainFailure(first) : explainPhenomenon(first);

@@ -42,6 +42,10 @@ public final class InterleavingEdits {
                 Comparator.comparing((Step step) -> !step.hasVerb(Verb.MAINTAIN))
                     .thenComparing(step -> outer.isOperation() && step.hasVerb(Verb.BEGIN)))
             .orElse(outer);
+    if (outer.hasVerb(Verb.MAINTAIN) || inner.hasVerb(Verb.MAINTAIN)) {
+      // The window of a task is long, so every kind of statement can fall into it.
+      return nameRole(outer.hasVerb(Verb.MAINTAIN) ? outer : inner) + " and a statement";
+    }
     return Stream.of(outer, inner)
         .map(InterleavingEdits::nameRole)
         .sorted()

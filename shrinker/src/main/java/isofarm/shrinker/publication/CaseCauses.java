@@ -25,8 +25,10 @@ final class CaseCauses {
   CaseCauses(SearchContext context, CauseClassifier classifier, Recording reduced, Cause cause) {
     this.context = context;
     this.classifier = classifier;
-    schedules.add(new Classified(reduced, cause));
-    unchecked = reduced;
+    if (!cause.title().equals(CauseClassifier.guessCause(reduced.toCounterexample()).title())) {
+      schedules.add(new Classified(reduced, cause));
+      unchecked = reduced;
+    }
   }
 
   private Optional<Cause> findKnownCause(Recording recording) {
@@ -66,6 +68,20 @@ final class CaseCauses {
         each -> each.cause.equals(earlier) ? new Classified(each.recording, checked) : each);
     unchecked = null;
     return haveSameCause(candidate, reference);
+  }
+
+  /**
+   * Returns whether {@code minimal} shows that a condition of {@code reduced} was none. The
+   * reduction of a schedule with faults accepts any anomaly on its keys, so it had tried each
+   * removal that led to {@code minimal}, and missed by chance.
+   */
+  boolean refutesConditions(Recording minimal, Recording reduced) throws InterruptedException {
+    return minimal.schedule().hasFault()
+        && splitKey(findCause(reduced)).containsAll(splitKey(findCause(minimal)));
+  }
+
+  private static List<String> splitKey(Cause cause) {
+    return List.of(cause.key().split("\\+", -1));
   }
 
   /** Returns the schedules that have the cause of {@code reference}, smallest first. */

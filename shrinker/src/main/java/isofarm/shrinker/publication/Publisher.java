@@ -145,7 +145,10 @@ public final class Publisher {
     progress.enterStage(ShrinkProgress.Stage.GROUPING);
     context.evaluator().clearBudget();
     Recording minimal = series.getTypicalRecording();
-    LabelSeries masked = causes.haveSameCause(minimal, own) ? null : labelMaskedCase(own);
+    LabelSeries masked =
+        causes.refutesConditions(minimal, own) || causes.haveSameCause(minimal, own)
+            ? null
+            : labelMaskedCase(own);
     boolean isSmaller = UnitTree.listUnits(minimal).size() < UnitTree.listUnits(own).size();
     if (isSmaller && findSmallestPassed().isEmpty() && context.verifyRecording(own).isPresent()) {
       var unused = labelRecording(own);

@@ -5,7 +5,7 @@ public enum Precision {
   /** A removal that this misses is found by the check of 1-minimality. */
   REDUCTION(4, 0.05, 2, 0.05),
   /** A common bug is classified thousands of times, and each error can add a group. */
-  CLASSIFICATION(16, 0.000_2, 3, 0.05);
+  CLASSIFICATION(16, 0.000_2, 3, 0.01);
 
   private final int hitCount;
   private final double errorProbability;

@@ -190,9 +190,8 @@ public final class Reduction {
     } else if (rate < 1) {
       // The estimate is lowered by half of its relative standard error.
       double floorRate = rate * (1 - 0.5 / Math.sqrt(precision.getHitCount(isCostly())));
-      triedEdits.forgetEdits();
       setTest(SequentialTest.forAbsence(floorRate, errorProbability));
-    } else if (test.lowRate() == 0 && getSchedule().isShort() && !isCostly()) {
+    } else if (test.lowRate() == 0 && getSchedule().isShort()) {
       setTest(SequentialTest.forAbsence(RELIABLE_RATE, errorProbability));
     }
     return rate;
@@ -241,7 +240,6 @@ public final class Reduction {
       if (hit.isPresent()) {
         setCurrent(hit.get());
         setTest(createReliabilityTest(precision));
-        triedEdits.forgetEdits();
         rate = 1;
         return true;
       }
@@ -277,7 +275,6 @@ public final class Reduction {
     }
     rate = Math.min(startRate, RELIABLE_RATE);
     setCurrent(start);
-    triedEdits.forgetEdits();
     setTest(
         new SequentialTest(rate / RATE_LOSS_FACTOR, rate, 1 - RELIABLE_RATE, 1 - RELIABLE_RATE));
     return true;
@@ -391,6 +388,7 @@ public final class Reduction {
     if (!newTest.equals(test)) {
       test = newTest;
       rejectedHashes.clear();
+      forgetEdits();
     }
   }
 

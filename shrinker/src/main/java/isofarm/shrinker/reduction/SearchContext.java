@@ -83,7 +83,8 @@ public record SearchContext(
       Optional<Recording> hit = accepted.flatMap(Trial::findAcceptedHit);
       if (hit.isEmpty()
           || baseline == null
-          || baseline.isPassing(hit.get(), accepted.orElseThrow().getOracle(), mode)) {
+          || baseline.isPassing(
+              hit.get(), accepted.orElseThrow().getOracle().restrictTo(hit.get()), mode)) {
         return accepted;
       }
     }

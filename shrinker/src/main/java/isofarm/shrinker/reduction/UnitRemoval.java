@@ -1,5 +1,7 @@
 package isofarm.shrinker.reduction;
 
+import isofarm.history.step.Action;
+import isofarm.history.step.Request;
 import isofarm.shrinker.schedule.FaultEdits;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.Unit;
@@ -133,11 +135,14 @@ public final class UnitRemoval {
     removeAtOnce(selectRoots(IS_CONCURRENT.and(root -> !root.changesState())));
     if (reduction.getSchedule().hasFault()) {
       // Sleeps go first, because they prolong every later replay.
-      Predicate<Unit> isTask =
-          root -> reduction.getSchedule().getStep(root.getFirstIndex()).isRequest();
-      removeInChunks(
-          selectRoots(root -> root.kind() == Unit.Kind.BACKGROUND && !isTask.test(root)));
-      removeInChunks(selectRoots(root -> root.kind() == Unit.Kind.BACKGROUND && isTask.test(root)));
+      for (Class<?> type : List.of(Action.Sleep.class, Request.class, Action.class)) {
+        removeInChunks(
+            selectRoots(
+                root ->
+                    root.kind() == Unit.Kind.BACKGROUND
+                        && type.isInstance(
+                            reduction.getSchedule().getStep(root.getFirstIndex()).action())));
+      }
       removeFaults();
     } else {
       removeInChunks(selectRoots(root -> root.kind() != Unit.Kind.TRANSACTION));

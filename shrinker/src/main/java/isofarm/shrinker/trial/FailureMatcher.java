@@ -78,6 +78,13 @@ public record FailureMatcher(ConsistencyModel model, Recording reference, Criter
         && !hasReferenceSignature(failure);
   }
 
+  @Override
+  public Oracle restrictTo(Recording newReference) {
+    return newReference.failure() instanceof Anomaly
+        ? new FailureMatcher(model, newReference, Criterion.OWN_PROOF)
+        : this;
+  }
+
   private Optional<Recording> chooseMatch(Schedule recorded, List<? extends Failure> failures) {
     boolean isAnomalyExpected = reference.failure() instanceof Anomaly;
     return failures.stream()
