@@ -25,6 +25,8 @@ def open_database() -> sqlite3.Connection:
     # isolation_level=None: the sqlite3 module must not send a BEGIN of its own.
     database = sqlite3.connect(Path(sys.argv[2], "kv.db"), timeout=0, isolation_level=None)
     database.execute("PRAGMA synchronous = OFF")
+    # With a cache of 16 pages, a large transaction spills to the log before it commits.
+    database.execute("PRAGMA cache_size = 16")
     return database
 
 

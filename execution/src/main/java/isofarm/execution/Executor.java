@@ -1,5 +1,6 @@
 package isofarm.execution;
 
+import java.util.concurrent.locks.LockSupport;
 import static java.util.Objects.requireNonNull;
 
 import isofarm.base.InconclusiveException;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * records them. Fuzzing, replay, shrinking and the proxy all run through it.
  */
 public final class Executor {
+/** Lets a racing task begin before the next statement arrives. It is above a thread's wake-up time, and below a sync's. */
+private static final long TASK_START_NANOS = 500_000;
+
   private static final Duration UNLIMITED = Duration.ofNanos(Long.MAX_VALUE);
 
   /** How many stalls without a reply in between are resolved before they count as a hang. */
@@ -325,6 +329,7 @@ public final class Executor {
       timeRequest(raceTimer, released);
     } else if (release.raced()) {
       racing = released;
+if (release.request().verb() == Verb.MAINTAIN) { LockSupport.parkNanos(TASK_START_NANOS); }
     } else if (batches.hasReplies()
         || (batchedReply != null && sessions.getOutstanding().isEmpty())) {
       recordReplies();

@@ -9,7 +9,7 @@ import java.util.Map;
 abstract class InnodbCommands implements ServerCommands {
   private static final List<String> STORAGE_OPTIONS =
       List.of(
-          "--innodb-buffer-pool-size=32M",
+          "--innodb-buffer-pool-size=8M",
           "--innodb-flush-log-at-trx-commit=0",
           "--innodb-doublewrite=0",
           "--innodb-use-native-aio=0",

@@ -26,7 +26,8 @@ public final class PostgresqlCommands implements ServerCommands {
           "unix_socket_directories=",
           "fsync=off",
           "full_page_writes=off",
-          "shared_buffers=16MB",
+          // Smaller than the table of a long run, so that pages are evicted and read again.
+"shared_buffers=2MB",
           // Background work would make runs differ; VACUUM is a scheduled step instead.
           "autovacuum=off",
           // Before version 18, a disabled plan type has a cost that triggers compilation.
