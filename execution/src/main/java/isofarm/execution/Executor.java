@@ -1,6 +1,5 @@
 package isofarm.execution;
 
-import java.util.concurrent.locks.LockSupport;
 import static java.util.Objects.requireNonNull;
 
 import isofarm.base.InconclusiveException;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +29,11 @@ import org.jspecify.annotations.Nullable;
  * records them. Fuzzing, replay, shrinking and the proxy all run through it.
  */
 public final class Executor {
-/** Lets a racing task begin before the next statement arrives. It is above a thread's wake-up time, and below a sync's. */
-private static final long TASK_START_NANOS = 500_000;
+  /**
+   * Lets a racing task begin before the next statement arrives. It is above a thread's wake-up
+   * time, and below a sync's.
+   */
+  private static final long TASK_START_NANOS = 500_000;
 
   private static final Duration UNLIMITED = Duration.ofNanos(Long.MAX_VALUE);
 
@@ -329,7 +332,9 @@ private static final long TASK_START_NANOS = 500_000;
       timeRequest(raceTimer, released);
     } else if (release.raced()) {
       racing = released;
-if (release.request().verb() == Verb.MAINTAIN) { LockSupport.parkNanos(TASK_START_NANOS); }
+      if (release.request().verb() == Verb.MAINTAIN) {
+        LockSupport.parkNanos(TASK_START_NANOS);
+      }
     } else if (batches.hasReplies()
         || (batchedReply != null && sessions.getOutstanding().isEmpty())) {
       recordReplies();

@@ -8,12 +8,14 @@ import java.sql.Connection;
 import java.sql.DatabaseMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import org.jspecify.annotations.Nullable;
 
 /** One table of a JDBC database. A session keeps its connection between transactions. */
@@ -43,6 +45,11 @@ final class JdbcStore implements Store {
   private final String build;
   private final Set<String> levels = new HashSet<>();
   private final Map<Integer, JdbcSession> idleSessions = new LinkedHashMap<>();
+
+  /**
+   * Opening a connection takes longer than most tasks, so a race would seldom fall inside the task.
+   */
+  private final Deque<Connection> taskConnections = new ConcurrentLinkedDeque<>();
 
   JdbcStore(JdbcOptions options) throws SQLException {
     this.options = options;
@@ -169,9 +176,15 @@ final class JdbcStore implements Store {
   /** A task that conflicts with an open transaction is skipped. */
   @Override
   public void runTask(String taskName) throws SQLException {
-    try (Connection connection = options.openConnection()) {
+    Connection connection = taskConnections.poll();
+    try {
+      connection = connection == null ? options.openConnection() : connection;
       executeScript(connection, taskName);
+      taskConnections.push(connection);
     } catch (SQLException e) {
+      if (connection != null) {
+        connection.close();
+      }
       if (options.findAbortReason(e) == null) {
         throw e;
       }

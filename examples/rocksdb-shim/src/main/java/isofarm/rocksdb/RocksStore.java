@@ -46,9 +46,9 @@ public final class RocksStore implements Store {
   private static final long DEADLOCK_DETECTION_DEPTH = 1024;
 
   /** RocksDB's own default, 64 MiB, which no run fills. */
-private static final String DEFAULT_WRITE_BUFFER_BYTES = "67108864";
+  private static final String DEFAULT_WRITE_BUFFER_BYTES = "67108864";
 
-private final Map<Long, Integer> sessionIdsByTransactionId = new ConcurrentHashMap<>();
+  private final Map<Long, Integer> sessionIdsByTransactionId = new ConcurrentHashMap<>();
   private final RocksDB database;
   private final Supplier<Transaction> transactionFactory;
 
@@ -57,8 +57,10 @@ private final Map<Long, Integer> sessionIdsByTransactionId = new ConcurrentHashM
     Options options =
         new Options()
             .setCreateIfMissing(true)
-            .setWriteBufferSize(Long.parseLong(System.getenv().getOrDefault("WRITE_BUFFER_BYTES", DEFAULT_WRITE_BUFFER_BYTES)))
-// Preallocation would reserve 70 MB for each instance's log.
+            .setWriteBufferSize(
+                Long.parseLong(
+                    System.getenv().getOrDefault("WRITE_BUFFER_BYTES", DEFAULT_WRITE_BUFFER_BYTES)))
+            // Preallocation would reserve 70 MB for each instance's log.
             .setAllowFAllocate(false)
             // Background work runs only as a scheduled task, so that schedules are repeatable.
             .setDisableAutoCompactions(true)

@@ -181,8 +181,8 @@ final class Outage {
       }
     }
     // A task that finds no new write usually does nothing.
-probes.addWrite(firstNode);
-Request task = new Request(Verb.MAINTAIN, random.drawElement(run.tasks), "");
+    probes.addWrite(firstNode);
+    Request task = new Request(Verb.MAINTAIN, random.drawElement(run.tasks), "");
     if (run.kinds.stream().anyMatch(SlowDiskFault.class::isInstance)) {
       // Unlike a race, a held sync stops the task at the same point in every replay.
       Action.HoldSync hold = new Action.HoldSync(firstNode, random.drawIndex(TASK_SYNC_COUNT), 1);

@@ -27,7 +27,7 @@ public final class PostgresqlCommands implements ServerCommands {
           "fsync=off",
           "full_page_writes=off",
           // Smaller than the table of a long run, so that pages are evicted and read again.
-"shared_buffers=2MB",
+          "shared_buffers=2MB",
           // Background work would make runs differ; VACUUM is a scheduled step instead.
           "autovacuum=off",
           // Before version 18, a disabled plan type has a cost that triggers compilation.
