@@ -104,6 +104,7 @@ final class NightOracle {
     report.get("groups").forEach(group -> groups.add(Group.parseGroup(group)));
     assertThat(report.at("/verdict/exit_code").asInt()).isEqualTo(exitCode);
     assertThat(report.at("/seeds/issued").asLong()).as("issued seeds").isPositive();
+    report.get("groups").forEach(group -> checkRetests(night, group));
     checkExitCode(night, exitCode, groups);
     groups.forEach(group -> checkGroup(night, group));
     for (Kind kind : List.of(Kind.ANOMALY, Kind.TARGET_FAILURE)) {
@@ -113,6 +114,23 @@ final class NightOracle {
         .as("groups with a case are never forgotten")
         .containsAll(previousGroups.stream().filter(Group::hasCase).map(Group::id).toList());
     previousGroups = groups;
+  }
+
+  /** Replay must decide every reliable case, and so every group that has nothing else. */
+  private void checkRetests(Night night, JsonNode group) {
+    boolean mayBeUndecidable = !group.get("pending_retests").isEmpty();
+    for (JsonNode retest : group.get("retests")) {
+      if (retest.at("/case/label").asText().equals("flaky")) {
+        mayBeUndecidable = true;
+      } else if (night.isCorrectExcept(Kind.CORRECT)) {
+        assertThat(retest.at("/result/verdict").asText())
+            .as("%s on a correct build", retest)
+            .isEqualTo(usesBundle ? "fixed" : "absent");
+      }
+    }
+    if (!mayBeUndecidable) {
+      assertThat(group.get("verdict").asText()).as("%s", group).isNotEqualTo("undecidable");
+    }
   }
 
   private static void checkExitCode(Night night, int exitCode, List<Group> groups) {
