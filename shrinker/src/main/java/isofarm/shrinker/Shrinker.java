@@ -5,6 +5,7 @@ import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Action;
 import isofarm.shrinker.cause.CauseClassifier;
 import isofarm.shrinker.publication.ProgressTracker;
 import isofarm.shrinker.publication.Publisher;
@@ -196,7 +197,7 @@ public final class Shrinker {
     if (candidate.isEmpty()) {
       Optional<Recording> fresh =
           reduceInModes(
-              createContext(effort + 1),
+              context.withEffort(effort + 1),
               Recording.fromCounterexample(finding),
               List.of(ReplayMode.FRESH));
       if (fresh.isEmpty()) {
@@ -246,7 +247,7 @@ public final class Shrinker {
   private SearchContext createContext(int effort, @Nullable BaselineCheck requiredBaseline) {
     // A retry must not be answered by the cached misses of the attempt that it follows.
     evaluator.setCache(effort == 0 ? classifier.getCache() : new ReplayCache());
-    evaluator.setSkipsQuietPeriods(effort == 0);
+    evaluator.setSkipsQuietPeriods(true);
     return new SearchContext(
         evaluator, model, target, classifier.getBegin(), effort, requiredBaseline);
   }
@@ -294,8 +295,11 @@ public final class Shrinker {
     reduction.setGainListener(
         gain -> {
           reportGain(gain, slice.mode());
-          // The first attempt is short, and each checkpoint costs a start.
-          if (slice.mode() == ReplayMode.FRESH && context.effort() > 0) {
+          // The first attempt is short, and each checkpoint costs a start. A replay that may
+          // have skipped a quiet period is no evidence.
+          if (slice.mode() == ReplayMode.FRESH
+              && context.effort() > 0
+              && !gain.schedule().hasAction(Action.Quiesce.class::isInstance)) {
             progress.offerCheckpoint(context, gain);
           }
         });

@@ -132,7 +132,7 @@ final class Analysis {
     Recording original = current.getCurrent();
     Schedule renamed =
         Renaming.replaceValues(
-            Renaming.replaceKeys(Reordering.renumberSessions(original.schedule()), keyPrefix));
+            Renaming.replaceKeys(Reordering.renumberSessions(original.schedule()), keyPrefix), "v");
     if (current.adoptVariant(renamed) && Complexity.isSimpler(original, current.getCurrent())) {
       current.setCurrent(original);
     }
@@ -238,7 +238,12 @@ final class Analysis {
       if (conditions.isEmpty() && withWrites.isPresent() && !isHit(withWrites.get())) {
         conditions.add(new TriggerCondition(WorkloadFeature.READ_ONLY));
       }
-      findHiddenFeature(dependsOnKeys).map(TriggerCondition::new).ifPresent(conditions::add);
+      Optional<WorkloadFeature> hidden = findHiddenFeature(dependsOnKeys);
+      if (hidden.equals(Optional.of(WorkloadFeature.EQUAL_VALUES))) {
+        // As in a collision of checksums: the other steps only happen to produce those values.
+        conditions.clear();
+      }
+      hidden.map(TriggerCondition::new).ifPresent(conditions::add);
     }
     return new Explanation(new Symptom(recorded.phenomenon(), reduction.getCurrent()), conditions);
   }
@@ -251,8 +256,8 @@ final class Analysis {
       return Optional.of(WorkloadFeature.USED_PROCESS);
     } else if (isIntermittent()) {
       return Optional.of(WorkloadFeature.CHANCE);
-    } else if (!isHit(Renaming.replaceValues(reduction.getSchedule()))) {
-      // As in a collision of checksums, whose steps and keys differ between findings.
+    } else if (!isHit(Renaming.replaceValues(reduction.getSchedule(), "w"))) {
+
       return Optional.of(WorkloadFeature.EQUAL_VALUES);
     } else if (!dependsOnKeys) {
       return Optional.empty();

@@ -51,6 +51,10 @@ public record SearchContext(
    */
   private static final int STATEMENTS_PER_TIMEOUT = 200;
 
+  public SearchContext withEffort(int newEffort) {
+    return new SearchContext(evaluator, model, target, begin, newEffort, baseline);
+  }
+
   public SearchContext withoutBaseline() {
     return new SearchContext(evaluator, model, target, begin, effort, null);
   }

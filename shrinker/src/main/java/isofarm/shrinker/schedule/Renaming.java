@@ -33,14 +33,14 @@ public final class Renaming {
   }
 
   /** Gives each write a distinct new value. A value that is empty or long keeps its length. */
-  public static Schedule replaceValues(Schedule schedule) {
+  public static Schedule replaceValues(Schedule schedule, String prefix) {
     PrimitiveIterator.OfInt numbers = IntStream.range(0, schedule.countSteps()).iterator();
     return schedule.mapRequests(
         old -> {
           if (!old.verb().isWrite() || old.second().isEmpty()) {
             return old;
           }
-          String name = "v" + numbers.nextInt() + "v";
+          String name = prefix + numbers.nextInt() + "v";
           String rest =
               hasLongValue(old)
                   ? old.second().substring(name.length())
