@@ -38,4 +38,10 @@ one core of a busy machine, seeds 1 to 3, alternating. The generator changed too
 | MySQL | 4,024; 3,896; 3,087 | 3,457; 3,650; 8,311 |
 | stand-in | 237,454; 217,233; 216,986 | 354,199; 354,160; 269,494 |
 
-Seeds differ more than versions, so a loss of a tenth on the SQL servers is not excluded. No bug has yet been found through a small buffer.
+Seeds differ more than versions, so a loss of a tenth on the SQL servers is not excluded.
+
+## First finding
+
+The first run of RocksDB 11.8.1 with a 64 KiB memtable crashed after 22,603 statements, in `MergeHelper::TimedFullMergeImpl`. A program
+without isofarm confirms it: put a key, take a transaction's snapshot, merge into the key, flush, write and flush 60 KB eight times,
+and call `GetForUpdate`. With the default 64 MiB, or without the put, it gets the correct `Busy`.
