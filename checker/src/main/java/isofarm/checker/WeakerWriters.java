@@ -51,17 +51,30 @@ record WeakerWriters(History history, KeyAccesses keyAccesses) {
     if (weakerWriters.length == 0) {
       return false;
     }
-    int versionEnd =
+    String result = cited.value();
+    // The initial state can always explain an absent key. A list's version is that of its last
+    // element.
+    int[] sources =
         new ReadSources(history, keyAccesses, read, 0)
             .getSources()
             .intStream()
+            .filter(
+                write -> {
+                  String value = history.formatValue(write);
+                  return result != null && value != null && result.endsWith(value);
+                })
             .map(history::getTransaction)
             .filter(source -> source != reader)
-            .map(history::getEndPosition)
-            .max()
-            .orElse(-1);
-    return IntStream.of(weakerWriters)
-        .anyMatch(
-            other -> !history.isCommitted(other) || history.getEndPosition(other) > versionEnd);
+            .toArray();
+    return sources.length == 0
+        || IntStream.of(weakerWriters)
+            .anyMatch(
+                weaker -> IntStream.of(sources).anyMatch(source -> mayFollow(weaker, source)));
+  }
+
+  /** Concurrent commits can install their versions in another order than that of their replies. */
+  private boolean mayFollow(int weaker, int source) {
+    return !history.isCommitted(weaker)
+        || (weaker != source && history.getEndPosition(weaker) >= history.getStartPosition(source));
   }
 }

@@ -34,11 +34,15 @@ final class LevelVerifier {
    */
   private static boolean hasWeakerVersionBetween(
       RecordedHistory history, Observation read, long writer) {
-    List<Integer> sourceEnds =
+    String result = read.value();
+    List<RecordedHistory.Summary> sources =
         new PossibleSources(history)
             .listSources(read).stream()
                 .filter(source -> source.transaction() != read.transaction())
-                .map(source -> history.getTransaction(source.transaction()).end())
+                .filter(
+                    source ->
+                        result != null && source.value() != null && result.endsWith(source.value()))
+                .map(source -> history.getTransaction(source.transaction()))
                 .toList();
     return history.listWrites(read.key()).stream()
         .map(write -> history.getTransaction(write.transaction()))
@@ -47,7 +51,11 @@ final class LevelVerifier {
         .anyMatch(
             other ->
                 other.outcome() == Outcome.UNKNOWN
-                    || sourceEnds.stream().allMatch(end -> end < other.end()));
+                    || sources.isEmpty()
+                    || sources.stream()
+                        .anyMatch(
+                            source ->
+                                source.start() != other.start() && source.start() <= other.end()));
   }
 
   /** Verifies the edges of a cycle that {@code model} forbids among transactions of one level. */
