@@ -70,6 +70,14 @@ were examined, so longer nights will meet more rare keys.
 The miss is a limit of the definition. The added bug's case fails in 20 of 20 replays, but an old bug that fails half the time
 shows in the same schedule, so the case is not absent on the baseline.
 
+`draw repeated --first-seed 301` at 775dbd85, with 30 s of fuzzing and 90 s of draining on the same cores, gave three nights each of one
+kill bug and one race; a second race was never sighted. Each bug got 2 groups, and 2 of their 4 later nights had a `new` one:
+
+| Second group | Consequence |
+|---|---|
+| The same kill, checkpoint and delete, under another symptom | An equal trigger of two or more conditions now counts whatever its symptom. One condition is too few: `dirty-read+abort` and `wrong-version+abort` each come from bugs that lack the other. This rule was fitted to that run, and not measured again. |
+| A commit that races with `gc` instead of with a commit | Still a group of its own. |
+
 ## Wrong guesses
 
 - The job was assumed to work for any finding. The rule for leases treated it like a confirmation, and refused it once the

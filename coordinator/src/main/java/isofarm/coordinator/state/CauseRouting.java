@@ -156,7 +156,8 @@ final class CauseRouting {
   }
 
   /**
-   * Returns whether {@code cause} has the symptom of {@code known}, and every condition in its key.
+   * Returns whether {@code cause} has every condition in the key of {@code known}, and either its
+   * symptom or no further condition. One condition alone is too common to replace the symptom.
    */
   private static boolean containsTrigger(Cause cause, Cause known) {
     List<String> knownParts = splitKey(known);
@@ -167,7 +168,10 @@ final class CauseRouting {
         names.contains(knownParts.get(0))
             || known.conditions().stream()
                 .anyMatch(name -> name.startsWith("symptom:") && names.contains(name));
-    return hasSymptom && names.containsAll(knownParts.subList(1, knownParts.size()));
+    List<String> knownConditions = knownParts.subList(1, knownParts.size());
+    boolean isEquallySpecific =
+        knownConditions.size() > 1 && splitKey(cause).size() == knownParts.size();
+    return (hasSymptom || isEquallySpecific) && names.containsAll(knownConditions);
   }
 
   /**

@@ -193,6 +193,19 @@ class IntroducedGroupTest {
   }
 
   @Test
+  void anotherSymptomIsAFurtherCaseOnlyOfAnEqualTriggerWithSeveralConditions() {
+    startChangedNight();
+    publishCase("x", "stale-read+fault:kill+delete");
+    publishCase("x", "stale-read+abort");
+    nights.startNight(bundleHash);
+    publishCase("x", "cycle+fault:kill+delete");
+    publishCase("x", "dirty-read+abort");
+
+    assertThat(listGroups())
+        .containsExactly("g4 new false", "g1 still-failing false", "g2 still-failing false");
+  }
+
+  @Test
   void caseWithoutEvidenceLeavesItsGroupUnknown() {
     startChangedNight();
     startChangedNight();
