@@ -9,7 +9,7 @@ import java.util.TreeMap;
 
 /** The violations that the checks found, how often each rule applied, and measured times. */
 public final class Verdict {
-  private static final int PRINTED_VIOLATION_LIMIT = 50;
+  private static final int PRINTED_VIOLATIONS_PER_RULE = 20;
 
   private final boolean isRecordComplete;
   private final List<String> violations = new ArrayList<>();
@@ -73,9 +73,12 @@ public final class Verdict {
           findQuantile(sorted, 1),
           name);
     }
-    violations.stream()
-        .limit(PRINTED_VIOLATION_LIMIT)
-        .forEach(violation -> output.println("VIOLATION " + violation));
+    for (String rule : checkCounts.keySet()) {
+      violations.stream()
+          .filter(violation -> violation.startsWith(rule + ": "))
+          .limit(PRINTED_VIOLATIONS_PER_RULE)
+          .forEach(violation -> output.println("VIOLATION " + violation));
+    }
     output.println(violations.size() + " violations");
   }
 
