@@ -1,5 +1,7 @@
 # One classifier of cause
 
+[A later entry](one-reducer.md) extends this classifier to faults and races, and renames its terms.
+
 ## The problem
 
 The [symptom keys](shrinker-grouping.md) gave 1.1 groups per bug on the stand-in's development bugs, but 2.7 to 5.3 on other engines.

@@ -109,8 +109,13 @@ public final class InterleavingEdits {
         editor -> editor.moveStep(site.index(), resumeIndex - 1));
   }
 
-  static boolean waitsForLock(Step step) {
-    return step.isBlocked() && !step.raced() && !step.reply().equals(Reply.CLOSED);
+  /** During a fault, a statement more likely waits for a node. */
+  static boolean waitsForLock(Trace trace, int index) {
+    Step step = trace.getStep(index);
+    return step.isBlocked()
+        && !step.raced()
+        && !step.reply().equals(Reply.CLOSED)
+        && trace.listActiveFaults(index).isEmpty();
   }
 
   /** A waiter that is aborted when its blocker commits is no deadlock victim. */
@@ -121,8 +126,7 @@ public final class InterleavingEdits {
         && IntStream.rangeClosed(0, site.index())
             .anyMatch(
                 index ->
-                    waitsForLock(trace.getStep(index))
-                        && findReplyIndex(trace, index) >= site.index());
+                    waitsForLock(trace, index) && findReplyIndex(trace, index) >= site.index());
   }
 
   private static int findReplyIndex(Trace trace, int index) {

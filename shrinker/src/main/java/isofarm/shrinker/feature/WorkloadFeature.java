@@ -69,7 +69,7 @@ public enum WorkloadFeature {
   LOCK_WAIT(
       Rank.STATE,
       "a lock wait",
-      site -> InterleavingEdits.waitsForLock(site.getStep()),
+      site -> InterleavingEdits.waitsForLock(site.getTrace(), site.index()),
       InterleavingEdits::removeWait),
   MANY_OPERATIONS(Rank.STATE, "many operations of other transactions"),
   EMPTY_VALUE(
