@@ -33,7 +33,9 @@ import java.util.stream.Stream;
 
 /** Coordinator processes of the packaged product, on loopback, in a temporary directory. */
 final class CoordinatorProcesses implements AutoCloseable {
-  final ClusterDirectory directory;
+  static final Duration COLLECTION_INTERVAL = Duration.ofSeconds(15);
+
+final ClusterDirectory directory;
   final CoordinatorClient admin;
   private final Path root = Files.createTempDirectory("isofarm-coordinator-benchmark");
   private final Map<String, Process> processes = new TreeMap<>();
@@ -73,7 +75,8 @@ final class CoordinatorProcesses implements AutoCloseable {
             root.toString(),
             "--id",
             id,
-            "--exit-on-stdin-close"));
+            "--collection-interval=" + COLLECTION_INTERVAL.toSeconds() + "s",
+"--exit-on-stdin-close"));
     processes.put(
         id,
         new ProcessBuilder(command)
