@@ -151,7 +151,7 @@ The cause of the slow commits is not known, because no profile was taken. The si
 with one replica, where a result and the next lease took 74 ms at p99. It offers 2 fingerprints at a time; the real workers offered up to 13,000 a
 second, and later downloaded the known groups over 200 times a second. Candidates are that traffic in the leader's tunnel, the thread that applies
 the log competing with the server's threads for the state's monitor, the grant decisions that run on that thread, and the replicas' new JVM
-options. The earlier run on 400 workers had its first cases within 14 s, so a regression is not excluded. The next run should profile the leader.
+options. The earlier run on 400 workers had its first cases within 14 s, so a regression is not excluded. A later profile showed [a lock convoy](leader-threads.md).
 
 **P5.** One finding was first leased at the end of fuzzing, and missed in its only attempt. The other missed three times, reached a checkpoint of
 406 from 1,769 operations, and was in its fourth attempt when the drain ended. Both are in the report as pending.

@@ -111,3 +111,34 @@ from 82 and 58 s to 55 and 44 s. Other modules changed too, so no gain can be gi
 Lowering the budget of first cases from 15% to 12% or 10% left a bug to the drain in the simulation, and was reverted.
 
 In builds with several bugs, up to four of five publications of a cause moved to another cause, mostly by anomaly name. The next attempt now takes another name; its gain was not measured.
+
+## Four classes
+
+Ten priorities had mixed two questions: which budget pays for a job, and who waits for it. They are now a class and an urgency. The saved reserve, the
+decay of optional budgets and the sixfold budgets for faults are gone. One rule replaces them: the jobs of a class hold at most its share of the slots,
+and their replays as many again.
+
+| class | share | derivation |
+|---|---|---|
+| first case | 25% | Four cases of 55 core-seconds, as on JE, fit into 2 minutes on 8 cores. |
+| reduction | 15% | The smallest round share that gives 8 slots two reductions, so that a slow one does not block the rest. |
+| background | 5% | About the sum of the five budgets that it replaces. |
+
+No other shares were measured. Campaigns with faults now leave more work to the drain, which was not measured either.
+
+**Attempts.** On 1,000 workers, 2 of 592 findings ended as `not-reproduced`, because a drain waited for three retries in all. It now waits for four attempts
+at each. Drains in seconds after 20 s of fuzzing on 8 cores, in three alternating runs; the workers' triage changed between the two commits too:
+
+| build | before | after | findings left `not-reproduced`, before and after |
+|---|---|---|---|
+| four bugs of `snapshot`, with drift | 8, 7, 12 | 1, 2, 5 | 0, 0 |
+| two bugs of `locking` | 25, 25, 9 | 7, 22, 11 | 2, 0 |
+| H2 | 15, 6, 2 | 16, 17, 17 | 0, 0 |
+| one bug and random crashes | 17, 22, 23 | 100 (the limit), 27, 13 | 9, 10 |
+
+The new rule at first gave campaigns that an earlier release had finished required work again, which would have reopened them. The released fixtures showed
+it. Only a late finding, or a case that lacks its replay on an earlier build, reopens a campaign now.
+
+**Small farms.** With MongoDB on 4 slots, further samples of one bug held three slots for minutes, and the first case ran its 50 replays of 10 s alone.
+Replays may again revoke such jobs. That once made jobs start and stop dozens of times; now a revoked job cannot restart while the first case runs.
+The gain was not measured.

@@ -35,7 +35,7 @@ import java.util.stream.Stream;
 final class CoordinatorProcesses implements AutoCloseable {
   static final Duration COLLECTION_INTERVAL = Duration.ofSeconds(15);
 
-final ClusterDirectory directory;
+  final ClusterDirectory directory;
   final CoordinatorClient admin;
   private final Path root = Files.createTempDirectory("isofarm-coordinator-benchmark");
   private final Map<String, Process> processes = new TreeMap<>();
@@ -76,7 +76,7 @@ final ClusterDirectory directory;
             "--id",
             id,
             "--collection-interval=" + COLLECTION_INTERVAL.toSeconds() + "s",
-"--exit-on-stdin-close"));
+            "--exit-on-stdin-close"));
     processes.put(
         id,
         new ProcessBuilder(command)

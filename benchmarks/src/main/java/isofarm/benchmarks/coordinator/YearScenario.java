@@ -154,8 +154,9 @@ final class YearScenario {
   }
 
   private void measureState(int night) throws IOException, InterruptedException {
-    // The leader looks for campaigns to archive every 10 s, and their former blobs are deleted within three intervals.
-Thread.sleep(CoordinatorProcesses.COLLECTION_INTERVAL.multipliedBy(4).toMillis());
+    // The leader looks for campaigns to archive every 10 s, and their former blobs are deleted
+    // within three intervals.
+    Thread.sleep(CoordinatorProcesses.COLLECTION_INTERVAL.multipliedBy(4).toMillis());
     Latencies stops = new Latencies();
     Latencies restarts = new Latencies();
     for (int repeat = 0; repeat < RESTART_COUNT; repeat++) {

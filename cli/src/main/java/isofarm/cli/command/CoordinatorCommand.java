@@ -102,11 +102,14 @@ public final class CoordinatorCommand implements Callable<Integer> {
       description = "The number of log entries between snapshots (default: ${DEFAULT-VALUE}).")
   private long snapshotInterval = ReplicaTuning.DEFAULT.snapshotIntervalEntries();
 
-  /** A benchmark that runs a night in seconds shortens the wait for the deletion of unused blobs. */
-@Option(names = "--collection-interval", hidden = true)
-private Duration collectionInterval = ReplicaTuning.DEFAULT.collectionInterval();
+  /**
+   * A benchmark that runs a night in seconds shortens the wait for the deletion of unused blobs.
+   */
+  @Option(names = "--collection-interval", hidden = true)
+  private Duration collectionInterval = ReplicaTuning.DEFAULT.collectionInterval();
 
-@Override public Integer call() throws IOException, InterruptedException {
+  @Override
+  public Integer call() throws IOException, InterruptedException {
     if (leaseTimeout.compareTo(MIN_LEASE_TIMEOUT) < 0 || snapshotInterval < 1) {
       throw new InvalidInputException(
           "--lease-timeout must be at least 1s, and --snapshot-interval at least 1");
