@@ -275,15 +275,20 @@ public final class SeedRunner {
                         failure,
                         fingerprinter.createFingerprint(failure),
                         failure instanceof Anomaly
-                            ? countProvingSteps(transactions, failure, failures.getOrDefault(failure, 0))
+                            ? countProvingSteps(
+                                transactions, failure, failures.getOrDefault(failure, 0))
                             : steps.size()))
             .toList());
   }
 
-/**
- * Returns the length of the prefix to store. Which version orders the checker derives depends on
- * later steps too, so it may not find a proof with derivations again in a shorter prefix.
- */
-private static int countProvingSteps(Transactions transactions, Failure anomaly, int checkedStepCount) {
-return anomaly.proof().derivations().isEmpty() ? Math.min(transactions.findLastProofStep(anomaly.proof()) + 1, checkedStepCount) : checkedStepCount; }
+  /**
+   * Returns the length of the prefix to store. Which version orders the checker derives depends on
+   * later steps too, so it may not find a proof with derivations again in a shorter prefix.
+   */
+  private static int countProvingSteps(
+      Transactions transactions, Failure anomaly, int checkedStepCount) {
+    return anomaly.proof().derivations().isEmpty()
+        ? Math.min(transactions.findLastProofStep(anomaly.proof()) + 1, checkedStepCount)
+        : checkedStepCount;
+  }
 }

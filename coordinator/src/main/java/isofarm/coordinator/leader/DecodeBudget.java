@@ -19,7 +19,10 @@ final class DecodeBudget {
   /** Recorded runs need 2 to 3 times their decompressed size, verification included. */
   private static final int HEAP_BYTES_PER_CONTENT_BYTE = 4;
 
-  private static final int MAX_CONCURRENT_COUNT = 4;
+  /** Decoding keeps a core busy, so more at once would only delay the commits. */
+  private static final int MAX_CONCURRENT_COUNT =
+      Math.min(4, Runtime.getRuntime().availableProcessors());
+
   private static final int MEBIBYTE = 1 << 20;
 
   private final int budgetMebibytes;

@@ -3,6 +3,7 @@ package isofarm.coordinator.leader;
 import isofarm.api.finding.Offer;
 import isofarm.api.finding.OfferReply;
 import isofarm.coordinator.state.StateView;
+import isofarm.coordinator.state.StoredSamples;
 import isofarm.history.finding.Fingerprint;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,8 +11,10 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Decides which offered sightings are uploaded: the first few of each sample key.
@@ -31,26 +34,37 @@ public final class OfferAdmission {
    */
   private static final int FLOOD_FINDING_COUNT = 3 * Offer.FINDINGS_PER_SAMPLE_KEY;
 
+  /**
+   * A common bug has hundreds of variants, and each costs a case and a retest on every night. The
+   * findings of one cause may therefore grow only by this many when the campaign's time doubles.
+   * That leaves room for the rare variants, which come late: 66 in two minutes, and 218 in eight
+   * hours.
+   */
+  private static final int CAUSE_SAMPLES_PER_DOUBLING = 20;
+
+  private static final double FIRST_DOUBLING_SECONDS = 15;
+
   private final ReplicatedState state;
   private final SearchSteering steering;
   private final Map<String, CampaignOffers> campaigns = new HashMap<>();
 
   private record Reservation(String sampleKey, long nanos) {}
 
-  /** The keys of an offered sighting, and what the campaign has stored of each. */
-  private record Offered(
-      String fingerprintKey,
-      boolean hasFinding,
-      String sampleKey,
-      int sampleCount,
-      int freeCauseSampleCount,
-      int findingCount) {}
-
   private static final class CampaignOffers {
     final List<Reservation> reservations = new ArrayList<>();
 
     /** The offered keys without a finding that no tick has carried yet. */
     final Set<String> unloggedKeys = new LinkedHashSet<>();
+
+    /**
+     * Replaced after each upload and tick. An outdated copy lacks findings, which causes an extra
+     * upload.
+     */
+    StoredSamples stored;
+
+    CampaignOffers(StoredSamples stored) {
+      this.stored = stored;
+    }
   }
 
   OfferAdmission(ReplicatedState state, SearchSteering steering) {
@@ -58,7 +72,7 @@ public final class OfferAdmission {
     this.state = state;
   }
 
-  /** Needs no read barrier: stale state can only lack findings, which causes an extra upload. */
+  /** Uses a copy of the state, since a flood brings 1,000 offers a second. */
   public OfferReply answerOffer(String campaignId, Offer offer) {
     offer.fingerprints().forEach(Inputs::validateFingerprint);
     List<String> sampleKeys = offer.listSampleKeys();
@@ -66,38 +80,37 @@ public final class OfferAdmission {
         sampleKeys.size() == offer.fingerprints().size(),
         "sample_keys must have one element for each fingerprint");
     sampleKeys.forEach(key -> Inputs.requireName("a sample key", key, Inputs.MAX_TEXT_LENGTH));
+    CampaignOffers offers = findOffers(campaignId).orElseGet(() -> refreshOffers(campaignId));
     List<OfferReply.Decision> decisions = new ArrayList<>();
     for (int index = 0; index < sampleKeys.size(); index++) {
       Fingerprint fingerprint = offer.fingerprints().get(index);
-      String sampleKey = sampleKeys.get(index);
-      Offered offered =
-          state.readLocal(
-              view ->
-                  new Offered(
-                      fingerprint.key(),
-                      view.hasFinding(campaignId, fingerprint.key()),
-                      sampleKey,
-                      view.countSamples(campaignId, sampleKey),
-                      Offer.findCausePrefix(sampleKey)
-                          .map(prefix -> view.countFreeCauseSamples(campaignId, prefix))
-                          .orElse(Integer.MAX_VALUE),
-                      view.countFindings(campaignId)));
       steering.acceptSighting(campaignId, fingerprint);
-      decisions.add(decideOffer(campaignId, offered));
+      decisions.add(decideOffer(offers, fingerprint.key(), sampleKeys.get(index)));
     }
     return new OfferReply(decisions);
   }
 
-  synchronized void releaseReservation(String campaignId, String sampleKey) {
-    List<Reservation> reservations = getOffers(campaignId).reservations;
-    reservations.stream()
-        .filter(each -> each.sampleKey().equals(sampleKey))
-        .findFirst()
-        .ifPresent(reservations::remove);
+  /** Is called after an upload, whether or not it was stored. */
+  void releaseReservation(String campaignId, String sampleKey) {
+    List<Reservation> reservations = refreshOffers(campaignId).reservations;
+    synchronized (this) {
+      reservations.stream()
+          .filter(each -> each.sampleKey().equals(sampleKey))
+          .findFirst()
+          .ifPresent(reservations::remove);
+    }
   }
 
   /** Returns by campaign id the keys that were offered without a finding since the last call. */
-  synchronized Map<String, List<String>> drainOfferedKeys() {
+  Map<String, List<String>> drainOfferedKeys() {
+    Set<String> activeIds = state.readLocal(StateView::listActiveCampaignIds);
+    for (String id : activeIds) {
+      var unused = refreshOffers(id);
+    }
+    return drainOfferedKeys(activeIds);
+  }
+
+  private synchronized Map<String, List<String>> drainOfferedKeys(Set<String> activeIds) {
     Map<String, List<String>> offeredKeys = new TreeMap<>();
     campaigns.forEach(
         (id, offers) -> {
@@ -107,51 +120,64 @@ public final class OfferAdmission {
             offeredKeys.put(id, keys);
           }
         });
-    Set<String> activeIds = state.readLocal(StateView::listActiveCampaignIds);
-    campaigns
-        .keySet()
-        .removeIf(
-            id ->
-                !activeIds.contains(id)
-                    && !offeredKeys.containsKey(id)
-                    && getOffers(id).reservations.isEmpty());
+
+    campaigns.keySet().removeIf(id -> !activeIds.contains(id) && !offeredKeys.containsKey(id));
     return offeredKeys;
   }
 
-  private synchronized OfferReply.Decision decideOffer(String campaignId, Offered offered) {
-    CampaignOffers offers = getOffers(campaignId);
-    if (!offered.hasFinding()) {
-      offers.unloggedKeys.add(offered.fingerprintKey());
+  private synchronized OfferReply.Decision decideOffer(
+      CampaignOffers offers, String fingerprintKey, String sampleKey) {
+    long nowNanos = state.getClock().getNanos();
+    List<Reservation> reservations = offers.reservations;
+    reservations.removeIf(each -> nowNanos - each.nanos() >= RESERVATION_TIMEOUT.toNanos());
+    StoredSamples stored = offers.stored;
+    boolean hasFinding = stored.fingerprintKeys().contains(fingerprintKey);
+    if (!hasFinding) {
+      offers.unloggedKeys.add(fingerprintKey);
     }
-    long reservedCount =
-        offers.reservations.stream()
-            .filter(each -> each.sampleKey().equals(offered.sampleKey()))
-            .count();
-    String causePrefix = Offer.findCausePrefix(offered.sampleKey()).orElse("");
-    long causeReservedCount =
-        offers.reservations.stream()
-            .filter(each -> each.sampleKey().startsWith(causePrefix))
-            .count();
-    boolean isFlood = offered.findingCount() + offers.reservations.size() >= FLOOD_FINDING_COUNT;
-    int limit =
-        isFlood && offered.sampleKey().equals(offered.fingerprintKey())
-            ? 1
-            : Offer.FINDINGS_PER_SAMPLE_KEY;
-    if (offered.sampleCount() + reservedCount < limit
-        && causeReservedCount < offered.freeCauseSampleCount()) {
-      offers.reservations.add(new Reservation(offered.sampleKey(), state.getClock().getNanos()));
+    boolean isFlood = stored.findingCount() + reservations.size() >= FLOOD_FINDING_COUNT;
+    int limit = isFlood && sampleKey.equals(fingerprintKey) ? 1 : Offer.FINDINGS_PER_SAMPLE_KEY;
+    int storedCount = stored.sampleCounts().getOrDefault(sampleKey, 0);
+    String causePrefix = Offer.findCausePrefix(sampleKey).orElse("");
+    int freeCauseCount =
+        causePrefix.isEmpty()
+            ? Integer.MAX_VALUE
+            : computeCauseLimit(stored.elapsedSeconds()) - stored.countWithPrefix(causePrefix);
+    if (storedCount + countReservations(reservations, sampleKey::equals) < limit
+        && countReservations(reservations, key -> key.startsWith(causePrefix)) < freeCauseCount) {
+      reservations.add(new Reservation(sampleKey, nowNanos));
       return OfferReply.Decision.UPLOAD;
     }
-    return offered.hasFinding()
-            && (offered.sampleCount() > 0 || offered.freeCauseSampleCount() <= 0)
+    return hasFinding && (storedCount > 0 || freeCauseCount <= 0)
         ? OfferReply.Decision.DUPLICATE
         : OfferReply.Decision.ASK_AGAIN;
   }
 
-  private CampaignOffers getOffers(String campaignId) {
-    CampaignOffers offers = campaigns.computeIfAbsent(campaignId, unused -> new CampaignOffers());
-    long nowNanos = state.getClock().getNanos();
-    offers.reservations.removeIf(each -> nowNanos - each.nanos() >= RESERVATION_TIMEOUT.toNanos());
-    return offers;
+  private static int computeCauseLimit(double elapsedSeconds) {
+    return (int)
+        (CAUSE_SAMPLES_PER_DOUBLING
+            * (Math.log(2 + elapsedSeconds / FIRST_DOUBLING_SECONDS) / Math.log(2)));
+  }
+
+  private static long countReservations(
+      List<Reservation> reservations, Predicate<String> matchesKey) {
+    return reservations.stream().map(Reservation::sampleKey).filter(matchesKey).count();
+  }
+
+  private synchronized Optional<CampaignOffers> findOffers(String campaignId) {
+    return Optional.ofNullable(campaigns.get(campaignId));
+  }
+
+  private CampaignOffers refreshOffers(String campaignId) {
+    StoredSamples stored = state.readLocal(view -> view.copySamples(campaignId));
+    synchronized (this) {
+      CampaignOffers offers =
+          campaigns.computeIfAbsent(campaignId, unused -> new CampaignOffers(stored));
+      // The copy of a concurrent upload can be newer.
+      if (stored.findingCount() >= offers.stored.findingCount()) {
+        offers.stored = stored;
+      }
+      return offers;
+    }
   }
 }

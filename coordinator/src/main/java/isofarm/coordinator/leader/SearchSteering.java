@@ -53,11 +53,17 @@ public final class SearchSteering {
    * Learns from an offered crash or hang. Those end their runs, so they are avoided. Avoiding
    * anomalies gained nothing; see journal/search-feedback.md.
    */
-  synchronized void acceptSighting(String campaignId, Fingerprint fingerprint) {
+  void acceptSighting(String campaignId, Fingerprint fingerprint) {
+    if (TargetFailure.FATAL_NAMES.stream()
+        .anyMatch(name -> fingerprint.key().startsWith(name + ":"))) {
+      addFatalSighting(campaignId, fingerprint);
+    }
+  }
+
+  private synchronized void addFatalSighting(String campaignId, Fingerprint fingerprint) {
     Steering steering = campaigns.get(campaignId);
     String key = fingerprint.key();
     if (steering != null
-        && TargetFailure.FATAL_NAMES.stream().anyMatch(name -> key.startsWith(name + ":"))
         && steering.fatalSightings.size() < MAX_FATAL_SIGHTING_COUNT
         && steering.fatalSightings.add(fingerprint)) {
       steering.fatalGroups.put(

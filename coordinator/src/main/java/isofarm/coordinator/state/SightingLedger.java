@@ -10,15 +10,6 @@ import java.util.TreeMap;
  */
 @Stored
 final class SightingLedger {
-  /**
-   * A common bug has hundreds of variants, and each costs a case and a retest on every night. The
-   * findings of one cause may therefore grow only by this many when the campaign's time doubles.
-   * That leaves room for the rare variants, which come late: 66 in two minutes, and 218 in eight
-   * hours.
-   */
-  private static final int CAUSE_SAMPLES_PER_DOUBLING = 20;
-
-  private static final double FIRST_DOUBLING_SECONDS = 15;
 
   /** The sightings of the recorded seeds. A key that has only been offered has a count of 0. */
   final NavigableMap<String, Long> counts = new TreeMap<>();
@@ -75,13 +66,5 @@ final class SightingLedger {
     return countAll()
         - countLost()
         - storedCounts.values().stream().mapToLong(count -> count).sum();
-  }
-
-  int countFreeCauseSamples(String causePrefix, double elapsedSeconds) {
-    double doublingCount = Math.log(2 + elapsedSeconds / FIRST_DOUBLING_SECONDS) / Math.log(2);
-    return (int) (CAUSE_SAMPLES_PER_DOUBLING * doublingCount)
-        - sampleCounts.subMap(causePrefix, causePrefix + Character.MAX_VALUE).values().stream()
-            .mapToInt(count -> count)
-            .sum();
   }
 }

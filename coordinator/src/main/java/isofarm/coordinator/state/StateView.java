@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -121,19 +122,14 @@ public final class StateView {
         .filter(state.findings::containsKey);
   }
 
-  /** Returns how many more findings the campaign takes under the sample keys of one cause. */
-  public int countFreeCauseSamples(String campaignId, String causePrefix) {
+  public StoredSamples copySamples(String campaignId) {
     CampaignRecord campaign = state.getCampaign(campaignId);
-    return campaign.sightings.countFreeCauseSamples(
-        causePrefix, campaign.getElapsedSeconds(state.getNow()));
-  }
-
-  public int countFindings(String campaignId) {
-    return state.getCampaign(campaignId).findingIds.size();
-  }
-
-  public int countSamples(String campaignId, String sampleKey) {
-    return state.getCampaign(campaignId).sightings.sampleCounts.getOrDefault(sampleKey, 0);
+    SightingLedger ledger = campaign.sightings;
+    return new StoredSamples(
+        Set.copyOf(ledger.storedCounts.keySet()),
+        new TreeMap<>(ledger.sampleCounts),
+        ledger.storedCounts.values().stream().mapToInt(count -> count).sum(),
+        campaign.getElapsedSeconds(state.getNow()));
   }
 
   /** For the id of a masked case, the result names the group of that case. */

@@ -97,7 +97,9 @@ public final class Outbox {
             .sum();
   }
 
-  /** Waits up to {@code timeout} for a result, or for the first candidate of a sample key. */
+  /**
+   * Waits up to {@code timeout} for a result, or for the first candidate of a cause or other key.
+   */
   public void awaitUrgentItem(Duration timeout) throws InterruptedException {
     if (urgentItems.tryAcquire(timeout.toMillis(), TimeUnit.MILLISECONDS)) {
       urgentItems.drainPermits();

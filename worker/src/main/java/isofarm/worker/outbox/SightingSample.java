@@ -20,11 +20,13 @@ final class SightingSample {
           .thenComparingInt(each -> each.sighting().stepCount());
 
   private final Map<String, List<Candidate>> candidatesBySampleKey = new TreeMap<>();
-  private final Set<String> seenSampleKeys = new HashSet<>();
+  private final Set<String> seenKeys = new HashSet<>();
   private final Set<String> fullSampleKeys = new HashSet<>();
   private final Set<String> storedFingerprintKeys = new HashSet<>();
 
-  /** Returns whether {@code candidate} is urgent, because it is the first of its sample key. */
+  /**
+   * Returns whether {@code candidate} is urgent, because it is the first of its cause or other key.
+   */
   synchronized boolean addCandidate(Candidate candidate) {
     // A crash or a hang is always offered: the leader learns from them which settings to avoid.
     if (fullSampleKeys.contains(candidate.sampleKey())
@@ -38,7 +40,7 @@ final class SightingSample {
     if (smallest.size() > Offer.FINDINGS_PER_SAMPLE_KEY) {
       smallest.remove(Offer.FINDINGS_PER_SAMPLE_KEY);
     }
-    return seenSampleKeys.add(candidate.sampleKey());
+    return seenKeys.add(Offer.findCausePrefix(candidate.sampleKey()).orElse(candidate.sampleKey()));
   }
 
   /** Removes and returns the candidates of the next offer. */
