@@ -51,6 +51,11 @@ final class ScheduleAudit {
       Case published = CaseFormat.readCase(file);
       caseByCampaign.put(parseCampaignId(file), published);
       verdict.checkRule("P2 the verifier accepts a case's proof", hasValidProof(published), file);
+      // The verifier cannot reject a false alarm whose wrong rule it shares with the checker.
+      verdict.checkRule(
+          "P2 a stand-in without a bug has no case",
+          published.origin().target().command().contains("--bug"),
+          file);
       verdict.checkRule(
           "P2 a confirmed case has a cycle of read and write edges",
           published.label() != Label.CONFIRMED
