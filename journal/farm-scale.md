@@ -176,3 +176,54 @@ The cluster then ran campaigns for 49 minutes on one core. Memory returns within
 
 A finding of 500,000 operations took 3.7 to 5.6 s from offer to acknowledgement. With the optimizing compiler it had taken 1.2 to 1.6 s, in runs
 that were not alternated; on two loaded cores the medians were 5.8 and 5.0 s. This is probably the price of the cold leader's gain.
+
+## Triage on the workers, and a leader on two cores
+
+Both runs below used 125 eight-core machines with one worker pinned to each core. Each replica was confined to two cores of a six-core
+machine, used TLS, and ran Java Flight Recorder with its `profile` settings. Each run had four campaigns: `throughput.yaml` on 24 workers and
+on 1,000, `four-bugs.yaml` for 30 s without faults, and the same for two minutes with faults. Adding 122 machines took about 110 s.
+
+### Rehearsals
+
+Six workers on three cores (55a0f6e2) and 24 workers on three machines (b741d3fa) tested the scripts. In the latter, two of 26 reduce tasks made
+about 36 replays within a second or so, and then one every 10 to 20 s, so the drain reached its 60 s timeout on an idle farm. One of the findings had
+five operations. They were not kept, and the cause is unknown. Class archives did not load there, because the machines' JDK differed from the
+build's; the large runs created them on a machine of the cluster.
+
+### First run, 2ec5fd9f
+
+**P2 was violated.** The correct `serializable` engine gave 2 confirmed cases in 7 million transactions on 24 workers, and 14 from 280 sightings
+in 172 million on 1,000. The two that were read have a cycle through a read-committed writer, which serializable snapshot isolation does not track. The checker
+exempts such cycles, but not when that writer's first write leaves the key as it was (a delete of an absent row, or a put of the same value) and a
+second one changes it. The verifier had the same rule, so `check-record --replay` accepted all 16 proofs; only the count of findings showed
+it. It now rejects any case of a stand-in without a bug. At one sighting in 600,000 transactions, a short test seldom meets this.
+
+**P5 was violated.** Two of 387 findings, of 23 and 32 operations, ended as `not-reproduced` after five attempts. One replays with every reply as
+recorded in 19 of 20 runs, and the verifier accepted both proofs. In each, a transaction rewrites the value that it has read. The checker finds no anomaly in
+the stored history, although it had reported one during the run.
+
+P1, P3, P4 and the rest of P5 held in 348,362 calls. All 176 cases fail and are 1-minimal.
+
+| | 30 s flood | two minutes with faults |
+| --- | ---: | ---: |
+| sightings, and the share replayed | 775,000, 46% | 3.1 million, 53% |
+| findings, cases, groups | 243, 61, 10 | 387, 99, 11 |
+| a result's commit, median | 1.5 s | 0.57 s |
+| upload to acknowledgement, p99 | 6.5 s | 10.4 s |
+| sighting to a group's first case | 7.6 to 19 s | 10 to 31 s |
+| drain | 18 s | 40 s |
+| first reply after the leader's power loss, median and worst | | 3.2 and 7.6 s |
+| the same after its partition | | 2.4 and 4.8 s |
+
+The throughput of this run is not comparable, because the false alarms loaded the leader.
+
+**The leader's profile.** It used 1.8 to 2.0 of its two cores during nearly all of both floods, and 0.75 for an idle farm, whose 600 heartbeats
+and 200 empty leases a second therefore cost about 1 ms each. The scheduler thread took 0.1 cores, and the server's threads 1.3 to 1.5.
+
+- In the first 30 s, 17,000 offers led to 243 findings. Each fingerprint takes the state's monitor. Threads waited 1,983 s for it in all, and the
+  thread that applies the log waited for 18 of the 30 s. On a saturated processor the convoy is still there, without the dispatcher's monitor.
+- Later, long runs end, and 62% of the samples decode and verify their full histories, a quarter of all in `BinaryReader.readString`. Collection
+  took another 0.3 cores, and the resident set reached 4.1 GB.
+- Remote replays were 2,785 of the short flood's 5,859 leases.
+
+A dead worker's seeds were leased again after 70 to 74 s, with two changes of leader in between.
