@@ -131,3 +131,28 @@ Each was a temporary patch of a copy of the build.
   loss. No finding refers to those blobs, and only referenced blobs are repaired.
 - Defect 4 was first blamed on the checker, which reports lost updates only between consecutive writers. A patch for that
   changed no result on 20,000 random histories, and was dropped.
+
+## After triage moved to the workers
+
+An upload can now carry its reduction, so the rules that took a finding's cause from its reduce task also take it from the upload. Only an
+upload that precedes the first acknowledgement counts, since the coordinator ignores a repeated one. New rules cover sample keys and masked cases.
+The first version of the former demanded a finding of the same sample key behind each `duplicate`. It failed 1,402 times in
+[a drill](farm-scale.md), because the protocol had meanwhile begun to limit each cause; it now accepts a finding of that cause, as the API promises.
+
+Each configuration ran once, on three cores of a loaded machine, and none broke a rule.
+
+| commit | configuration |
+| --- | --- |
+| 55a0f6e2 | `ClusterFaultIT` with its defaults |
+| b741d3fa | five replicas |
+| shortly before e89a6979 | `--drift 3 --unknown-commits 1 --dropped-connections 0.1`, two slots for each worker, and `max_instances: 3` |
+| the same | the replicated engine with `stale-negative-cache`, under kills, pauses and partitions, in campaigns of 15 s |
+| the same | an upgrade: the replicas of 2ad86e63 were killed after 25 s of a flood, with 35 findings and 13 unfinished tasks, and its workers 20 s later, with 45 files in their spools. The new version finished the campaign with 60 findings, 10 cases and one group for each of the two bugs |
+
+A review of the other fault tests found three changes of what they demand:
+
+- `RejoinFault` stops the replica with SIGTERM after the partition, instead of SIGKILL before it. That follows the narrower promise of the recovery
+  gate. Its old and empty disks must stay closed as before, and `ProcessFaultIT` gained a restored snapshot.
+- `QueueSimulationTest` lowered fuzzing's least share of the cores from 0.6, 0.75 and 0.85 to 0.55, 0.7 and 0.75, when further variants began to be
+  published sooner.
+- `NightOracle` at first accepted `undecidable` and exit code 3 on a correct build for any group, on the product's word alone.
