@@ -163,8 +163,9 @@ public final class CampaignTables {
               "Sightings",
               formatCount(totals.sightingCount())
                   + " in the histories"
+                  + formatPart(totals.replayedSightingCount(), "replayed")
                   + formatPart(summary.findingCount(), "saved for shrinking")
-                  + formatPart(totals.skippedSightingCount(), "only counted")
+                  + formatPart(totals.skippedSightingCount(), "not saved")
                   + formatPart(totals.lostSightingCount(), "lost")));
     }
     if (summary.unfinishedTaskCount() > 0) {
