@@ -53,3 +53,6 @@ cheaper than repeated outages, and were not built.
 
 The last column comes from several commits, and mostly from a busier machine than the second. Its replay logs show further causes: several slots reduce
 duplicates of one bug while its publication waits, and a removal that prevents the failover waits for every timeout.
+
+etcd with local reads had a case after 87 s, and MongoDB with `w=1` after 438 s, both with 20 of 20 hits. An earlier MongoDB campaign had none in 400 s:
+its finding was reduced after 110 s, but the publication got one fresh replay in 10 s.
