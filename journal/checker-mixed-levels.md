@@ -45,6 +45,11 @@ version can hide an edge only if it lies between the version that was read and t
 The oracle's miss rate under `serializable` moved only from 5.7% to 5.1% (15 of 292): in histories of five transactions, a weaker
 writer is nearly always concurrent. The gain is in long histories with reused keys.
 
+That rule first gave **confirmed false alarms**: 2 sightings in 7 million transactions on the correct serializable stand-in, which the oracle's short
+histories had not shown. It dated the version that was read by the latest of its possible sources, and a weaker writer's own intermediate write
+(`DELETE y; PUT y 2`, or a first `PUT` of the old value) was one of them. An exemption must hold for every possible source, so the latest was the wrong
+end. Now each source must be that writer or begin after its end, and a read of an absent key is always exempt. All 16 false cases pass, and two examples cover it.
+
 ## Aim
 
 With each transaction of 4% of the rounds weaker at 35%, 4 of 12 mutants that need a read committed peer were proved within
