@@ -14,3 +14,12 @@ One failure in a full build rejects a change, so each was traced to a cause. Mos
 A build took 22.5 minutes, because each module's unit tests ran in one process and the longest integration test started last. With one
 unit test process for each 8 cores and reverse alphabetical order, it took 17 on a machine that was also busy with campaigns. The two changes were
 not timed separately.
+
+## Runs with faults are no longer fixed by their seed
+
+`FaultCaseIT` failed once, and 16 repetitions of its steps showed two causes, each twice:
+
+- The case reached its abort through a deadlock. The exported script took the uncited operations of the lock wait for a size threshold, and exited 3
+  on the correct build. That was a defect of the export, which now discounts them.
+- Seed 1 gave no sighting in 2,000 operations. With load running through each outage, that seed gave 6 to 19 kills and 0 to 13 sightings. The test assumed a
+  fixed run, so it now fuzzes 8,000 operations, with the same assertions. It no longer shows that 2,000 suffice.

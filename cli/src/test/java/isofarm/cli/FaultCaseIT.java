@@ -29,9 +29,11 @@ class FaultCaseIT {
     Path campaign =
         writeStandinCampaign(
             directory, BUGGY_ENGINE, "serializable", "model: read-committed", "faults: [kill]");
+    // Load continues through a fault, so the seed does not fix the run. One in eight runs of 2,000
+    // operations has no sighting.
     Result fuzz =
         runIsofarm(
-            directory, "fuzz", campaign, "--seed", 1, "--operations", 2_000, "--out", "fuzz");
+            directory, "fuzz", campaign, "--seed", 1, "--operations", 8_000, "--out", "fuzz");
     assertThat(fuzz.exitCode()).as(fuzz.stderr()).isEqualTo(1);
 
     Result shrink =

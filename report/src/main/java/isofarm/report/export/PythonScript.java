@@ -89,7 +89,13 @@ public final class PythonScript {
     }
     Counterexample counterexample = exportedCase.counterexample();
     int citedCount = counterexample.failure().proof().listEvidence().size();
-    boolean isMostlyUncited = citedCount > 0 && counterexample.countOperations() > 2 * citedCount;
+    // A lock wait needs two operations, the waiter's and the holder's, which supply no count.
+    long waitCount =
+        counterexample.steps().stream()
+            .filter(step -> step.isOperation() && step.isBlocked())
+            .count();
+    boolean isMostlyUncited =
+        citedCount > 0 && counterexample.countOperations() - 2 * waitCount > 2L * citedCount;
     return formatAbsenceRule(
         runCount.orElse(AbsenceRule.MINIMUM_RUN_COUNT),
         runCount.isEmpty()
