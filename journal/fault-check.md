@@ -155,4 +155,5 @@ A review of the other fault tests found three changes of what they demand:
   gate. Its old and empty disks must stay closed as before, and `ProcessFaultIT` gained a restored snapshot.
 - `QueueSimulationTest` lowered fuzzing's least share of the cores from 0.6, 0.75 and 0.85 to 0.55, 0.7 and 0.75, when further variants began to be
   published sooner.
-- `NightOracle` at first accepted `undecidable` and exit code 3 on a correct build for any group, on the product's word alone.
+- `NightOracle` at first accepted `undecidable` and exit code 3 on a correct build for any group, on the product's word alone. Since 03c6fbfe it
+  demands a verdict for every case that is not flaky.
