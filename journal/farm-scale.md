@@ -120,7 +120,10 @@ p99. The worst first reply came 2.1 s after the leader's power loss and 2.8 s af
 
 ## 1,000 workers
 
-50a729f7; [the manual](../docs/performance/farm.md) has the results.
+50a729f7, with eight-core replicas. A correct engine gave no finding in 470 million transactions, at 31.3 million an hour on each core, against 29.9
+million in a farm of 33 workers. Two minutes of `four-bugs.yaml` under faults gave 559 million transactions, 17 million sightings, 592 findings, 19 cases
+and 6 groups. P1 to P4 held in 225,260 calls, and two findings violated P5. Acknowledgement took 4.7 s at the median and 29 s at p99, and five groups' first cases 27 to
+36 s. First replies after a failover took up to 3.8 s, the leader used 2.3 to 4.9 cores, and the drain took 11 s.
 
 **Why 696 machines.** Starting 4, 29, 53 and 103 machines took 33, 36, 39 and 76 s, all of it charged. The budget covered 1,000 cores for 16
 minutes, and 1,000 machines could have needed 11 of them to start. Eight-core machines therefore held 352 of the workers. The start took 405 s and
@@ -227,3 +230,35 @@ and 200 empty leases a second therefore cost about 1 ms each. The scheduler thre
 - Remote replays were 2,785 of the short flood's 5,859 leases.
 
 A dead worker's seeds were leased again after 70 to 74 s, with two changes of leader in between.
+
+### Second run, 9fe5d120
+
+[The manual](../docs/performance/farm.md) has the results. This commit corrects the exemption for weaker writers, stores the whole checked prefix of a derived proof, and
+answers offers without the state's monitor. The false alarms were gone, and the new checker accepts the histories of all 16 earlier ones.
+
+The run differed from the first in three ways. The partitions came 35 s later, the second in the drain. Campaigns on the correct `snapshot` and `locking`
+engines shared the workers for 50 s of that drain, from its 84th second. The large `throughput.yaml` was cancelled 21 s into its drain, with four seeds still running
+for an unknown reason; the `snapshot` campaign drained for 25 s.
+
+**The drain reached its timeout.** Triage reduced findings to about 50 operations with the cause "needs many operations of other transactions". Their publications ran for
+200 to 256 s, and two ended with 0 hits in 1,979 and 1,738 replays. That group got no case. In the short flood it got only a masked one, and in the first run 30 cases.
+
+**Two findings ended as `not-reproduced`**, after six attempts each. A drained campaign would have violated P5 by that.
+
+- One is a `no-valid-order` of 50 operations, in whose history `isofarm check` finds no anomaly. It was not examined further.
+- The other is a lost update of 23 operations with a raced step. Its checkpoint has five operations, no raced step, and a block that repeats 4,300 times. The audit
+  runs such a block once, and so reported the record's only violation: a checkpoint that does not fail. With the product's replayer and no drift, it failed in 5 of 5 replays.
+
+**Slow reductions are race blocks.** Thread dumps were taken of 15 workers whose reduce task had run for 15 s. At least 11 were in `SliceSearch.searchRaceBlock`. That probably
+explains the rehearsal's two tasks as well.
+
+**The leader.** The short flood's median commit fell from 1.5 to 0.35 s, but its first 10 s were as slow as before: publications waited 6 s for their leases at the median. In the first
+15 s, threads waited only 97 s for the state's monitor, but 1,840 s for that of `OfferAdmission`. The same process, now warm, began the next flood with a median commit of
+0.05 s, an upload p99 of 1.0 s and first cases within 4.4 s. Each new leader was saturated again. The first run's leader had been slow in both floods.
+
+**Groups.** Four bugs gave 8 and 12 groups. The surplus is mostly lost updates that need some kind of key or value, probably all from `pair-rare`.
+
+**A defect of the audit.** In this run `PlainReplay` dropped the `model` of a weaker transaction's `BEGIN`, and so checked it at the campaign's level. That made removals from the
+first run's false alarms look like anomalies. The figures above come from an audit that keeps the field.
+
+**Not run:** a soak, findings of 500,000 operations, and five replicas on separate machines.
