@@ -116,9 +116,13 @@ final class PlainReplay {
       if (connection.isPaused && !isResume) {
         releaseRequest(session, connection, List.of("RESUME"));
       } else {
-        remaining.remove(index);
+        JsonNode step = remaining.remove(index);
         if (connection.isPaused || !isResume) {
           releaseRequest(session, connection, request);
+        }
+        // Without its model, a transaction at a weaker level would be checked at the run's level.
+        if (step.has("model")) {
+          history.get(history.size() - 1).set("model", step.get("model"));
         }
       }
       index = -1;
