@@ -71,10 +71,11 @@ copy, and only a new cause is urgent. [farm-scale.md](farm-scale.md) has the dri
 
 Two findings of that drill never reproduced, although every reply recurred. Their proofs derived a version order for a blind delete, and the checker
 found nothing in the stored history, which ended with the proof's last step. Such proofs now keep the whole checked prefix. The checker's dependence on later
-steps remains, and this change has no test of its own.
+steps remains, and this change has no test of its own. The second drill showed the same for a `no-valid-order` proof, which now keeps its prefix too; no drill has followed that.
 
 ## Left
 
 - Splitting the history into transactions, once for each sighting, is half of triage's Java time. One split for each run would nearly double the screening rate.
 - The first case of a race or kill bug takes 20 to 100 s. Its fresh replays dominate, and other slots reduce duplicates meanwhile.
+- A race block whose bug needs a timer can replay 8 of 8 and still miss in six reductions, each of which takes minutes in `SliceSearch.searchRaceBlock`.
 - Known causes are published again every night, which lengthens the drains of later nights.

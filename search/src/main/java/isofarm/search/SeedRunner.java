@@ -1,6 +1,7 @@
 package isofarm.search;
 
 import isofarm.checker.Checker;
+import isofarm.checker.exact.ExactCheck;
 import isofarm.checker.recovery.LostWrites;
 import isofarm.checker.recovery.MissingWrite;
 import isofarm.config.Campaign;
@@ -282,12 +283,13 @@ public final class SeedRunner {
   }
 
   /**
-   * Returns the length of the prefix to store. Which version orders the checker derives depends on
-   * later steps too, so it may not find a proof with derivations again in a shorter prefix.
+   * Returns the length of the prefix to store. What the checker derives, and which transactions its
+   * exhaustive search covers, depend on later steps too, so it may not find such a proof again in a
+   * shorter prefix.
    */
   private static int countProvingSteps(
       Transactions transactions, Failure anomaly, int checkedStepCount) {
-    return anomaly.proof().derivations().isEmpty()
+    return anomaly.proof().derivations().isEmpty() && !anomaly.anomaly().equals(ExactCheck.NAME)
         ? Math.min(transactions.findLastProofStep(anomaly.proof()) + 1, checkedStepCount)
         : checkedStepCount;
   }

@@ -40,7 +40,11 @@ public final class SampledAudit implements AutoCloseable {
     return published.origin().target().nodes() > 1
         || !(published.counterexample().failure() instanceof Anomaly)
         || published.counterexample().steps().stream()
-            .anyMatch(step -> step.raced() || step.action() instanceof Action.Batch || step.action() instanceof Action.Repeat);
+            .anyMatch(
+                step ->
+                    step.raced()
+                        || step.action() instanceof Action.Batch
+                        || step.action() instanceof Action.Repeat);
   }
 
   /** Returns how many of {@link #RUN_COUNT} replays show the signature. */
