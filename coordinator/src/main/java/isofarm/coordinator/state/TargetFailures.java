@@ -8,7 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Lists a campaign's crashes and hangs by fingerprint key, with the first finding of each. */
+/** Lists a campaign's crashes and hangs by signature, with the first finding of each. */
 final class TargetFailures {
 
   private TargetFailures() {}
@@ -17,7 +17,7 @@ final class TargetFailures {
     Map<String, FindingRecord> examples = new LinkedHashMap<>();
     for (FindingRecord finding : state.listFindings(campaign.findingIds)) {
       if (TargetFailure.FATAL_NAMES.contains(finding.upload.anomaly())) {
-        examples.putIfAbsent(finding.upload.fingerprint().key(), finding);
+        examples.putIfAbsent(finding.upload.signature(), finding);
       }
     }
     return List.copyOf(examples.values());
@@ -32,11 +32,15 @@ final class TargetFailures {
           new TargetFailureSummary(
               summaries.size(),
               upload.signature().substring(upload.anomaly().length() + 1),
-              campaign.sightings.countSightings(upload.fingerprint().key()),
+              countSightings(state, campaign, upload.signature()),
               upload.origin().seed(),
               upload.host(),
               upload.targetLog()));
     }
     return summaries;
   }
+
+/** One failure has another fingerprint key in a race than in an ordinary run. */
+private static long countSightings(FarmState state, CampaignRecord campaign, String signature) {
+return state.listFindings(campaign.findingIds).stream().filter(finding -> finding.upload.signature().equals(signature)).map(finding -> finding.upload.fingerprint().key()).distinct().mapToLong(campaign.sightings::countSightings).sum(); }
 }
