@@ -192,7 +192,6 @@ final class PublicationJobs {
     // The first case comes from the first finding, whose cycle can be needlessly long.
     boolean isMuchShorter =
         1.5 * candidate.getSchedule().size().operationCount() <= smallestOperationCount;
-    return Optional.of(Improvement.SHORTER_CASE)
-        .filter(unused -> hasOneCase && missCount == 0 && isMuchShorter);
+    return Optional.of(Improvement.SHORTER_CASE).filter(unused -> missCount == 0 && isMuchShorter);
   }
 }

@@ -40,7 +40,13 @@ final class TargetFailures {
     return summaries;
   }
 
-/** One failure has another fingerprint key in a race than in an ordinary run. */
-private static long countSightings(FarmState state, CampaignRecord campaign, String signature) {
-return state.listFindings(campaign.findingIds).stream().filter(finding -> finding.upload.signature().equals(signature)).map(finding -> finding.upload.fingerprint().key()).distinct().mapToLong(campaign.sightings::countSightings).sum(); }
+  /** One failure has another fingerprint key in a race than in an ordinary run. */
+  private static long countSightings(FarmState state, CampaignRecord campaign, String signature) {
+    return state.listFindings(campaign.findingIds).stream()
+        .filter(finding -> finding.upload.signature().equals(signature))
+        .map(finding -> finding.upload.fingerprint().key())
+        .distinct()
+        .mapToLong(campaign.sightings::countSightings)
+        .sum();
+  }
 }
