@@ -7,12 +7,14 @@ import isofarm.replication.BlobHash;
 import isofarm.replication.Peer;
 import isofarm.replication.Replica;
 import isofarm.replication.ReplicaStatus;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** A replica that always leads and applies each command at once. Only its blobs are files. */
@@ -60,6 +62,11 @@ final class InMemoryReplica implements Replica {
   @Override
   public Path fetchBlob(BlobHash hash) {
     return blobDirectory.resolve(hash.hex());
+  }
+
+  @Override
+  public Closeable retainBlobs(Set<BlobHash> hashes) {
+    return () -> {};
   }
 
   @Override

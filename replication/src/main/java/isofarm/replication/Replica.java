@@ -1,9 +1,11 @@
 package isofarm.replication;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -52,18 +54,23 @@ public interface Replica extends AutoCloseable {
    */
   Path fetchBlob(BlobHash hash) throws IOException;
 
+  /** Keeps the local copies of {@code hashes}, referenced or not, until the result is closed. */
+  Closeable retainBlobs(Set<BlobHash> hashes);
+
   /** Returns this replica's current status, without network or disk access. */
   ReplicaStatus getStatus();
 
   /**
    * Changes the membership to {@code members}, on the leader. New members must be running; the
-   * future completes after they have caught up and the change is committed.
+   * future fails with an {@link isofarm.base.InvalidInputException} if they are not. It completes
+   * after a majority of {@code members} has every referenced blob and the change is committed.
    */
   CompletableFuture<Void> changeMembership(List<Peer> members);
 
   /**
    * Lets this closed replica complete a cold start with the reachable majority instead of all
-   * members. Acknowledged commands are lost if a reachable replica has an old or empty disk.
+   * members. It waits for every member that replies after this call, even without a loaded log.
+   * Acknowledged commands are lost if a reachable replica has an old or empty disk.
    */
   void forceColdStart();
 

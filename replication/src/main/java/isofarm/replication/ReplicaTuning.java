@@ -20,6 +20,9 @@ public record ReplicaTuning(
     Duration scrubInterval,
     long reservedBytes) {
 
+  /** A leader gives up leadership when one write or fsync takes longer. */
+  public static final Duration DISK_STALL_TIMEOUT = Duration.ofSeconds(10);
+
   public static final ReplicaTuning DEFAULT =
       new ReplicaTuning(
           Duration.ofMillis(500), 20_000, Duration.ofMinutes(10), Duration.ofHours(1), 256L << 20);

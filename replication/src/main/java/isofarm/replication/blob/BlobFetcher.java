@@ -42,7 +42,12 @@ public final class BlobFetcher {
 
   /** Returns the verified local file of the blob. */
   public Path fetchBlob(BlobHash hash) throws ReplicationException {
-    Result result = files.verifyBlob(hash) ? Result.FETCHED : copyFromPeers(hash);
+    return fetchBlob(hash, otherMembers.get());
+  }
+
+  /** As {@link #fetchBlob(BlobHash)}, but asks only {@code sources}. */
+  public Path fetchBlob(BlobHash hash, List<Peer> sources) throws ReplicationException {
+    Result result = files.verifyBlob(hash) ? Result.FETCHED : copyFromPeers(hash, sources);
     if (result != Result.FETCHED) {
       throw new ReplicationException.BlobNotFound(hash, result == Result.ABSENT);
     }
@@ -50,8 +55,13 @@ public final class BlobFetcher {
   }
 
   Result copyFromPeers(BlobHash hash) throws ReplicationException.DiskFull {
+    return copyFromPeers(hash, otherMembers.get());
+  }
+
+  private Result copyFromPeers(BlobHash hash, List<Peer> sources)
+      throws ReplicationException.DiskFull {
     Map<Peer, Long> failures = Map.copyOf(lastFailureNanos);
-    List<Peer> peers = new ArrayList<>(otherMembers.get());
+    List<Peer> peers = new ArrayList<>(sources);
     peers.sort(Comparator.comparingLong(peer -> failures.getOrDefault(peer, Long.MIN_VALUE)));
     Result result = Result.ABSENT;
     for (Peer peer : peers) {

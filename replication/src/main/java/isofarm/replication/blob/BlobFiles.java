@@ -6,6 +6,7 @@ import isofarm.replication.ReplicationException;
 import isofarm.replication.state.Receipts;
 import isofarm.replication.state.ReplicatedState.BlobReferences;
 import isofarm.replication.storage.DataDirectory;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,8 @@ public final class BlobFiles {
   private final Set<BlobHash> corruptHashes = ConcurrentHashMap.newKeySet();
 
   private final Map<BlobHash, Long> pinEpochs = new HashMap<>();
+  private final List<Set<BlobHash>> retainedSets = new ArrayList<>();
+  private final WriteMonitor monitor = new WriteMonitor(System::nanoTime);
 
   /** Indexes the stored blobs and deletes unfinished transfers. */
   public BlobFiles(DataDirectory directory, long reservedBytes) throws IOException {
@@ -76,25 +80,31 @@ public final class BlobFiles {
   }
 
   private IncomingBlob createIncomingBlob() throws ReplicationException.DiskFull {
-    return new IncomingBlob(directory.getIncomingBlobDirectory(), this::hasSpace);
+    return new IncomingBlob(directory.getIncomingBlobDirectory(), this::hasSpace, monitor);
   }
 
   private void publishBlob(BlobHash hash, IncomingBlob incoming) throws IOException {
-    try {
-      synchronized (this) {
-        Files.move(incoming.getPath(), getPath(hash), StandardCopyOption.ATOMIC_MOVE);
-        sizes.put(hash, incoming.getSize());
-        corruptHashes.remove(hash);
-      }
-      syncDirectory();
-    } catch (IOException e) {
-      throw new ReplicationException.DiskFull("cannot store blob " + hash + ": " + e, e);
-    }
+    monitor.runWrite(
+        getPath(hash),
+        () -> {
+          synchronized (this) {
+            Files.move(incoming.getPath(), getPath(hash), StandardCopyOption.ATOMIC_MOVE);
+            sizes.put(hash, incoming.getSize());
+            corruptHashes.remove(hash);
+          }
+        });
+    syncDirectory();
   }
 
   /** Makes the names of all blobs durable, including those of concurrent or killed writers. */
   void syncDirectory() throws IOException {
-    DurableFiles.syncPath(directory.getBlobDirectory());
+    Path path = directory.getBlobDirectory();
+    monitor.runWrite(path, () -> DurableFiles.syncPath(path));
+  }
+
+  /** Returns whether {@code size} bytes fit, and no write has failed recently or has stalled. */
+  public boolean acceptsBlobs(long size) {
+    return monitor.isHealthy() && hasSpace(size);
   }
 
   /** Returns whether {@code size} more bytes leave the reserve for the log untouched. */
@@ -133,6 +143,30 @@ public final class BlobFiles {
     pinEpochs.merge(hash, epoch, Math::max);
   }
 
+  /** Protects {@code hashes} until the result is closed. */
+  public synchronized Closeable retainBlobs(Set<BlobHash> hashes) {
+    retainedSets.add(hashes);
+    return () -> releaseBlobs(hashes);
+  }
+
+  private synchronized void releaseBlobs(Set<BlobHash> hashes) {
+    retainedSets.remove(hashes);
+  }
+
+  /**
+   * Deletes the unreferenced blobs that earlier starts have left. They have no reader, and their
+   * receipts have an outdated nonce.
+   */
+  public void deleteUnpinnedGarbage(BlobReferences references) throws IOException {
+    for (BlobHash hash : listBlobs()) {
+      synchronized (this) {
+        if (!references.hashes().contains(hash) && !pinEpochs.containsKey(hash)) {
+          deleteUnlessRetained(hash);
+        }
+      }
+    }
+  }
+
   /**
    * Deletes the unreferenced blobs whose pins have expired. One without a pin gets a pin first,
    * which lets current readers finish.
@@ -150,6 +184,12 @@ public final class BlobFiles {
 
   private synchronized void deleteIfExpired(BlobHash hash, long currentEpoch) throws IOException {
     if (Receipts.isExpired(pinEpochs.computeIfAbsent(hash, key -> currentEpoch), currentEpoch)) {
+      deleteUnlessRetained(hash);
+    }
+  }
+
+  private synchronized void deleteUnlessRetained(BlobHash hash) throws IOException {
+    if (retainedSets.stream().noneMatch(hashes -> hashes.contains(hash))) {
       sizes.remove(hash);
       corruptHashes.remove(hash);
       Files.deleteIfExists(getPath(hash));

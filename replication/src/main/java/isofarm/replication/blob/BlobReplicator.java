@@ -8,12 +8,15 @@ import isofarm.replication.state.Receipts;
 import isofarm.replication.state.ReplicatedState;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** On the leader, copies blobs to all members and collects the receipts of the first majority. */
@@ -44,14 +47,14 @@ public final class BlobReplicator implements AutoCloseable {
     this.state = state;
   }
 
-  /** Completes once a majority of {@code members} has fsynced and pinned all of {@code hashes}. */
+  /** Completes once a majority of each membership has fsynced and pinned all of {@code hashes}. */
   public CompletableFuture<Receipts> replicateBlobs(
-      List<BlobHash> hashes, List<Peer> members, long selfNonce) {
+      List<BlobHash> hashes, Memberships memberships, long selfNonce) {
     long epoch = state.getEpoch();
     return getPool(selfId)
         .submitTask(() -> storeLocally(hashes, epoch, selfNonce))
         .exceptionallyCompose(failure -> CompletableFuture.failedFuture(convertFailure(failure)))
-        .thenCompose(nonce -> collectReceipts(hashes, members, nonce, epoch));
+        .thenCompose(nonce -> collectReceipts(hashes, memberships, nonce, epoch));
   }
 
   private long storeLocally(List<BlobHash> hashes, long epoch, long selfNonce) throws IOException {
@@ -65,27 +68,29 @@ public final class BlobReplicator implements AutoCloseable {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The callback passes on both result and failure.
   private CompletableFuture<Receipts> collectReceipts(
-      List<BlobHash> hashes, List<Peer> members, long selfNonce, long epoch) {
-    Quorum quorum = new Quorum(members.size(), epoch);
+      List<BlobHash> hashes, Memberships memberships, long selfNonce, long epoch) {
+    Quorum quorum = new Quorum(memberships, epoch);
     long queuedNanos = System.nanoTime();
-    for (Peer member : members) {
+    for (Peer member : memberships.listPeers()) {
       CompletableFuture<Long> receipt =
           member.id().equals(selfId)
               ? CompletableFuture.completedFuture(selfNonce)
               : getPool(member.id())
-                  .submitTask(() -> storeOnPeer(member, hashes, epoch, queuedNanos));
-      receipt.whenComplete((nonce, failure) -> quorum.recordReply(member.id(), nonce, failure));
+                  .submitTask(() -> storeOnPeer(member, memberships, hashes, epoch, queuedNanos));
+      receipt.whenComplete((nonce, failure) -> quorum.recordReply(member, nonce, failure));
     }
     return quorum.receipts;
   }
 
-  private long storeOnPeer(Peer peer, List<BlobHash> hashes, long epoch, long queuedNanos)
+  private long storeOnPeer(
+      Peer peer, Memberships memberships, List<BlobHash> hashes, long epoch, long queuedNanos)
       throws IOException {
     if (System.nanoTime() - queuedNanos > QUEUE_TIMEOUT.toNanos()) {
       throw new IOException("earlier transfers to it took longer than " + QUEUE_TIMEOUT);
     }
     long nonce = protocol.storeBlobs(peer, hashes, epoch);
-    if (nonce != state.getNonce(peer.id())) {
+    // A future member registers its nonce only when Raft adds it.
+    if (memberships.isCurrentMember(peer) && nonce != state.getNonce(peer.id())) {
       throw new IOException("it has restarted and not yet registered its nonce");
     }
     return nonce;
@@ -110,32 +115,45 @@ public final class BlobReplicator implements AutoCloseable {
     poolsById.values().forEach(TaskPool::close);
   }
 
-  /** Counts replies until a majority has succeeded or can no longer succeed. */
+  /** Counts replies until every membership has a majority, or one can no longer have it. */
   private static final class Quorum {
     private final CompletableFuture<Receipts> receipts = new CompletableFuture<>();
+    private final Set<Peer> holders = new HashSet<>();
     private final Map<String, Long> noncesById = new TreeMap<>();
     private final Map<String, String> failuresById = new TreeMap<>();
-    private final int memberCount;
+    private final Memberships memberships;
     private final long epoch;
+    private boolean hasFullDisk;
 
-    Quorum(int memberCount, long epoch) {
-      this.memberCount = memberCount;
+    Quorum(Memberships memberships, long epoch) {
+      this.memberships = memberships;
       this.epoch = epoch;
     }
 
-    synchronized void recordReply(String memberId, Long nonce, @Nullable Throwable failure) {
-      int requiredCount = memberCount / 2 + 1;
+    synchronized void recordReply(Peer member, Long nonce, @Nullable Throwable failure) {
       if (failure == null) {
-        noncesById.put(memberId, nonce);
+        holders.add(member);
+        if (memberships.isCurrentMember(member)) {
+          noncesById.put(member.id(), nonce);
+        }
       } else {
-        failuresById.put(memberId, String.valueOf(failure.getMessage()));
+        failuresById.put(member.id(), String.valueOf(failure.getMessage()));
+        hasFullDisk |= failure instanceof ReplicationException.DiskFull;
       }
-      if (noncesById.size() >= requiredCount) {
-        receipts.complete(new Receipts(new TreeMap<>(noncesById), requiredCount, epoch));
-      } else if (memberCount - failuresById.size() < requiredCount) {
+      if (hasMajorities(holders::contains)) {
+        receipts.complete(new Receipts(new TreeMap<>(noncesById), noncesById.size(), epoch));
+      } else if (!hasMajorities(peer -> !failuresById.containsKey(peer.id()))) {
+        String message = "no majority stored the blobs: " + failuresById;
         receipts.completeExceptionally(
-            new ReplicationException.Unavailable("no majority stored the blobs: " + failuresById));
+            hasFullDisk
+                ? new ReplicationException.DiskFull(message, null)
+                : new ReplicationException.Unavailable(message));
       }
+    }
+
+    private boolean hasMajorities(Predicate<Peer> predicate) {
+      return memberships.listAll().stream()
+          .allMatch(members -> 2 * members.stream().filter(predicate).count() > members.size());
     }
   }
 }

@@ -27,18 +27,19 @@ final class IncomingBlob implements AutoCloseable {
   private final Path path;
   private final FileChannel channel;
   private final LongPredicate hasSpace;
+  private final WriteMonitor monitor;
   private final MessageDigest digest = BlobHash.createDigest();
   private long size;
   private long syncedSize;
 
-  IncomingBlob(Path directory, LongPredicate hasSpace) throws DiskFull {
+  IncomingBlob(Path directory, LongPredicate hasSpace, WriteMonitor monitor) throws DiskFull {
     this.path = directory.resolve(UUID.randomUUID().toString());
     this.hasSpace = hasSpace;
-    try {
-      channel = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
-    } catch (IOException e) {
-      throw describeFailure(e);
-    }
+    this.monitor = monitor;
+    channel =
+        monitor.callWrite(
+            path,
+            () -> FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE));
   }
 
   /** Appends {@code source} up to its end or up to {@code maxSize} bytes in total. */
@@ -48,34 +49,27 @@ final class IncomingBlob implements AutoCloseable {
     while ((length = source.readNBytes(buffer, 0, (int) Math.min(BUFFER_BYTES, maxSize - size)))
         > 0) {
       digest.update(buffer, 0, length);
-      writeChunk(ByteBuffer.wrap(buffer, 0, length));
+      ByteBuffer chunk = ByteBuffer.wrap(buffer, 0, length);
+      monitor.runWrite(path, () -> writeChunk(chunk));
     }
   }
 
-  private void writeChunk(ByteBuffer chunk) throws DiskFull {
+  private void writeChunk(ByteBuffer chunk) throws IOException {
     if (!hasSpace.test(chunk.remaining())) {
-      throw new DiskFull("the free space for " + path + " is reserved for the log", null);
+      throw new IOException("the free space is reserved for the log");
     }
-    try {
-      while (chunk.hasRemaining()) {
-        size += channel.write(chunk);
-      }
-      if (size - syncedSize >= SYNC_INTERVAL_BYTES) {
-        channel.force(false);
-        syncedSize = size;
-      }
-    } catch (IOException e) {
-      throw describeFailure(e);
+    while (chunk.hasRemaining()) {
+      size += channel.write(chunk);
+    }
+    if (size - syncedSize >= SYNC_INTERVAL_BYTES) {
+      channel.force(false);
+      syncedSize = size;
     }
   }
 
   /** Fsyncs the content and returns its hash. */
   BlobHash finishContent() throws DiskFull {
-    try {
-      channel.force(true);
-    } catch (IOException e) {
-      throw describeFailure(e);
-    }
+    monitor.runWrite(path, () -> channel.force(true));
     return BlobHash.fromDigest(digest.digest());
   }
 
@@ -85,10 +79,6 @@ final class IncomingBlob implements AutoCloseable {
 
   long getSize() {
     return size;
-  }
-
-  private DiskFull describeFailure(IOException cause) {
-    return new DiskFull("cannot write " + path + ": " + cause.getMessage(), cause);
   }
 
   @Override

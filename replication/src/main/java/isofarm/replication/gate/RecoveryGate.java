@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,13 @@ public final class RecoveryGate {
   private final Map<String, StartCounter> startCounters = new TreeMap<>();
   private final Map<String, ReplicaReport> reports = new TreeMap<>();
   private final Set<String> unreachableIds = new HashSet<>();
+
+  /** The replicas that have replied since the latest forced cold start, which never skips them. */
+  private final Set<String> runningIds = new HashSet<>();
+
+  private final Set<String> bypassedIds = new HashSet<>();
+  private Set<String> unknownPeerIds = Set.of();
+  private int configuredPeerCount = 1;
   private @Nullable Bounds bounds;
   private @Nullable StopRecord stopRecord;
   private boolean forced;
@@ -65,6 +73,24 @@ public final class RecoveryGate {
     return counter;
   }
 
+  /**
+   * Names the configured peers that this replica's disk does not know as present or former members.
+   * The disk may predate their addition, so a recovery without an open majority also needs the
+   * reports of a majority of the {@code peerCount} configured peers.
+   */
+  public synchronized void recordUnknownPeers(Set<String> ids, int peerCount) {
+    unknownPeerIds = Set.copyOf(ids);
+    configuredPeerCount = peerCount;
+  }
+
+  /**
+   * Returns whether a forced cold start has skipped {@code id}. Until a poll reaches that member,
+   * it would confirm an outdated stop record of this replica.
+   */
+  public synchronized boolean isBypassed(String id) {
+    return bypassedIds.contains(id);
+  }
+
   /** Returns whether to poll the peers. */
   public synchronized boolean needsReports() {
     return !open || stopping;
@@ -74,6 +100,8 @@ public final class RecoveryGate {
   public synchronized void recordReport(ReplicaReport report) {
     reports.put(report.id(), report);
     unreachableIds.remove(report.id());
+    bypassedIds.remove(report.id());
+    runningIds.add(report.id());
     if (report.id().equals(selfId) && stopRecord != null && !stopRecord.isCoveredBy(report)) {
       stopRecord = null;
     }
@@ -87,9 +115,18 @@ public final class RecoveryGate {
     updateBounds();
   }
 
+  /** Records that {@code id} is running, but has no report because its log is not loaded. */
+  public synchronized void recordLoading(String id) {
+    runningIds.add(id);
+    recordUnreachable(id);
+  }
+
   /** Accepts the reports of the reachable majority, whatever they have lost, for a cold start. */
   public synchronized void forceColdStart() {
     forced = true;
+    runningIds.clear();
+    // A member may have started since its latest poll.
+    unreachableIds.clear();
     updateBounds();
   }
 
@@ -219,6 +256,7 @@ public final class RecoveryGate {
     if (!hasColdStartReports()) {
       return;
     }
+    bypassedIds.addAll(listSilentMembers());
     List<ReplicaReport> members = listMemberReports();
     Bounds reported =
         new Bounds(
@@ -234,7 +272,7 @@ public final class RecoveryGate {
   /** The quorums intersect only within one membership, so the disk and the peers must agree. */
   private Optional<StopRecord> findConfirmedRecord() {
     return Optional.ofNullable(stopRecord)
-        .filter(record -> reports.containsKey(selfId))
+        .filter(record -> reports.containsKey(selfId) && listAwaitedUnknownPeers().isEmpty())
         .filter(record -> record.memberIds().equals(getMemberIds()))
         .filter(record -> record.isConfirmedBy(reports, nonce));
   }
@@ -260,7 +298,8 @@ public final class RecoveryGate {
     List<String> silentIds = listSilentMembers();
     if (forced) {
       return unreachableIds.containsAll(silentIds)
-          && isMajority(getMemberIds().size() - silentIds.size());
+          && Collections.disjoint(runningIds, silentIds)
+          && isMajority(listMemberReports().size());
     }
     return silentIds.isEmpty() && !isMajority(listMembersWithDataLoss().size());
   }
@@ -281,7 +320,17 @@ public final class RecoveryGate {
   }
 
   private List<String> listSilentMembers() {
-    return getMemberIds().stream().filter(id -> !reports.containsKey(id)).sorted().toList();
+    return Stream.concat(getMemberIds().stream(), listAwaitedUnknownPeers().stream())
+        .filter(id -> !reports.containsKey(id))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  private List<String> listAwaitedUnknownPeers() {
+    List<String> silentIds =
+        unknownPeerIds.stream().filter(id -> !reports.containsKey(id)).toList();
+    return 2 * silentIds.size() >= configuredPeerCount ? silentIds : List.of();
   }
 
   private List<String> selectMembers(Predicate<ReplicaReport> predicate) {

@@ -38,6 +38,7 @@ final class GatedLogAppender extends LogAppenderBase {
   private static final int MAX_REQUEST_BYTES = 2 << 20;
 
   private final RaftSender sender;
+  private final FlushMonitor flushMonitor;
   private final long heartbeatMillis;
   private final Semaphore signals = new Semaphore(0);
   private long nextIndex;
@@ -48,6 +49,7 @@ final class GatedLogAppender extends LogAppenderBase {
       RaftServer.Division division, LeaderState leader, FollowerInfo follower, RaftSender sender) {
     super(division, leader, follower);
     this.sender = sender;
+    this.flushMonitor = new FlushMonitor(division.getRaftLog());
     this.heartbeatMillis =
         division.properties().minRpcTimeoutMs() / HEARTBEATS_PER_ELECTION_TIMEOUT;
     this.nextIndex = follower.getNextIndex();
@@ -59,6 +61,8 @@ final class GatedLogAppender extends LogAppenderBase {
   public void run() throws InterruptedException {
     while (isRunning()) {
       try {
+        // A leader with a stalled log commits nothing, so it lets the followers time out.
+        flushMonitor.checkProgress();
         replicateOnce();
         reachable = true;
         awaitEntriesOrHeartbeat();
@@ -69,6 +73,10 @@ final class GatedLogAppender extends LogAppenderBase {
           LOGGER.info("cannot replicate to {}: {}", getFollowerId(), e.toString());
         }
         reachable = false;
+        if (getLeaderState().isFollowerBootstrapping(getFollower())) {
+          // For a new member this only checks the staging timeout, which a busy leader never does.
+          getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+        }
         Thread.sleep(heartbeatMillis);
       }
     }

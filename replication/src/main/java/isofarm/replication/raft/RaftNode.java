@@ -17,17 +17,26 @@ import isofarm.replication.transport.PeerClient;
 import isofarm.replication.transport.PeerMethod;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.util.ProtoUtils;
@@ -99,7 +108,7 @@ public final class RaftNode implements AutoCloseable {
    */
   public void startElection() throws IOException {
     LogPosition lastEntry = getLastEntry();
-    server.startLeaderElection(
+    receiver.becomeCandidate(
         StartLeaderElectionRequestProto.newBuilder()
             .setServerRequest(
                 RaftRpcRequestProto.newBuilder()
@@ -127,6 +136,16 @@ public final class RaftNode implements AutoCloseable {
     return division.getInfo().isCandidate() && isCandidateWithoutElection()
         ? Optional.of("the election failed, probably because the vote file cannot be written")
         : Optional.empty();
+  }
+
+  /** Fails the server because {@code evidence} shows that its state differs from the leader's. */
+  public void recordDivergence(String evidence) {
+    stateMachine.recordFailure(new DivergenceException(evidence));
+  }
+
+  /** Returns whether the server has failed with a state that the next one must not load. */
+  public boolean hasDiverged() {
+    return stateMachine.getFailure().filter(DivergenceException.class::isInstance).isPresent();
   }
 
   /**
@@ -187,7 +206,35 @@ public final class RaftNode implements AutoCloseable {
 
   /** Returns the members, sorted by id; during a change, both the old and the new ones. */
   public List<Peer> listMembers() {
-    return division.getRaftConf().getAllPeers().stream()
+    return convertPeers(division.getRaftConf().getAllPeers());
+  }
+
+  /** Returns each membership of which a commit needs a majority: during a change, two. */
+  public List<List<Peer>> listMemberships() {
+    RaftConfiguration membership = division.getRaftConf();
+    return Stream.of(membership.getCurrentPeers(), membership.getPreviousPeers())
+        .filter(peers -> !peers.isEmpty())
+        .map(this::convertPeers)
+        .toList();
+  }
+
+  /** Reads the whole log, and returns the ids in its membership entries. */
+  public Set<String> readLoggedMemberIds() throws IOException {
+    RaftLog log = division.getRaftLog();
+    Set<String> ids = new HashSet<>();
+    for (long index = Math.max(0, log.getStartIndex()); index < log.getNextIndex(); index++) {
+      LogEntryProto entry = log.get(index);
+      if (entry != null) {
+        RaftConfigurationProto membership = entry.getConfigurationEntry();
+        Stream.concat(membership.getPeersList().stream(), membership.getOldPeersList().stream())
+            .forEach(peer -> ids.add(peer.getId().toStringUtf8()));
+      }
+    }
+    return ids;
+  }
+
+  private List<Peer> convertPeers(Collection<RaftPeer> peers) {
+    return peers.stream()
         .map(RatisTypes::toPeer)
         .map(config::resolveAddress)
         .sorted(Comparator.comparing(Peer::id))
@@ -197,6 +244,7 @@ public final class RaftNode implements AutoCloseable {
   @Override
   public void close() throws IOException {
     batcher.close();
+    RatisInternals.stopCacheEviction(division.getRaftLog());
     server.close();
   }
 }

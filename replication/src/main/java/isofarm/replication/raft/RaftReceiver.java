@@ -19,6 +19,7 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -29,6 +30,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.function.CheckedSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes requests from peers to Ratis, as far as the gate allows them, and replies only once their
@@ -48,6 +50,7 @@ final class RaftReceiver {
   private CompletableFuture<?> lastAppend = CompletableFuture.completedFuture(null);
 
   private String acceptedChunkId = "";
+  private @Nullable TermIndex lastFlushedEntry;
 
   RaftReceiver(
       RaftServer.Division division,
@@ -91,7 +94,8 @@ final class RaftReceiver {
           .setTerm(division.getInfo().getCurrentTerm())
           .build();
     }
-    RequestVoteReplyProto reply = writeToDisk(() -> server.requestVote(request));
+    RequestVoteReplyProto reply =
+        request.getPreVote() ? writeToDisk(() -> server.requestVote(request)) : castVote(request);
     if (!request.getPreVote()) {
       directorySync.syncVote();
       gate.checkNotStopped();
@@ -100,11 +104,24 @@ final class RaftReceiver {
     return reply.toBuilder().clearLastEntry().build();
   }
 
+  /** Ratis compares the logs without the entries that it has accepted but not yet appended. */
+  private synchronized RequestVoteReplyProto castVote(RequestVoteRequestProto request)
+      throws IOException {
+    awaitLastAppend();
+    return writeToDisk(() -> server.requestVote(request));
+  }
+
   private synchronized AppendResponse appendEntries(AppendEntriesRequestProto request)
       throws IOException {
     boolean counted = gate.countsAcknowledgement(request.getLeaderTerm());
     if (!awaitWrite(lastAppend)) {
       return new AppendResponse(counted, null);
+    }
+    if (request.hasPreviousLog()) {
+      checkAppliedState(request.getLeaderTerm(), TermIndex.valueOf(request.getPreviousLog()));
+    }
+    for (LogEntryProto entry : request.getEntriesList()) {
+      checkAppliedState(request.getLeaderTerm(), TermIndex.valueOf(entry));
     }
     CompletableFuture<AppendEntriesReplyProto> append = server.appendEntriesAsync(request);
     lastAppend = append.exceptionally(failure -> null);
@@ -117,7 +134,43 @@ final class RaftReceiver {
       throw new IOException("entries from this replica's own leadership are not yet on disk");
     }
     gate.checkNotStopped();
-    return new AppendResponse(counted, reply);
+    return new AppendResponse(counted && isCurrentTerm(request.getLeaderTerm()), reply);
+  }
+
+  /**
+   * Ratis holds the division's monitor from its comparison of the logs until it raises the term.
+   */
+  private boolean isCurrentTerm(long term) {
+    synchronized (division) {
+      return division.getInfo().getCurrentTerm() == term;
+    }
+  }
+
+  /** Fails the replica if the log that contains {@code leaderEntry} lacks an applied entry. */
+  private void checkAppliedState(long leaderTerm, TermIndex leaderEntry) throws IOException {
+    TermIndex applied = stateMachine.getLastAppliedTermIndex();
+    if (leaderTerm < division.getInfo().getCurrentTerm()) {
+      return;
+    }
+    boolean conflicts;
+    if (leaderEntry.getIndex() < applied.getIndex()) {
+      TermIndex localEntry = division.getRaftLog().getTermIndex(leaderEntry.getIndex());
+      conflicts =
+          localEntry == null
+              ? leaderEntry.getTerm() > applied.getTerm()
+              : !localEntry.equals(leaderEntry);
+    } else if (leaderEntry.getIndex() == applied.getIndex()) {
+      conflicts = leaderEntry.getTerm() != applied.getTerm();
+    } else {
+      conflicts = leaderEntry.getTerm() < applied.getTerm();
+    }
+    if (conflicts) {
+      DivergenceException failure =
+          new DivergenceException(
+              "it has applied %s, and the leader has %s".formatted(applied, leaderEntry));
+      stateMachine.recordFailure(failure);
+      throw failure;
+    }
   }
 
   /** Ratis acknowledges entries that are already in its cache without waiting for their fsync. */
@@ -129,11 +182,11 @@ final class RaftReceiver {
 
   private synchronized InstallSnapshotReplyProto installSnapshot(
       InstallSnapshotRequestProto request) throws IOException {
-    if (!awaitWrite(lastAppend)) {
-      throw new IOException("a log write is still in progress");
-    }
+    awaitLastAppend();
+    checkNoQueuedWrite();
     admitChunk(request.getSnapshotChunk());
     TermIndex lastEntry = TermIndex.valueOf(request.getSnapshotChunk().getTermIndex());
+    checkAppliedState(request.getLeaderTerm(), lastEntry);
     boolean lastChunk = request.getSnapshotChunk().getDone();
     if (lastChunk) {
       discardConflictingEntries(lastEntry);
@@ -145,6 +198,21 @@ final class RaftReceiver {
       stateMachine.awaitReload();
     }
     return reply;
+  }
+
+  /**
+   * The installation of a snapshot discards the queued writes of a former leadership (RATIS-2902).
+   * It can also lower the flush index below an entry that was already flushed.
+   */
+  private void checkNoQueuedWrite() throws IOException {
+    RaftLog log = division.getRaftLog();
+    TermIndex lastEntry = log.getLastEntryTermIndex();
+    if (lastEntry != null
+        && !lastEntry.equals(lastFlushedEntry)
+        && log.getFlushIndex() < lastEntry.getIndex()) {
+      throw new IOException("entry " + lastEntry + " is not yet on disk");
+    }
+    lastFlushedEntry = lastEntry;
   }
 
   /**
@@ -181,7 +249,19 @@ final class RaftReceiver {
     if (gate.getState() != GateState.OPEN) {
       throw new IOException("a closed replica cannot take over leadership");
     }
+    return becomeCandidate(request);
+  }
+
+  synchronized StartLeaderElectionReplyProto becomeCandidate(
+      StartLeaderElectionRequestProto request) throws IOException {
+    awaitLastAppend();
     return server.startLeaderElection(request);
+  }
+
+  private void awaitLastAppend() throws IOException {
+    if (!awaitWrite(lastAppend)) {
+      throw new IOException("a log write is still in progress");
+    }
   }
 
   /**

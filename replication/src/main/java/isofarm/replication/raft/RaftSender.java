@@ -93,8 +93,17 @@ final class RaftSender implements RaftServerRpc {
   public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
       throws IOException {
     Peer peer = findRecipient(request.getServerRequest());
-    return sendRequest(
-        peer, PeerMethod.START_ELECTION, timeout, request, StartLeaderElectionReplyProto.parser());
+    try {
+      return sendRequest(
+          peer,
+          PeerMethod.START_ELECTION,
+          timeout,
+          request,
+          StartLeaderElectionReplyProto.parser());
+    } catch (IOException e) {
+      // After an immediate exception, Ratis refuses all writes as "stepping down" (RATIS-2834).
+      return StartLeaderElectionReplyProto.getDefaultInstance();
+    }
   }
 
   private <T> T sendRequest(

@@ -4,6 +4,7 @@ import isofarm.base.DurableFiles;
 import isofarm.replication.state.LogCodec;
 import isofarm.replication.state.Outcome;
 import isofarm.replication.state.ReplicatedState;
+import isofarm.replication.storage.CommitIndexFile;
 import isofarm.replication.storage.DataDirectory;
 import isofarm.replication.storage.SnapshotFile;
 import java.io.IOException;
@@ -50,6 +51,7 @@ final class RatisStateMachine extends BaseStateMachine {
   private final DataDirectory directory;
   private final LogDirectorySync directorySync;
   private final SnapshotStorage snapshots;
+  private final CommitIndexFile commitIndexFile;
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
 
@@ -60,8 +62,9 @@ final class RatisStateMachine extends BaseStateMachine {
   private @Nullable LogEntryProto notifiedMembership;
   private long nextSnapshotNanos = System.nanoTime();
 
-  RatisStateMachine(
-      ReplicatedState state, DataDirectory directory, LogDirectorySync directorySync) {
+  RatisStateMachine(ReplicatedState state, DataDirectory directory, LogDirectorySync directorySync)
+      throws IOException {
+    this.commitIndexFile = new CommitIndexFile(directory);
     this.state = state;
     this.directory = directory;
     this.directorySync = directorySync;
@@ -72,25 +75,35 @@ final class RatisStateMachine extends BaseStateMachine {
   public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage)
       throws IOException {
     super.initialize(server, groupId, storage);
+    RatisInternals.replaceVoteFile(
+        storage, new VoteFile(storage.getMetadataFile(), this::recordFailure));
     loadLatestSnapshot();
   }
 
+  /**
+   * Applies nothing after a failure. An exception would deadlock with a concurrent close of the
+   * server (RATIS-2731), so the future reports the failure.
+   */
   @Override
   public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    Throwable earlierFailure = failure.get();
+    if (earlierFailure != null) {
+      return CompletableFuture.failedFuture(earlierFailure);
+    }
     LogEntryProto entry = transaction.getLogEntry();
     ByteString batch = entry.getStateMachineLogEntry().getLogData();
     try {
+      if (appliedMembership.getConfigurationEntry().getPeersCount() == 1) {
+        commitIndexFile.raiseIndex(entry.getIndex());
+      }
       List<Outcome> outcomes =
           LogCodec.readBatch(batch.newInput()).stream().map(state::applyCommand).toList();
       updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
       bytesSinceSnapshot.addAndGet(batch.size());
       return CompletableFuture.completedFuture(new BatchOutcomes(outcomes));
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException | Error e) {
       recordFailure(e);
-      throw new UncheckedIOException(e);
-    } catch (Error e) {
-      recordFailure(e);
-      throw e;
+      return CompletableFuture.failedFuture(e);
     }
   }
 

@@ -32,6 +32,10 @@ final class BlobMaintenance implements AutoCloseable {
   private final CountDownLatch firstScrub = new CountDownLatch(1);
   private final PeriodicTask scrubTask;
   private final PeriodicTask repairTask;
+
+  /** Without its log, the blobs stay for the usual time, in which an operator can restore it. */
+  private final boolean hadIntactLog;
+
   private volatile boolean attempted;
   private volatile boolean caughtUp;
 
@@ -44,6 +48,7 @@ final class BlobMaintenance implements AutoCloseable {
     this.node = node;
     this.repair = repair;
     this.registration = registration;
+    hadIntactLog = !resources.directory().isDamaged() && node.getLastEntry().index() > 0;
     scrubTask = PeriodicTask.startTask("scrub", this::scrubData);
     repairTask = PeriodicTask.startTask("blob-repair", this::repairBlobs);
   }
@@ -76,6 +81,10 @@ final class BlobMaintenance implements AutoCloseable {
     long startNanos = System.nanoTime();
     BlobReferences references = resources.state().listBlobReferences();
     Duration pause = Duration.ofNanos((System.nanoTime() - startNanos) * PAUSE_PER_LISTING_TIME);
+    if (!attempted && hadIntactLog) {
+      // Epochs advance only while a group runs, so a short run would never delete anything.
+      resources.blobFiles().deleteUnpinnedGarbage(references);
+    }
     if (repair.repairBlobs(references)) {
       caughtUp = true;
     }

@@ -10,13 +10,16 @@ import isofarm.replication.gate.ReportRequest;
 import isofarm.replication.gate.StartCounter;
 import isofarm.replication.gate.StopRecord;
 import isofarm.replication.raft.RaftNode;
-import isofarm.replication.state.Receipts;
+import isofarm.replication.state.LogCommand;
+import isofarm.replication.state.Outcome;
+import isofarm.replication.state.ReplicatedState;
 import isofarm.replication.storage.StopRecordFile;
 import isofarm.replication.transport.Connection;
 import isofarm.replication.transport.PeerMethod;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -40,7 +43,10 @@ final class Incarnation implements AutoCloseable {
   private final BlobStore blobs;
   private final BlobMaintenance blobMaintenance;
   private final LogMaintenance logMaintenance;
+  private final LeadershipTransfer leadershipTransfer;
+  private final MembershipChange membershipChange;
   private boolean campaigned;
+  private boolean forced;
 
   Incarnation(ReplicaResources resources) throws IOException {
     this.resources = resources;
@@ -60,18 +66,53 @@ final class Incarnation implements AutoCloseable {
       poller.close();
       throw e;
     }
+    try {
+      gate.recordUnknownPeers(listUnknownPeerIds(), resources.config().peers().size());
+    } catch (IOException | RuntimeException e) {
+      poller.close();
+      node.close();
+      throw e;
+    }
     poller.recordReport(createReport());
     registration =
-        new NonceRegistration(selfId, nonce, node, resources.state(), resources.client());
+        new NonceRegistration(
+            selfId, nonce, node, resources.state(), resources.client(), this::requestReport);
     blobs = BlobStore.createStore(resources, node, nonce);
     blobMaintenance = new BlobMaintenance(resources, node, blobs.repair(), registration);
-    logMaintenance = new LogMaintenance(resources, node, gate);
+    logMaintenance = new LogMaintenance(resources, node);
+    leadershipTransfer = new LeadershipTransfer(resources, node, this::requestReport);
+    membershipChange = new MembershipChange(resources, node, blobs, nonce, this::requestReport);
+  }
+
+  private Set<String> listUnknownPeerIds() throws IOException {
+    Set<String> ids = new HashSet<>(resources.config().peers().stream().map(Peer::id).toList());
+    node.listMembers().forEach(member -> ids.remove(member.id()));
+    ids.removeIf(id -> resources.state().getNonce(id) != ReplicatedState.NO_NONCE);
+    if (!ids.isEmpty()) {
+      ids.removeAll(node.readLoggedMemberIds());
+    }
+    return ids;
+  }
+
+  /** Returns nothing if {@code peer} is unreachable or has not loaded its log. */
+  private Optional<PeerReport> requestReport(Peer peer) {
+    try {
+      return PeerReport.requestReport(resources.client(), peer, gate.createRequest());
+    } catch (IOException e) {
+      LOG.debug("no report from {}", peer.id(), e);
+      return Optional.empty();
+    }
   }
 
   /** Takes the next step toward opening the gate. One thread calls this until it is open. */
-  void advanceRecovery(boolean forced) throws IOException {
+  void advanceRecovery(boolean forceRequested) throws IOException {
     poller.recordReport(createReport());
-    if (forced) {
+    if (registration.hasDiverged()) {
+      node.recordDivergence("the same entries have given it another start nonce");
+      return;
+    }
+    if (forceRequested) {
+      forced = true;
       gate.forceColdStart();
     }
     if (!campaigned && gate.isPreferredCandidate() && node.getLeaderId().isEmpty()) {
@@ -133,7 +174,7 @@ final class Incarnation implements AutoCloseable {
         node.listMembers(),
         resources.directory().isDamaged(),
         startCounter,
-        resources.blobFiles().hasSpace(2 * LogMaintenance.BLOB_HEADROOM_BYTES));
+        resources.blobFiles().acceptsBlobs(2 * LeadershipTransfer.BLOB_HEADROOM_BYTES));
   }
 
   /** Serves every peer method except {@code GET_REPORT}. */
@@ -146,8 +187,18 @@ final class Incarnation implements AutoCloseable {
     }
   }
 
-  CompletableFuture<Receipts> replicateBlobs(List<BlobHash> hashes) {
-    return blobs.replicator().replicateBlobs(hashes, node.listMembers(), nonce);
+  CompletableFuture<Outcome> commitWithBlobs(byte[] command, List<BlobHash> hashes) {
+    return membershipChange.trackCommand(
+        memberships ->
+            blobs
+                .replicator()
+                .replicateBlobs(hashes, memberships, nonce)
+                .thenCompose(
+                    receipts -> node.submitCommand(new LogCommand.Invoke(command, receipts))));
+  }
+
+  CompletableFuture<?> changeMembership(List<Peer> members) {
+    return membershipChange.startChange(members);
   }
 
   Path fetchBlob(BlobHash hash) throws ReplicationException {
@@ -201,6 +252,8 @@ final class Incarnation implements AutoCloseable {
   @Override
   public void close() throws IOException {
     poller.close();
+    membershipChange.close();
+    leadershipTransfer.close();
     logMaintenance.close();
     blobMaintenance.close();
     blobs.close();

@@ -1,6 +1,8 @@
 package isofarm.replication.server;
 
 import isofarm.replication.Peer;
+import isofarm.replication.gate.GateState;
+import isofarm.replication.gate.LogPosition;
 import isofarm.replication.raft.RaftNode;
 import isofarm.replication.state.LogCommand.RegisterNonce;
 import isofarm.replication.state.Outcome;
@@ -12,7 +14,9 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,17 +30,32 @@ final class NonceRegistration {
   private final RaftNode node;
   private final ReplicatedState state;
   private final PeerClient client;
+  private final Function<Peer, Optional<PeerReport>> reports;
+  private final LogPosition initialLastEntry;
+  private boolean hasConflictingLog;
 
   /** This replica's nonce in the leader's state, as far as it is known. */
   private long leaderNonce = ReplicatedState.NO_NONCE;
 
+  private long lastAttemptNanos;
+
+  /** The leader that has committed the nonce. */
+  private String committerId = "";
+
   NonceRegistration(
-      String selfId, long nonce, RaftNode node, ReplicatedState state, PeerClient client) {
+      String selfId,
+      long nonce,
+      RaftNode node,
+      ReplicatedState state,
+      PeerClient client,
+      Function<Peer, Optional<PeerReport>> reports) {
     this.selfId = selfId;
     this.nonce = nonce;
     this.node = node;
     this.state = state;
     this.client = client;
+    this.reports = reports;
+    this.initialLastEntry = node.getLastEntry();
   }
 
   /** Returns whether the local state includes this start's nonce. */
@@ -45,19 +64,44 @@ final class NonceRegistration {
   }
 
   /**
-   * Makes one attempt, unless the nonce is committed. A failed one reveals the nonce to replace.
+   * Returns whether the log has set the nonce on the leader but not here. Raft misses that
+   * difference if a forced cold start has reused terms.
+   */
+  boolean hasDiverged() {
+    return hasConflictingLog || state.hasFailedConfirmation(selfId, nonce);
+  }
+
+  /**
+   * Makes one attempt. A failed one reveals the nonce to replace. A committed nonce is only
+   * confirmed periodically, for {@link #hasDiverged}.
    */
   void submitNonce(Peer leader) {
-    if (leaderNonce == nonce) {
+    if (leaderNonce == nonce
+        && (isApplied() || System.nanoTime() - lastAttemptNanos < TIMEOUT.toNanos())) {
       return;
+    }
+    if (leaderNonce == nonce) {
+      hasConflictingLog = reports.apply(leader).filter(this::endsWithinInitialLog).isPresent();
     }
     RegisterNonce command = new RegisterNonce(selfId, leaderNonce, nonce);
     try {
       leaderNonce =
           leader.id().equals(selfId) ? commitLocally(command) : sendToLeader(leader, command);
+      if (leaderNonce == nonce && committerId.isEmpty()) {
+        committerId = leader.id();
+      }
     } catch (IOException e) {
       LOG.debug("cannot register the nonce at {}", leader.id(), e);
     }
+    lastAttemptNanos = System.nanoTime();
+  }
+
+  /** A log that contains this start's nonce cannot be a prefix of the log before this start. */
+  private boolean endsWithinInitialLog(PeerReport report) {
+    return report.id().equals(committerId)
+        && report.state() == GateState.OPEN
+        && report.lastEntry().term() == initialLastEntry.term()
+        && report.lastEntry().index() <= initialLastEntry.index();
   }
 
   private long sendToLeader(Peer leader, RegisterNonce command) throws IOException {

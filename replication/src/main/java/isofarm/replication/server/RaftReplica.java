@@ -19,12 +19,14 @@ import isofarm.replication.transport.Connection;
 import isofarm.replication.transport.PeerClient;
 import isofarm.replication.transport.PeerMethod;
 import isofarm.replication.transport.PeerServer;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Function;
@@ -116,9 +118,7 @@ public final class RaftReplica implements Replica {
     if (blobs.isEmpty()) {
       return node.submitCommand(new LogCommand.Invoke(command, null));
     }
-    return leader
-        .replicateBlobs(blobs)
-        .thenCompose(receipts -> node.submitCommand(new LogCommand.Invoke(command, receipts)));
+    return leader.commitWithBlobs(command, blobs);
   }
 
   @Override
@@ -135,7 +135,7 @@ public final class RaftReplica implements Replica {
     return runOnLeader(
             leader -> {
               rejectAddressChange(leader.getNode().listMembers(), members);
-              return leader.getNode().getRequests().changeMembership(members);
+              return leader.changeMembership(List.copyOf(members));
             })
         .thenAccept(reply -> {});
   }
@@ -160,6 +160,11 @@ public final class RaftReplica implements Replica {
   @Override
   public Path fetchBlob(BlobHash hash) throws IOException {
     return getOpenIncarnation().fetchBlob(hash);
+  }
+
+  @Override
+  public Closeable retainBlobs(Set<BlobHash> hashes) {
+    return resources.blobFiles().retainBlobs(hashes);
   }
 
   @Override

@@ -71,17 +71,22 @@ final class ReportPoller implements AutoCloseable {
 
   private Duration pollPeer(String id) {
     try {
-      if (gate.needsReports()) {
+      if (gate.needsReports() || gate.isBypassed(id)) {
         PeerReport.requestReport(client, findPeer(id).orElseThrow(), gate.createRequest())
-            .ifPresentOrElse(this::recordReport, () -> recordError(id, "its log is not loaded"));
+            .ifPresentOrElse(this::recordReport, () -> recordLoading(id));
       }
     } catch (IOException e) {
       recordError(id, e.toString());
-      if (e instanceof SSLHandshakeException) {
+      if (e instanceof SSLHandshakeException || !gate.needsReports()) {
         return HANDSHAKE_RETRY_DELAY;
       }
     }
     return POLL_INTERVAL;
+  }
+
+  private synchronized void recordLoading(String id) {
+    errorsById.put(id, "its log is not loaded");
+    gate.recordLoading(id);
   }
 
   private synchronized void recordError(String id, String error) {

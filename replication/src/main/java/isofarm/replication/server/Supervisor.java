@@ -1,6 +1,7 @@
 package isofarm.replication.server;
 
 import isofarm.replication.concurrent.PeriodicTask;
+import isofarm.replication.storage.StateQuarantine;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -8,6 +9,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +29,8 @@ final class Supervisor implements AutoCloseable {
   private final PeriodicTask task;
   private volatile @Nullable Incarnation current;
   private volatile @Nullable String lastFailure;
-  private volatile boolean forced;
+  private final AtomicBoolean forceRequested = new AtomicBoolean();
+  private @Nullable String pendingQuarantineName;
   private boolean stateUsed;
 
   Supervisor(ReplicaResources resources) throws IOException {
@@ -50,7 +53,7 @@ final class Supervisor implements AutoCloseable {
 
   /** Forces the recovery that is in progress. It has no effect on an open replica or later ones. */
   void forceColdStart() {
-    forced = true;
+    forceRequested.set(true);
   }
 
   private Duration superviseIncarnation() throws IOException {
@@ -60,22 +63,29 @@ final class Supervisor implements AutoCloseable {
     }
     Optional<String> failure = incarnation.getNode().findFailure();
     if (failure.isPresent()) {
-      forced = false;
+      forceRequested.set(false);
+      if (incarnation.getNode().hasDiverged()) {
+        pendingQuarantineName = "diverged-" + System.currentTimeMillis();
+      }
       recordFailure(failure.get());
       stopIncarnation();
       return RESTART_DELAY;
     }
     if (incarnation.isOpen()) {
-      forced = false;
+      forceRequested.set(false);
       lastFailure = null;
       return HEALTH_CHECK_INTERVAL;
     }
-    incarnation.advanceRecovery(forced);
+    incarnation.advanceRecovery(forceRequested.getAndSet(false));
     return RECOVERY_STEP_INTERVAL;
   }
 
   private Duration startIncarnation() {
     try {
+      if (pendingQuarantineName != null) {
+        StateQuarantine.quarantineState(resources.directory(), pendingQuarantineName);
+        pendingQuarantineName = null;
+      }
       if (stateUsed) {
         resources.state().readState(new DataInputStream(new ByteArrayInputStream(initialState)));
       }

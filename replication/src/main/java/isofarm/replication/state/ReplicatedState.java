@@ -25,6 +25,7 @@ public final class ReplicatedState {
 
   private final Application application;
   private final Map<String, Long> noncesById = new ConcurrentHashMap<>();
+  private final Map<String, Long> unconfirmedNoncesById = new ConcurrentHashMap<>();
   private final AtomicLong epoch = new AtomicLong();
 
   /** The referenced blobs and the collection epoch at one log position. */
@@ -41,6 +42,8 @@ public final class ReplicatedState {
     if (command instanceof LogCommand.RegisterNonce register) {
       if (getNonce(register.replicaId()) == register.expectedNonce()) {
         noncesById.put(register.replicaId(), register.nonce());
+      } else if (register.expectedNonce() == register.nonce()) {
+        unconfirmedNoncesById.put(register.replicaId(), register.nonce());
       }
       return new Outcome.CurrentNonce(getNonce(register.replicaId()));
     }
@@ -52,6 +55,11 @@ public final class ReplicatedState {
 
   public long getNonce(String replicaId) {
     return noncesById.getOrDefault(replicaId, NO_NONCE);
+  }
+
+  /** Returns whether a command that replaces {@code nonce} with itself has found another nonce. */
+  public boolean hasFailedConfirmation(String replicaId, long nonce) {
+    return unconfirmedNoncesById.getOrDefault(replicaId, NO_NONCE) == nonce;
   }
 
   public long getEpoch() {

@@ -68,7 +68,8 @@ public final class DataDirectory implements AutoCloseable {
     if (!markerName.equals(FORMAT_MARKER)) {
       DurableFiles.renameFile(marker, root.resolve(FORMAT_MARKER));
     }
-    return new DataDirectory(root, channel);
+    // Ratis computes the name of a snapshot that it sends only from an absolute path.
+    return new DataDirectory(root.toAbsolutePath(), channel);
   }
 
   private static boolean tryLock(FileChannel channel) throws IOException {
@@ -110,7 +111,9 @@ public final class DataDirectory implements AutoCloseable {
     return root.resolve("incoming");
   }
 
-  /** Returns the directory that keeps the files discarded by the latest repair. */
+  /**
+   * Returns the directory of the files that the latest repair discarded, and of diverged states.
+   */
   Path getQuarantineDirectory() {
     return root.resolve("quarantine");
   }

@@ -36,10 +36,12 @@ public final class LogRepair {
   private static final long OPEN_END = Long.MAX_VALUE;
 
   private final DataDirectory directory;
+  private final CommitIndexFile commitIndexFile;
 
   private record Segment(Path path, long startIndex, long endIndex) {}
 
-  private LogRepair(DataDirectory directory) {
+  private LogRepair(DataDirectory directory) throws IOException {
+    this.commitIndexFile = new CommitIndexFile(directory);
     this.directory = directory;
   }
 
@@ -100,6 +102,14 @@ public final class LogRepair {
         }
       }
     }
+    if (nextIndex <= commitIndexFile.getIndex()) {
+      LOG.warn(
+          "the acknowledged entries {} to {} are missing from the log",
+          nextIndex,
+          commitIndexFile.getIndex());
+      directory.markDamaged();
+      commitIndexFile.deleteFile();
+    }
     return lastTerm;
   }
 
@@ -107,7 +117,10 @@ public final class LogRepair {
   private boolean truncateSegment(Segment segment, SegmentScan scan, long firstNeededIndex)
       throws IOException {
     boolean closed = segment.endIndex != OPEN_END;
-    boolean damaged = closed ? scan.nextIndex() <= segment.endIndex : scan.corrupt();
+    boolean lacksCommittedEntry =
+        Math.max(scan.nextIndex(), firstNeededIndex) <= commitIndexFile.getIndex();
+    boolean damaged =
+        closed ? scan.nextIndex() <= segment.endIndex : (scan.corrupt() || lacksCommittedEntry);
     if (damaged) {
       String reason = "entry " + scan.nextIndex() + " is corrupt";
       Files.copy(segment.path, reserveQuarantine(segment.path, reason));
@@ -164,13 +177,17 @@ public final class LogRepair {
 
   /** Marks the directory as damaged and returns an unused path for {@code file}. */
   private Path reserveQuarantine(Path file, String reason) throws IOException {
-    Path quarantine = directory.getQuarantineDirectory();
+    Path quarantine = DurableFiles.createDirectories(directory.getQuarantineDirectory());
     LOG.warn("discarding {} because {}; a copy stays in {}", file, reason, quarantine);
     if (!directory.isDamaged()) {
-      FileUtils.deleteFully(quarantine);
+      for (Path path : DurableFiles.listDirectory(quarantine)) {
+        if (!Files.isDirectory(path)) {
+          Files.delete(path);
+        }
+      }
       directory.markDamaged();
     }
-    Path target = DurableFiles.createDirectories(quarantine).resolve(file.getFileName());
+    Path target = quarantine.resolve(file.getFileName());
     Files.deleteIfExists(target);
     return target;
   }

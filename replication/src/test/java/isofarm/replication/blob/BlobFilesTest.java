@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import isofarm.replication.BlobHash;
+import isofarm.replication.ReplicaTuning;
 import isofarm.replication.state.ReplicatedState.BlobReferences;
 import isofarm.replication.storage.DataDirectory;
 import java.io.ByteArrayInputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -46,5 +49,41 @@ class BlobFilesTest {
       assertThat(directory.getBlobDirectory()).isEmptyDirectory();
       assertThat(directory.getIncomingBlobDirectory()).isEmptyDirectory();
     }
+  }
+
+  @Test
+  void retainedBlobSurvivesAnyNumberOfEpochs() throws IOException {
+    try (DataDirectory directory = DataDirectory.lockDirectory(root)) {
+      BlobFiles files = new BlobFiles(directory, 0);
+      BlobHash hash = files.writeBlob(new ByteArrayInputStream(CONTENT), () -> 5);
+      Closeable firstBackup = files.retainBlobs(Set.of(hash));
+      Closeable secondBackup = files.retainBlobs(Set.of(hash));
+
+      firstBackup.close();
+      files.collectGarbage(new BlobReferences(Set.of(), 50));
+      files.collectGarbage(new BlobReferences(Set.of(), 60));
+      assertThat(files.getPath(hash)).exists();
+
+      secondBackup.close();
+      files.collectGarbage(new BlobReferences(Set.of(), 70));
+      assertThat(files.getPath(hash)).doesNotExist();
+    }
+  }
+
+  @Test
+  void diskIsUnhealthyWhileAWriteExceedsTheStallTimeout() throws IOException {
+    AtomicLong nanos = new AtomicLong();
+    WriteMonitor monitor = new WriteMonitor(nanos::get);
+
+    monitor.runWrite(
+        root,
+        () -> {
+          nanos.addAndGet(ReplicaTuning.DISK_STALL_TIMEOUT.toNanos());
+          assertThat(monitor.isHealthy()).isTrue();
+          nanos.incrementAndGet();
+          assertThat(monitor.isHealthy()).isFalse();
+        });
+
+    assertThat(monitor.isHealthy()).isTrue();
   }
 }

@@ -108,4 +108,31 @@ class RecoveryGateTest {
     gate.recordUnreachable("c");
     assertThat(gate.getState()).isEqualTo(GateState.RESTRICTED);
   }
+
+  @Test
+  void forcedColdStartSkipsAMemberThatHasRepliedOnlyIfForcedAgain() {
+    gate.forceColdStart();
+    gate.recordLoading("c");
+    recordReport("a", GateState.CLOSED, 0, LogPosition.EMPTY);
+    recordReport("b", GateState.CLOSED, 0, LogPosition.EMPTY);
+    gate.recordUnreachable("c");
+    assertThat(gate.getState()).isEqualTo(GateState.CLOSED);
+
+    gate.forceColdStart();
+    gate.recordUnreachable("c");
+    assertThat(gate.getState()).isEqualTo(GateState.RESTRICTED);
+  }
+
+  @Test
+  void bypassedMemberIsPolledUntilItReplies() {
+    gate.forceColdStart();
+    recordReport("a", GateState.CLOSED, 2, OLD);
+    recordReport("b", GateState.CLOSED, 2, OLD);
+    gate.recordUnreachable("c");
+    gate.openGate();
+    assertThat(gate.isBypassed("c")).isTrue();
+
+    recordReport("c", GateState.OPEN, 2, OLD);
+    assertThat(gate.isBypassed("c")).isFalse();
+  }
 }

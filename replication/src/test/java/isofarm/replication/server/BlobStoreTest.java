@@ -147,4 +147,45 @@ class BlobStoreTest {
       assertThat(group.commitBlob(CONTENT)).isEqualTo(hash);
     }
   }
+
+  @Test
+  void leaderThatCannotCreateFilesTransfersLeadership() throws IOException {
+    try (LocalGroup group = LocalGroup.startGroup(root, 3, TUNING)) {
+      Files.delete(group.getFiles().getDisk(group.awaitLeaderId()).resolve("incoming"));
+
+      assertThat(group.commitBlob(CONTENT)).isEqualTo(BlobHash.computeHash(CONTENT));
+    }
+  }
+
+  @Test
+  void fullFollowersAreReportedAsAFullDisk() throws IOException {
+    try (LocalGroup group = new LocalGroup(root, 3, TUNING)) {
+      group.startReplica("a", group.getPeers(), FULL_DISK);
+      group.startReplica("b", group.getPeers(), FULL_DISK);
+      group.startAll();
+      Replica leader = group.getReplica("c");
+      BlobHash hash = leader.stageBlob(new ByteArrayInputStream(CONTENT));
+
+      awaitCondition()
+          .untilAsserted(
+              () ->
+                  assertThatThrownBy(() -> leader.submitCommand(CONTENT, List.of(hash)).join())
+                      .hasCauseInstanceOf(ReplicationException.DiskFull.class));
+    }
+  }
+
+  @Test
+  void groupThatNeverRunsForACollectionIntervalDeletesReleasedBlobs() throws IOException {
+    try (LocalGroup group = LocalGroup.startGroup(root, 1, TUNING)) {
+      BlobHash referenced = group.commitBlob(CONTENT);
+      BlobHash released = group.commitBlob(new byte[] {1});
+      group.commitEntry("release " + released);
+
+      group.stopAll();
+      group.startAll();
+
+      assertThat(group.getFiles().getBlobFile("a", released)).doesNotExist();
+      assertThat(group.getFiles().getBlobFile("a", referenced)).hasBinaryContent(CONTENT);
+    }
+  }
 }

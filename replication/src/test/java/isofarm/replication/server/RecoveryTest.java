@@ -14,6 +14,7 @@ import isofarm.replication.ReplicationException;
 import isofarm.replication.fixture.GroupFiles;
 import isofarm.replication.fixture.LocalGroup;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -338,6 +339,68 @@ class RecoveryTest {
 
       assertThatThrownBy(() -> group.awaitLeader().changeMembership(moved))
           .hasMessageContaining("needs a new id");
+    }
+  }
+
+  @Test
+  void replicaWithARelativeDataDirectoryReceivesASnapshot() throws IOException {
+    try (LocalGroup group =
+        LocalGroup.startGroup(Path.of("").toAbsolutePath().relativize(root), 3, TUNING)) {
+      List<String> entries = group.commitEntries("x".repeat(60_000), 220);
+      group.stopAll();
+      group.getFiles().eraseDisk("c");
+
+      group.startAll();
+
+      assertThat(group.listEntries("c").containsAll(entries)).isTrue();
+    }
+  }
+
+  @Test
+  void singleReplicaDetectsACorruptLastEntry() throws IOException {
+    try (LocalGroup group = LocalGroup.startGroup(root, 1, TUNING)) {
+      group.commitEntry("last entry");
+      group.getFiles().backUpDisk("a");
+      group.stopAll();
+      group.getFiles().restoreDisk("a");
+      Path segment = group.getFiles().findFiles("a", "log_").get(0);
+      GroupFiles.corruptFile(
+          segment,
+          Files.readString(segment, StandardCharsets.ISO_8859_1).lastIndexOf("last entry"));
+
+      Replica replica = group.startReplica("a");
+
+      group.awaitClosed("a", "acknowledged commands may be lost");
+      assertThat(group.getFiles().getDisk("a").resolve("quarantine")).isNotEmptyDirectory();
+      replica.forceColdStart();
+      group.awaitOpen("a");
+      group.stopAll();
+      group.startAll();
+    }
+  }
+
+  @Test
+  void diskFromBeforeTheGroupGrewDoesNotOpenAlone() throws IOException {
+    try (LocalGroup group = new LocalGroup(root, 3, TUNING)) {
+      List<Peer> peers = group.getPeers();
+      group.startReplica("a", peers.subList(0, 1), TUNING);
+      group.awaitOpen("a");
+      group.stopReplica("a");
+      group.getFiles().backUpDisk("a");
+      for (int size = 1; size <= 3; size++) {
+        List<Peer> members = peers.subList(0, size);
+        group.startReplica(peers.get(size - 1).id(), members, TUNING);
+        retryUntilAcknowledged(() -> group.awaitLeader().changeMembership(members).get());
+      }
+      group.commitEntry("on three members");
+      group.stopAll();
+      group.getFiles().restoreDisk("a");
+
+      group.startReplica("a");
+
+      group.awaitClosed("a", "no reply from b, c");
+      group.startAll();
+      assertThat(group.listEntries("a")).contains("on three members");
     }
   }
 }

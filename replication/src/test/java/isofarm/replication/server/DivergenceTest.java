@@ -1,0 +1,67 @@
+package isofarm.replication.server;
+
+import static isofarm.replication.fixture.LocalGroup.awaitCondition;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.base.DurableFiles;
+import isofarm.replication.BlobHash;
+import isofarm.replication.ReplicaTuning;
+import isofarm.replication.fixture.GroupFiles;
+import isofarm.replication.fixture.LocalGroup;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DivergenceTest {
+  /** Without snapshots, the leader sends its log from the first entry. */
+  private static final ReplicaTuning NO_COMPACTION =
+      new ReplicaTuning(
+          Duration.ofSeconds(1), 100_000, Duration.ofHours(1), Duration.ofHours(1), 0);
+
+  @TempDir Path root;
+
+  /** A group that is forced to start empty uses the same terms and indexes for other entries. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 60})
+  void conflictingStateIsQuarantinedAndReplaced(int newEntryCount) throws IOException {
+    try (LocalGroup group = LocalGroup.startGroup(root, 3, NO_COMPACTION)) {
+      BlobHash hash = group.commitBlob("history".getBytes(UTF_8));
+      List<String> oldEntries = group.commitEntries("old", 20);
+      awaitCondition().until(() -> group.listEntries("c").containsAll(oldEntries));
+      group.getReplica("c").fetchBlob(hash);
+      group.stopAll();
+      for (String id : List.of("a", "b")) {
+        group.getFiles().eraseDisk(id);
+        group.startReplica(id).forceColdStart();
+      }
+      group.awaitOpen("a");
+      group.awaitOpen("b");
+      List<String> newEntries = group.commitEntries("new", newEntryCount);
+
+      group.startAll();
+
+      assertThat(group.listEntries("c"))
+          .containsSubsequence(newEntries)
+          .doesNotContainAnyElementsOf(oldEntries);
+      Path quarantine =
+          DurableFiles.listDirectory(group.getFiles().getDisk("c").resolve("quarantine")).get(0);
+      group.stopAll();
+      Path saved = Files.move(quarantine, root.resolve("saved"));
+      for (String id : GroupFiles.createIds(3)) {
+        group.getFiles().eraseDisk(id);
+      }
+      Files.move(saved, group.getFiles().getDisk("c"));
+      for (String id : List.of("c", "b", "a")) {
+        group.startReplica(id).forceColdStart();
+      }
+      assertThat(group.readLedger()).containsSubsequence(oldEntries);
+      assertThat(group.awaitLeader().fetchBlob(hash)).hasContent("history");
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package isofarm.replication.server;
+
+import static isofarm.replication.fixture.LocalGroup.TUNING;
+import static isofarm.replication.fixture.LocalGroup.awaitCondition;
+import static isofarm.replication.fixture.LocalGroup.retryUntilAcknowledged;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.replication.BlobHash;
+import isofarm.replication.Peer;
+import isofarm.replication.ReplicaTuning;
+import isofarm.replication.fixture.GroupFiles;
+import isofarm.replication.fixture.LocalGroup;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MembershipChangeTest {
+  private static final ReplicaTuning FULL_DISK =
+      new ReplicaTuning(
+          TUNING.electionTimeout(),
+          50,
+          Duration.ofHours(1),
+          Duration.ofHours(1),
+          Long.MAX_VALUE / 2);
+
+  @TempDir Path root;
+
+  @Test
+  void remainingMemberReceivesEveryBlobFirst() throws IOException {
+    try (LocalGroup group = LocalGroup.startGroup(root, 3, TUNING)) {
+      BlobHash hash = group.commitBlob("history".getBytes(UTF_8));
+      String id = group.listFollowerIds().get(0);
+      GroupFiles.corruptFile(group.getReplica(id).fetchBlob(hash), 0);
+      List<Peer> members = group.getPeers().stream().filter(peer -> peer.id().equals(id)).toList();
+
+      retryUntilAcknowledged(() -> group.awaitLeader().changeMembership(members).get());
+
+      assertThat(group.getReplica(id).fetchBlob(hash)).hasContent("history");
+      // Its configuration still names the former members.
+      group.stopAll();
+      group.startReplica(id);
+      group.awaitOpen(id);
+    }
+  }
+
+  @Test
+  void lostBlobDoesNotPreventTheRemovalOfADeadMember() throws IOException {
+    try (LocalGroup group = LocalGroup.startGroup(root, 3, TUNING)) {
+      group.stopReplica("c");
+      BlobHash hash = group.commitBlob("history".getBytes(UTF_8));
+      GroupFiles.corruptFile(group.getFiles().getBlobFile("a", hash), 0);
+      GroupFiles.corruptFile(group.getFiles().getBlobFile("b", hash), 0);
+      List<Peer> members = group.getPeers().subList(0, 2);
+
+      retryUntilAcknowledged(() -> group.awaitLeader().changeMembership(members).get());
+
+      assertThat(group.awaitLeader().getStatus().members()).isEqualTo(members);
+    }
+  }
+
+  /** A replica with a full disk cannot copy the blob, so it stops before it has caught up. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void changeUnderLoadEndsIfTheNewMemberIsNotRunning(boolean stopsDuringChange) throws IOException {
+    try (LocalGroup group = LocalGroup.startGroup(root, 3, TUNING)) {
+      group.commitBlob("history".getBytes(UTF_8));
+      List<Peer> members = new ArrayList<>(group.getPeers().subList(0, 2));
+      members.addAll(GroupFiles.allocatePeers(List.of("d")));
+      if (stopsDuringChange) {
+        group.startReplica("d", members, FULL_DISK);
+      }
+      CompletableFuture<Void> change = group.awaitLeader().changeMembership(members);
+      if (stopsDuringChange) {
+        awaitCondition().until(() -> change.isDone() || !group.listEntries("d").isEmpty());
+        group.stopReplica("d");
+      }
+
+      awaitCondition()
+          .until(
+              () -> {
+                group.commitEntry("tick");
+                return change.isCompletedExceptionally();
+              });
+
+      retryUntilAcknowledged(
+          () -> group.awaitLeader().changeMembership(members.subList(0, 2)).get());
+    }
+  }
+}
